@@ -12,6 +12,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -28,26 +30,38 @@ final class GenerateCommand implements Callable<Integer> {
     @Mixin
     private DataOptions dataOptions;
 
+    @Option(names = "--shard-count", description = "Divides the files between this many machines. Default: 1.")
+    private int shardCount = 1;
+
+    @Option(names = "--shard-index", description = "Writes only this shard's files. Default: 0.")
+    private int shardIndex;
+
     @Parameters(paramLabel = "DIRECTORY", description = "A new or empty directory.")
     private Path directory;
 
     @Override
     public Integer call() throws IOException {
         DataSpec spec = dataOptions.toSpec();
+        if (shardIndex < 0 || shardIndex >= shardCount) {
+            throw new ParameterException(
+                    command.commandLine(), "--shard-index must be at least 0 and below --shard-count " + shardCount);
+        }
         if (Files.exists(directory)
                 && (!Files.isDirectory(directory) || FileUtil.list(directory.toFile()).length > 0)) {
             command.commandLine().getErr().println(directory + " exists and is not an empty directory");
             return ExitCode.SOFTWARE;
         }
         try {
-            Dataset.generate(spec, directory);
+            Dataset.generateShard(spec, directory, shardIndex, shardCount);
             NightJobs.writeJar(directory);
             NightJobs.writeManifest(NightJobs.listRuns(), directory);
         } catch (IOException e) {
             FileUtil.fullyDeleteContents(directory.toFile());
             throw e;
         }
-        command.commandLine().getOut().println("Wrote " + spec.rowCount() + " rows to " + directory);
+        command.commandLine()
+                .getOut()
+                .println("Wrote " + (shardCount > 1 ? "a shard of " : "") + spec.rowCount() + " rows to " + directory);
         return ExitCode.OK;
     }
 }

@@ -21,6 +21,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code cordon bench night}. */
@@ -81,6 +82,14 @@ final class NightCommand implements Callable<Integer> {
     private @Nullable Path runningCluster;
 
     @Option(
+            names = "--resident",
+            paramLabel = "DIGESTS",
+            description =
+                    "Generates and ingests nothing: --cluster already holds /bench/NAME/data, and the file DIGESTS"
+                            + " holds the reference's output digests, in the format of sha256sum.")
+    private @Nullable Path residentDigests;
+
+    @Option(
             names = "--json",
             paramLabel = "FILE",
             description = "Also writes each run's figures and job reports to FILE.")
@@ -88,6 +97,9 @@ final class NightCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (residentDigests != null && (runningCluster == null || hasNewRows)) {
+            throw new ParameterException(command.commandLine(), "--resident needs --cluster, and excludes --new-rows");
+        }
         Path scratch = Files.createTempDirectory(
                 directory == null ? Path.of(System.getProperty("java.io.tmpdir")) : Files.createDirectories(directory),
                 "cordon-night-");
@@ -96,7 +108,9 @@ final class NightCommand implements Callable<Integer> {
                     new NightWorkspace(dataOptions.toSpec(), directory == null ? scratch : directory, hasNewRows);
             Launcher launcher =
                     Launcher.forCluster(runningCluster == null ? scratch.resolve("cluster") : runningCluster);
-            OutputDigests expected = workspace.getReferenceDigests(launcher);
+            OutputDigests expected = residentDigests == null
+                    ? workspace.getReferenceDigests(launcher)
+                    : OutputDigests.read(residentDigests);
             if (runningCluster != null) {
                 return runNights(launcher, workspace, expected);
             }
@@ -131,7 +145,9 @@ final class NightCommand implements Callable<Integer> {
                 untrustedCount * workerThreadCount,
                 LinkUnits.parseRate(linkRate));
         NightRunner runner = new NightRunner(launcher, workspace, "/bench/" + workspace.getName());
-        report.print("Ingest %.1f s, upload %.1f s", runner.ingest(), untrustedCount == 0 ? 0 : runner.upload());
+        if (residentDigests == null) {
+            report.print("Ingest %.1f s, upload %.1f s", runner.ingest(), untrustedCount == 0 ? 0 : runner.upload());
+        }
         if (runningCluster == null) {
             launcher.run("cluster", "set-link", "--rate", linkRate);
         }

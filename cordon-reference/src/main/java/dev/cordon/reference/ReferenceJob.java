@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapred.FileOutputFormat;
@@ -54,12 +55,22 @@ final class ReferenceJob {
     }
 
     private void runTasks(JobFiles files, List<SubmittedSplit> splits) throws Exception {
+        Optional<SavedMapOutputs> saved = SavedMapOutputs.find(configuration);
+        String mappedFiles = configuration.get(ReferenceSettings.MAPPED_FILES);
+        if (saved.isPresent() && mappedFiles != null) {
+            for (SubmittedSplit split : splits) {
+                if (split.position().path().matches(mappedFiles)) {
+                    saved.get().save(split, runMapTask(files, split));
+                }
+            }
+            return;
+        }
         List<SortedRun> runs = new ArrayList<>();
         for (SubmittedSplit split : splits) {
-            try (TaskScope scope = openScope(files, TaskType.MAP, split.taskIndex())) {
-                runs.addAll(new MapTask(scope, split, directory).runTask());
-                counters.incrAllCounters(scope.getCounters());
-            }
+            Optional<MapOutput> loaded = saved.isPresent() ? saved.get().load(split) : Optional.empty();
+            MapOutput output = loaded.isPresent() ? loaded.get() : runMapTask(files, split);
+            runs.addAll(output.runs());
+            counters.incrAllCounters(output.counters());
         }
         for (int partition = 0; partition < configuration.getNumReduceTasks(); partition++) {
             try (TaskScope scope = openScope(files, TaskType.REDUCE, partition);
@@ -68,6 +79,12 @@ final class ReferenceJob {
                 new ReduceTask(scope, input).runTask();
                 counters.incrAllCounters(scope.getCounters());
             }
+        }
+    }
+
+    private MapOutput runMapTask(JobFiles files, SubmittedSplit split) throws Exception {
+        try (TaskScope scope = openScope(files, TaskType.MAP, split.taskIndex())) {
+            return new MapOutput(new MapTask(scope, split, directory).runTask(), new Counters(scope.getCounters()));
         }
     }
 

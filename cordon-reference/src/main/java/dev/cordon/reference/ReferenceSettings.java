@@ -1,5 +1,7 @@
 package dev.cordon.reference;
 
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -11,10 +13,15 @@ import java.util.Map;
 public final class ReferenceSettings {
     static final String FRAMEWORK_NAME = "cordon-reference";
 
+    /** A directory of saved map outputs. A split that has one there is not mapped again. */
+    static final String MAP_OUTPUTS = "cordon.reference.map-outputs";
+    /** A regular expression. Only the splits of matching paths are mapped and saved, and no reducer runs. */
+    static final String MAPPED_FILES = "cordon.reference.mapped-files";
+
     private ReferenceSettings() {}
 
     public static Map<String, String> getSettings() {
-        return Map.of(
+        Map<String, String> settings = new HashMap<>(Map.of(
                 "mapreduce.framework.name", FRAMEWORK_NAME,
                 "fs.defaultFS", "file:///",
                 "fs.file.impl", ReferenceFileSystem.class.getName(),
@@ -22,6 +29,10 @@ public final class ReferenceSettings {
                 "fs.file.impl.disable.cache", "true",
                 // Version 2 exposes a task's output before the job commits.
                 "mapreduce.fileoutputcommitter.algorithm.version", "1",
-                "mapreduce.client.libjars.wildcard", "false");
+                "mapreduce.client.libjars.wildcard", "false"));
+        for (String name : List.of(MAP_OUTPUTS, MAPPED_FILES)) {
+            settings.compute(name, (_, _) -> System.getProperty(name));
+        }
+        return settings;
     }
 }

@@ -24,29 +24,32 @@ import org.apache.hadoop.mapreduce.split.SplitMetaInfoReader;
  *
  * @param taskIndex the split's index in that file, where Hadoop's submitter puts the largest first
  */
-record SubmittedSplit(int taskIndex, Path splitFile, long byteOffset) {
-    private record InputPosition(String path, long offset) {}
+record SubmittedSplit(int taskIndex, Path splitFile, long byteOffset, InputPosition position) {
+    record InputPosition(String path, long offset) {}
 
     /** Orders the splits by path, then offset. Splits that name no file stay in task order. */
     static List<SubmittedSplit> readInInputOrder(JobID jobId, JobConf configuration, File directory) throws Exception {
         JobSplit.TaskSplitMetaInfo[] index = SplitMetaInfoReader.readSplitMetaInfo(
                 jobId, FileSystem.getLocal(configuration), configuration, new Path(directory.toURI()));
         List<SubmittedSplit> splits = new ArrayList<>();
-        List<InputPosition> positions = new ArrayList<>();
         for (JobSplit.TaskSplitMetaInfo entry : index) {
-            SubmittedSplit split =
-                    new SubmittedSplit(splits.size(), new Path(entry.getSplitLocation()), entry.getStartOffset());
-            splits.add(split);
-            positions.add(findPosition(split.readSplit(configuration)));
+            Path splitFile = new Path(entry.getSplitLocation());
+            Object inputSplit = readSplit(configuration, splitFile, entry.getStartOffset());
+            splits.add(new SubmittedSplit(splits.size(), splitFile, entry.getStartOffset(), findPosition(inputSplit)));
         }
         splits.sort(Comparator.comparing(
-                split -> positions.get(split.taskIndex()),
+                SubmittedSplit::position,
                 Comparator.comparing(InputPosition::path).thenComparingLong(InputPosition::offset)));
         return splits;
     }
 
     /** Returns an input split of either API, of a class from {@code configuration}'s class loader. */
     Object readSplit(JobConf configuration) throws IOException, ClassNotFoundException {
+        return readSplit(configuration, splitFile, byteOffset);
+    }
+
+    private static Object readSplit(JobConf configuration, Path splitFile, long byteOffset)
+            throws IOException, ClassNotFoundException {
         try (FSDataInputStream input = splitFile.getFileSystem(configuration).open(splitFile)) {
             input.seek(byteOffset);
             Deserializer<?> deserializer = new SerializationFactory(configuration)

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import javax.tools.ToolProvider;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapreduce.InputSplit;
@@ -22,6 +23,7 @@ import org.apache.hadoop.mapreduce.Job;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.Reducer;
+import org.apache.hadoop.mapreduce.TaskCounter;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
@@ -69,6 +71,27 @@ class ReferenceSemanticsTest {
                         .map(line -> line.charAt(line.length() - 1) + "\t" + line)
                         .sorted(Comparator.comparing(line -> line.charAt(0)))
                         .toList());
+    }
+
+    @Test
+    void savedMapOutputsAreReducedInInputOrderWithoutTheirInput() throws Exception {
+        job.setMapperClass(LastDigitMapper.class);
+        job.getConfiguration()
+                .set(ReferenceSettings.MAP_OUTPUTS, directory.resolve("saved").toString());
+        for (String name : List.of("b", "a")) {
+            Files.writeString(directory.resolve("input").resolve(name), name + "2\n" + name + "1\n");
+            Job mapStage = Job.getInstance(job.getConfiguration());
+            mapStage.getConfiguration().set(ReferenceSettings.MAPPED_FILES, ".*/" + name);
+            assertThat(mapStage.waitForCompletion(false)).isTrue();
+            assertThat(directory.resolve("output/part-r-00000")).doesNotExist();
+            FileUtil.fullyDelete(directory.resolve("output").toFile());
+            Files.write(directory.resolve("input").resolve(name), new byte[6]);
+        }
+        assertThat(job.waitForCompletion(false)).isTrue();
+        assertThat(Files.readAllLines(directory.resolve("output/part-r-00000")))
+                .containsExactly("1\ta1", "1\tb1", "2\ta2", "2\tb2");
+        assertThat(job.getCounters().findCounter(TaskCounter.MAP_INPUT_RECORDS).getValue())
+                .isEqualTo(4);
     }
 
     @Test

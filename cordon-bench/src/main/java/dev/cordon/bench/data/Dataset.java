@@ -7,9 +7,11 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -21,12 +23,24 @@ public record Dataset(Path directory) {
 
     /** Generates the files in parallel. The policies are written last, so their presence marks a complete dataset. */
     public static Dataset generate(DataSpec spec, Path directory) throws IOException {
+        return generateShard(spec, directory, 0, 1);
+    }
+
+    /** Generates only the encounter files whose index is {@code shardIndex} modulo {@code shardCount}. */
+    public static Dataset generateShard(DataSpec spec, Path directory, int shardIndex, int shardCount)
+            throws IOException {
         long totalBytes = spec.rowCount() * spec.profile().meanRowBytes;
-        return generate(spec, directory, (int) Math.max(MIN_FILE_COUNT, Math.ceilDiv(totalBytes, MAX_FILE_BYTES)));
+        int fileCount = (int) Math.max(MIN_FILE_COUNT, Math.ceilDiv(totalBytes, MAX_FILE_BYTES));
+        return generate(spec, directory, fileCount, fileIndex -> fileIndex % shardCount == shardIndex);
     }
 
     /** Divides the encounters into {@code fileCount} files. */
     public static Dataset generate(DataSpec spec, Path directory, int fileCount) throws IOException {
+        return generate(spec, directory, fileCount, _ -> true);
+    }
+
+    private static Dataset generate(DataSpec spec, Path directory, int fileCount, IntPredicate isIncluded)
+            throws IOException {
         Dataset dataset = new Dataset(directory);
         Files.createDirectories(directory);
         Files.createDirectory(dataset.getEncountersDirectory());
@@ -34,7 +48,7 @@ public record Dataset(Path directory) {
         Schema schema = new Schema(spec);
         RowGenerator rows = new RowGenerator(spec, schema);
         try {
-            IntStream.range(0, fileCount)
+            Arrays.stream(IntStream.range(0, fileCount).filter(isIncluded).toArray())
                     .parallel()
                     .forEach(fileIndex -> writeEncounters(
                             dataset.getEncountersDirectory()
