@@ -1,9 +1,9 @@
 package dev.cordon.runtime;
 
 import com.google.protobuf.ByteString;
+import dev.cordon.runtime.shuffle.ByteLog;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
 import org.apache.hadoop.mapred.JobConf;
@@ -25,7 +25,7 @@ public interface Shuffle {
     MapOutputBuffer createBuffer(SpillSpace spillSpace);
 
     /** Merges what each buffer's {@link MapOutputBuffer#writePartition} wrote, in the job's key order. */
-    ReduceInput openPartition(int partition, List<InputStream> mapOutputs, SpillSpace spillSpace) throws IOException;
+    ReduceInput openPartition(int partition, List<ByteLog.Range> mapOutputs, SpillSpace spillSpace) throws IOException;
 
     /** A decoded partial; opaque outside its shuffle. */
     interface Partial {}

@@ -262,6 +262,7 @@ public final class Scheduler implements UntrustedPool.Listener {
                         .forEach(session::releaseJob);
             }
         }
+        sessions.values().forEach(WorkerSession::cancelStaleReduces);
         Map.copyOf(holdDeadlinesByWorker).forEach((workerId, deadlineNanos) -> {
             if (nowNanos > deadlineNanos) {
                 releaseHolds(workerId);

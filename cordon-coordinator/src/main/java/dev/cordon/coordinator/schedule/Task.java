@@ -12,7 +12,11 @@ sealed interface Task {
 
     record Explain(CompletableFuture<JobExplanation> explanation) implements Task {}
 
-    record Reduce(ScheduledJob job, int partition, int reduceEpoch) implements Task {}
+    record Reduce(ScheduledJob job, int partition, int reduceEpoch) implements Task {
+        boolean isCurrent() {
+            return job.phase == ScheduledJob.Phase.RUNNING && job.reduceEpoch == reduceEpoch;
+        }
+    }
 
     /** Maps one slice whole, or completes {@code offload}. */
     record Map(

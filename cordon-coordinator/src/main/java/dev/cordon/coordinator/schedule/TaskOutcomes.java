@@ -103,7 +103,7 @@ final class TaskOutcomes {
         }
         ScheduledJob job = task.job();
         job.addTrustedCpu(finished.getCpuNanos());
-        if (!isCurrent(task)) {
+        if (!task.isCurrent()) {
             return;
         }
         if (finished.hasFailure()) {
@@ -129,7 +129,7 @@ final class TaskOutcomes {
                     }
                 }
                 case Task.Reduce task -> {
-                    if (isCurrent(task)) {
+                    if (task.isCurrent()) {
                         task.job().unassignedPartitions.set(task.partition());
                         task.job().addFailedAttempts(1);
                     }
@@ -251,9 +251,5 @@ final class TaskOutcomes {
                 lifecycle.restart(job, "restarted without the results of excluded worker " + workerId);
             }
         }
-    }
-
-    private static boolean isCurrent(Task.Reduce task) {
-        return task.job().phase == ScheduledJob.Phase.RUNNING && task.job().reduceEpoch == task.reduceEpoch();
     }
 }

@@ -4,8 +4,10 @@ import dev.cordon.protocol.task.JobDefinition;
 import dev.cordon.protocol.task.StoreState;
 import dev.cordon.protocol.task.WorkerCommand;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** One connection of a trusted worker. A new session fences everything that an earlier one was asked to do. */
 public final class WorkerSession {
@@ -26,6 +28,7 @@ public final class WorkerSession {
     long lastEventNanos;
 
     private final Map<Long, Integer> definedGenerations = new HashMap<>();
+    private final Set<Long> cancelledTaskIds = new HashSet<>();
 
     public WorkerSession(String workerId, Connection connection) {
         this.workerId = workerId;
@@ -62,6 +65,17 @@ public final class WorkerSession {
         if (definedGenerations.containsKey(job.id)) {
             defineJob(job);
         }
+    }
+
+    /** Such a task may be waiting for a paused worker's store, and would hold its slot until the connection fails. */
+    void cancelStaleReduces() {
+        cancelledTaskIds.retainAll(tasks.keySet());
+        tasks.forEach((taskId, task) -> {
+            if (task instanceof Task.Reduce reduce && !reduce.isCurrent() && cancelledTaskIds.add(taskId)) {
+                connection.send(
+                        WorkerCommand.newBuilder().setCancelReduceTaskId(taskId).build());
+            }
+        });
     }
 
     void releaseJob(long jobId) {

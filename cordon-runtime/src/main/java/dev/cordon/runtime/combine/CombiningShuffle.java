@@ -25,10 +25,9 @@ import dev.cordon.runtime.hadoop.EntryRef;
 import dev.cordon.runtime.hadoop.IdSorter;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.KeyOrder;
+import dev.cordon.runtime.shuffle.ByteLog;
 import dev.cordon.runtime.shuffle.MergedRecords;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -226,7 +225,7 @@ public final class CombiningShuffle implements Shuffle {
     }
 
     @Override
-    public ReduceInput openPartition(int partition, List<InputStream> mapOutputs, SpillSpace spillSpace)
+    public ReduceInput openPartition(int partition, List<ByteLog.Range> mapOutputs, SpillSpace spillSpace)
             throws IOException {
         Combiner combiner = analyze(job).combiner();
         JobConf configuration = JobClassLoaders.createReduceConfiguration(job);
@@ -236,12 +235,12 @@ public final class CombiningShuffle implements Shuffle {
             Rewrite rewrite = new Rewrite(job.code(), site, combiner);
             configuration.setClassLoader(isShared ? SHARED_LOADERS.get(rewrite) : rewrite.createLoader());
         }
-        long recordCount = 0;
-        for (InputStream mapOutput : mapOutputs) {
-            recordCount += new DataInputStream(mapOutput).readLong();
-        }
+        long recordCount =
+                mapOutputs.stream().mapToLong(output -> output.readLong(0)).sum();
+        List<ByteLog.Range> runs =
+                mapOutputs.stream().map(output -> output.skipBytes(Long.BYTES)).toList();
         KeyOrder order = new KeyOrder(configuration);
-        MergedRecords records = MergedRecords.open(order, EntryKind.SERIALIZED, mapOutputs, spillSpace);
+        MergedRecords records = MergedRecords.open(order, EntryKind.SERIALIZED, runs, spillSpace);
         try {
             return new CombinedGroups(configuration, !isShared, program, combiner, order, records, recordCount);
         } catch (IOException | RuntimeException | Error e) {

@@ -1,9 +1,9 @@
 package dev.cordon.runtime.shuffle;
 
+import com.google.common.primitives.Longs;
 import dev.cordon.runtime.SpillSpace;
 import dev.cordon.runtime.StorageException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -30,7 +30,35 @@ public final class ByteLog extends OutputStream {
     private long length;
     private boolean closed;
 
-    public record Range(long offset, long length) {}
+    /** Some bytes of a log, which are readable until it is closed. */
+    public record Range(ByteLog log, long offset, long length) {
+        /** Returns a part of this range. Bytes that are missing count as corruption. */
+        public Range getPart(long start, long count) {
+            if (count < 0 || count > length - start) {
+                throw StorageException.forCorruption("The map output is truncated");
+            }
+            return new Range(log, offset + start, count);
+        }
+
+        public Range skipBytes(long count) {
+            return getPart(count, length - count);
+        }
+
+        public long readLong(long start) {
+            byte[] bytes = new byte[Long.BYTES];
+            log.readFully(getPart(start, Long.BYTES).offset, bytes, Long.BYTES);
+            return Longs.fromByteArray(bytes);
+        }
+
+        public void writeTo(OutputStream output) throws IOException {
+            byte[] buffer = new byte[(int) Math.min(length, PAGE_BYTES)];
+            for (long start = 0; start < length; start += buffer.length) {
+                int count = (int) Math.min(buffer.length, length - start);
+                log.readFully(offset + start, buffer, count);
+                output.write(buffer, 0, count);
+            }
+        }
+    }
 
     public ByteLog(SpillSpace spillSpace) {
         this.spillSpace = spillSpace;
@@ -38,6 +66,11 @@ public final class ByteLog extends OutputStream {
 
     public synchronized long getLength() {
         return length;
+    }
+
+    /** Returns all bytes that were written so far. */
+    public Range getContent() {
+        return new Range(this, 0, getLength());
     }
 
     @Override
@@ -66,33 +99,6 @@ public final class ByteLog extends OutputStream {
         }
     }
 
-    public void readFully(long offset, byte[] target, int count) {
-        readFully(offset, target, 0, count);
-    }
-
-    public InputStream openRange(Range range) {
-        return new InputStream() {
-            private long position;
-
-            @Override
-            public int read() {
-                byte[] single = new byte[1];
-                return read(single, 0, 1) < 0 ? -1 : single[0] & 0xFF;
-            }
-
-            @Override
-            public int read(byte[] target, int offset, int count) {
-                if (position == range.length() && count > 0) {
-                    return -1;
-                }
-                int step = (int) Math.min(count, range.length() - position);
-                readFully(range.offset() + position, target, offset, step);
-                position += step;
-                return step;
-            }
-        };
-    }
-
     @Override
     public synchronized void close() throws IOException {
         closed = true;
@@ -102,13 +108,13 @@ public final class ByteLog extends OutputStream {
         }
     }
 
-    private synchronized void readFully(long offset, byte[] target, int targetOffset, int count) {
+    synchronized void readFully(long offset, byte[] target, int count) {
         checkOpen();
         int copied = Math.clamp(spilledLength - offset, 0, count);
         if (copied > 0) {
             try {
                 getFile().seek(offset);
-                getFile().readFully(target, targetOffset, copied);
+                getFile().readFully(target, 0, copied);
             } catch (IOException e) {
                 throw new StorageException(e);
             }
@@ -117,8 +123,7 @@ public final class ByteLog extends OutputStream {
             long memoryOffset = offset + copied - spilledLength;
             int pageOffset = (int) (memoryOffset % PAGE_BYTES);
             int step = Math.min(count - copied, PAGE_BYTES - pageOffset);
-            System.arraycopy(
-                    pages.get((int) (memoryOffset / PAGE_BYTES)), pageOffset, target, targetOffset + copied, step);
+            System.arraycopy(pages.get((int) (memoryOffset / PAGE_BYTES)), pageOffset, target, copied, step);
             copied += step;
         }
     }

@@ -1,16 +1,12 @@
 package dev.cordon.runtime.shuffle;
 
-import com.google.common.io.ByteStreams;
 import dev.cordon.runtime.SpillSpace;
-import dev.cordon.runtime.StorageException;
 import dev.cordon.runtime.hadoop.EntryKind;
 import dev.cordon.runtime.hadoop.EntryRef;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.hadoop.KeyOrder;
 import java.io.Closeable;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,7 +15,9 @@ public final class MergedRecords implements Closeable {
     private static final int MAX_FAN_IN = 1024;
     private static final int RECORDS_PER_PROGRESS_REPORT = 1 << 12;
 
+    /** Holds the runs of intermediate merges. */
     private final ByteLog log;
+
     private final KeyOrder order;
     /** A binary min-heap; its root is at the current record. */
     private final RunReader[] heap;
@@ -38,7 +36,7 @@ public final class MergedRecords implements Closeable {
         grouping = order.createGrouping();
         heap = new RunReader[runs.size()];
         for (ByteLog.Range run : runs) {
-            RunReader reader = new RunReader(log, run, order, valueKind);
+            RunReader reader = new RunReader(run, order, valueKind);
             if (reader.readRecord() != RunReader.END) {
                 heap[heapSize++] = reader;
             }
@@ -50,11 +48,11 @@ public final class MergedRecords implements Closeable {
 
     /** Reads what each {@link SortBuffer#writePartition} wrote. The cursor starts before the first record. */
     public static MergedRecords open(
-            KeyOrder order, EntryKind valueKind, List<InputStream> mapOutputs, SpillSpace spillSpace)
+            KeyOrder order, EntryKind valueKind, List<ByteLog.Range> mapOutputs, SpillSpace spillSpace)
             throws IOException {
         ByteLog log = new ByteLog(spillSpace);
         try {
-            List<ByteLog.Range> runs = copyRuns(mapOutputs, log);
+            List<ByteLog.Range> runs = listRuns(mapOutputs);
             int fanIn = Math.clamp(spillSpace.getLimitBytes() / 8 / RunWriter.FRAME_TARGET_BYTES, 4, MAX_FAN_IN);
             while (runs.size() > fanIn) {
                 List<ByteLog.Range> merged = runs.subList(0, Math.min(fanIn, runs.size() - fanIn + 1));
@@ -100,15 +98,13 @@ public final class MergedRecords implements Closeable {
         log.close();
     }
 
-    private static List<ByteLog.Range> copyRuns(List<InputStream> mapOutputs, ByteLog log) throws IOException {
+    private static List<ByteLog.Range> listRuns(List<ByteLog.Range> mapOutputs) {
         List<ByteLog.Range> runs = new ArrayList<>();
-        for (InputStream mapOutput : mapOutputs) {
-            DataInputStream input = new DataInputStream(mapOutput);
-            for (int remaining = input.readInt(); remaining > 0; remaining--) {
-                ByteLog.Range run = new ByteLog.Range(log.getLength(), input.readLong());
-                if (run.length() < 0 || ByteStreams.limit(input, run.length()).transferTo(log) != run.length()) {
-                    throw StorageException.forCorruption("A run of map output is truncated");
-                }
+        for (ByteLog.Range mapOutput : mapOutputs) {
+            long start = Long.BYTES;
+            for (long remaining = mapOutput.readLong(0); remaining > 0; remaining--) {
+                ByteLog.Range run = mapOutput.getPart(start + Long.BYTES, mapOutput.readLong(start));
+                start += Long.BYTES + run.length();
                 if (run.length() > 0) {
                     runs.add(run);
                 }
@@ -123,7 +119,7 @@ public final class MergedRecords implements Closeable {
         while (advance()) {
             writer.appendRecord(key, repeatsKey, getPosition(), getValue());
         }
-        return new ByteLog.Range(offset, writer.finishFrame());
+        return new ByteLog.Range(log, offset, writer.finishFrame());
     }
 
     private boolean advance() throws IOException {

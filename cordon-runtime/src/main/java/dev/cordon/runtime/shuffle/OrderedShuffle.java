@@ -13,7 +13,6 @@ import dev.cordon.runtime.hadoop.EntryRef;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.KeyOrder;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
 import org.apache.hadoop.mapred.JobConf;
@@ -91,7 +90,7 @@ public final class OrderedShuffle implements Shuffle {
     }
 
     @Override
-    public ReduceInput openPartition(int partition, List<InputStream> mapOutputs, SpillSpace spillSpace)
+    public ReduceInput openPartition(int partition, List<ByteLog.Range> mapOutputs, SpillSpace spillSpace)
             throws IOException {
         JobConf configuration = JobClassLoaders.createReduceConfiguration(job);
         MergedRecords records = MergedRecords.open(new KeyOrder(configuration), valueKind, mapOutputs, spillSpace);

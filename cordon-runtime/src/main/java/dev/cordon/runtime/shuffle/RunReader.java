@@ -27,8 +27,8 @@ final class RunReader {
     private byte[] frame = new byte[RunWriter.FRAME_HEADER_BYTES];
     private long offset;
 
-    RunReader(ByteLog log, ByteLog.Range run, KeyOrder order, EntryKind valueKind) {
-        this.log = log;
+    RunReader(ByteLog.Range run, KeyOrder order, EntryKind valueKind) {
+        log = run.log();
         offset = run.offset();
         endOffset = run.offset() + run.length();
         keyHasSymbols = order.getKind().hasSymbols();

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects records and turns them into sorted runs, in bounded memory. Thread-safe. {@link #writePartition} writes
- * {@code runCount:int32 (length:int64 run)*}, which {@link MergedRecords} reads.
+ * {@code runCount:int64 (length:int64 run)*}, which {@link MergedRecords} reads.
  */
 public final class SortBuffer implements Closeable {
     /** A stage of this size sorts within the processor's caches. */
@@ -109,17 +109,17 @@ public final class SortBuffer implements Closeable {
                     throw new IllegalStateException("An earlier sort of the buffer failed");
                 }
                 for (long[] offsets : runOffsets) {
-                    runs.add(new ByteLog.Range(offsets[partition], offsets[partition + 1] - offsets[partition]));
+                    runs.add(new ByteLog.Range(log, offsets[partition], offsets[partition + 1] - offsets[partition]));
                 }
             }
         } finally {
             addLock.writeLock().unlock();
         }
         DataOutputStream data = new DataOutputStream(output);
-        data.writeInt(runs.size());
+        data.writeLong(runs.size());
         for (ByteLog.Range run : runs) {
             data.writeLong(run.length());
-            log.openRange(run).transferTo(data);
+            run.writeTo(output);
         }
     }
 

@@ -6,12 +6,11 @@ import dev.cordon.runtime.LoadedJob;
 import dev.cordon.runtime.Shuffle;
 import dev.cordon.runtime.SpillSpace;
 import dev.cordon.runtime.hadoop.EmissionCodec;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
+import dev.cordon.runtime.shuffle.ByteLog;
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -108,11 +107,11 @@ final class ShuffleDriver {
         Counters counters = new Counters();
         long recordCount = 0;
         for (int partition = 0; partition < job.configuration().getNumReduceTasks(); partition++) {
-            List<InputStream> mapOutputs = new ArrayList<>();
+            List<ByteLog.Range> mapOutputs = new ArrayList<>();
             for (Shuffle.MapOutputBuffer buffer : buffers) {
-                ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+                ByteLog bytes = new ByteLog(new SpillSpace(Path.of("unused"), Integer.MAX_VALUE));
                 buffer.writePartition(partition, bytes);
-                mapOutputs.add(new ByteArrayInputStream(bytes.toByteArray()));
+                mapOutputs.add(bytes.getContent());
             }
             output.add("partition " + partition);
             try (Shuffle.ReduceInput input = shuffle.openPartition(partition, mapOutputs, spillSpace)) {

@@ -15,10 +15,8 @@ import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.hadoop.EmissionCodec;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.JobConfigurations;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -187,10 +185,14 @@ class OrderedShuffleTest {
         encode(job, createEmissions(Scenario.FEW_TEXT_KEYS, new Random(1), 0, 500), _ -> batch);
         Shuffle.MapOutputBuffer buffer = shuffle.createBuffer(space);
         buffer.addBatch(0, batch);
-        byte[] bytes = writePartition(List.of(buffer), 0).getFirst().readAllBytes();
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        buffer.writePartition(0, output);
+        byte[] bytes = output.toByteArray();
         bytes[bytes.length - 1] ^= 1;
+        ByteLog damaged = createLog();
+        damaged.write(bytes);
 
-        assertThatThrownBy(() -> readGroups(shuffle, 0, List.of(new ByteArrayInputStream(bytes)), space))
+        assertThatThrownBy(() -> readGroups(shuffle, 0, List.of(damaged.getContent()), space))
                 .isInstanceOf(StorageException.class)
                 .hasMessageContaining("checksum");
     }
@@ -243,19 +245,23 @@ class OrderedShuffleTest {
         }
     }
 
-    private static List<InputStream> writePartition(List<Shuffle.MapOutputBuffer> buffers, int partition)
+    private static List<ByteLog.Range> writePartition(List<Shuffle.MapOutputBuffer> buffers, int partition)
             throws IOException {
-        List<InputStream> streams = new ArrayList<>();
+        List<ByteLog.Range> streams = new ArrayList<>();
         for (Shuffle.MapOutputBuffer buffer : buffers) {
-            ByteArrayOutputStream output = new ByteArrayOutputStream();
+            ByteLog output = createLog();
             buffer.writePartition(partition, output);
-            streams.add(new ByteArrayInputStream(output.toByteArray()));
+            streams.add(output.getContent());
         }
         return streams;
     }
 
-    private static List<String> readGroups(Shuffle shuffle, int partition, List<InputStream> streams, SpillSpace space)
-            throws IOException {
+    private static ByteLog createLog() {
+        return new ByteLog(new SpillSpace(Path.of("unused"), Integer.MAX_VALUE));
+    }
+
+    private static List<String> readGroups(
+            Shuffle shuffle, int partition, List<ByteLog.Range> streams, SpillSpace space) throws IOException {
         List<String> lines = new ArrayList<>();
         try (Shuffle.ReduceInput input = shuffle.openPartition(partition, streams, space)) {
             while (input.nextGroup()) {

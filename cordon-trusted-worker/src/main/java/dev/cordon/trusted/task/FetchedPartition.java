@@ -3,28 +3,35 @@ package dev.cordon.trusted.task;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.FetchMapOutputRequest;
-import dev.cordon.protocol.task.MapOutputChunk;
-import dev.cordon.protocol.task.MapOutputServiceGrpc;
 import dev.cordon.protocol.task.MapOutputSummary;
 import dev.cordon.protocol.task.ReduceTask;
 import dev.cordon.protocol.task.StoreReference;
 import dev.cordon.runtime.hadoop.TaskCounters;
 import dev.cordon.runtime.shuffle.ByteLog;
 import io.grpc.Context;
-import io.grpc.StatusRuntimeException;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.io.IOUtils;
 import org.roaringbitmap.RoaringBitmap;
 
 /** A reduce task's local copy of its partition from every store. */
 final class FetchedPartition implements AutoCloseable {
+    private static final Duration CANCELLATION_POLL_INTERVAL = Duration.ofMillis(50);
+
+    /** Each call may buffer a flow-control window of 4 MiB, and all of them together take a sixteenth of the heap. */
+    private static final int MAX_CONCURRENT_CALLS =
+            Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 4, 128);
+
     private final TaskServices services;
     private final MapOutputEndpoint localStores;
-    private final ByteLog data;
+    private final List<ByteLog> logs = new ArrayList<>();
     private final List<ByteLog.Range> ranges = new ArrayList<>();
     private final TaskCounters counters = new TaskCounters();
     private final List<FileEntry> files = new ArrayList<>();
@@ -33,24 +40,16 @@ final class FetchedPartition implements AutoCloseable {
     FetchedPartition(TaskServices services, MapOutputEndpoint localStores) {
         this.services = services;
         this.localStores = localStores;
-        data = new ByteLog(services.spillSpace());
     }
 
     /** Fails with STORE_LOST unless the stores' coverage holds each slice exactly once. */
     void fetchStores(ReduceTask message, Task task) throws IOException {
         RoaringBitmap covered = new RoaringBitmap();
         List<StoreReference> lostStores = new ArrayList<>();
-        for (StoreReference store : message.getStoresList()) {
-            task.throwIfCancelled();
-            long offset = data.getLength();
-            MapOutputSummary summary = fetchStore(FetchMapOutputRequest.newBuilder()
-                    .setStore(store)
-                    .setPartition(message.getPartition())
-                    .build());
+        for (StoreFetch fetch : runFetches(message, task)) {
+            StoreReference store = fetch.getStore();
+            MapOutputSummary summary = fetch.getSummary();
             if (summary.hasFailure()) {
-                if (summary.getFailure().getKind() != FailureKind.FAILURE_KIND_STORE_LOST) {
-                    throw new TaskException(summary.getFailure());
-                }
                 lostStores.add(store);
                 continue;
             }
@@ -61,7 +60,7 @@ final class FetchedPartition implements AutoCloseable {
                 continue;
             }
             covered.or(coverage);
-            ranges.add(new ByteLog.Range(offset, data.getLength() - offset));
+            ranges.add(fetch.getData());
             CounterValues.addAll(counters, CounterValues.fromMessages(summary.getCountersList()));
             files.addAll(summary.getFilesList());
             cpuNanos += summary.getCpuNanos();
@@ -76,8 +75,8 @@ final class FetchedPartition implements AutoCloseable {
         }
     }
 
-    List<InputStream> openStreams() {
-        return ranges.stream().map(data::openRange).toList();
+    List<ByteLog.Range> listMapOutputs() {
+        return ranges;
     }
 
     /** The counters of the map stage; empty except in partition 0. */
@@ -96,34 +95,66 @@ final class FetchedPartition implements AutoCloseable {
 
     @Override
     public void close() {
-        org.apache.hadoop.io.IOUtils.closeStream(data);
+        logs.forEach(IOUtils::closeStream);
     }
 
-    private MapOutputSummary fetchStore(FetchMapOutputRequest request) throws IOException {
-        String workerId = request.getStore().getWorkerId();
-        if (workerId.equals(services.workerId())) {
-            return localStores.writePartition(request, data);
-        }
-        // Closing the context cancels the call when the local disk fails.
-        try (Context.CancellableContext call = Context.current().withCancellation()) {
-            Context previous = call.attach();
-            try {
-                Iterator<MapOutputChunk> chunks = MapOutputServiceGrpc.newBlockingStub(
-                                services.transport().getChannel(workerId))
-                        .fetchMapOutput(request);
-                MapOutputChunk chunk = chunks.next();
-                for (; chunks.hasNext(); chunk = chunks.next()) {
-                    chunk.getData().writeTo(data);
-                }
-                return chunk.getSummary();
-            } finally {
-                call.detach(previous);
-            }
-        } catch (StatusRuntimeException e) {
-            return MapOutputSummary.newBuilder()
-                    .setFailure(TaskException.forLostStores(e.toString(), List.of(request.getStore()))
-                            .getFailure())
+    /** Returns a finished fetch for each store, in the message's order. Any failure but STORE_LOST is thrown. */
+    private List<StoreFetch> runFetches(ReduceTask message, Task task) {
+        BlockingQueue<StoreFetch> finished = new LinkedBlockingQueue<>();
+        List<StoreFetch> fetches = new ArrayList<>();
+        for (StoreReference store : message.getStoresList()) {
+            logs.add(new ByteLog(services.spillSpace()));
+            FetchMapOutputRequest request = FetchMapOutputRequest.newBuilder()
+                    .setStore(store)
+                    .setPartition(message.getPartition())
                     .build();
+            fetches.add(new StoreFetch(request, logs.getLast(), finished::add));
+        }
+        List<StoreFetch> unstarted = new ArrayList<>(fetches);
+        unstarted.removeIf(this::isLocal);
+        // A store sorts its last records for its first reader, so the tasks of one job start with different stores.
+        Collections.shuffle(unstarted);
+        // Closing the context cancels the calls that are left after a failure.
+        try (Context.CancellableContext calls = Context.current().withCancellation()) {
+            for (int count = 0; count < MAX_CONCURRENT_CALLS; count++) {
+                startNextCall(unstarted, calls);
+            }
+            fetches.stream().filter(this::isLocal).forEach(fetch -> fetch.copyLocalStore(localStores));
+            for (int count = 0; count < fetches.size(); count++) {
+                MapOutputSummary summary = waitForFetch(finished, task).getSummary();
+                if (summary.hasFailure() && summary.getFailure().getKind() != FailureKind.FAILURE_KIND_STORE_LOST) {
+                    throw new TaskException(summary.getFailure());
+                }
+                startNextCall(unstarted, calls);
+            }
+        }
+        return fetches;
+    }
+
+    private boolean isLocal(StoreFetch fetch) {
+        return fetch.getStore().getWorkerId().equals(services.workerId());
+    }
+
+    private void startNextCall(List<StoreFetch> unstarted, Context calls) {
+        if (!unstarted.isEmpty()) {
+            StoreFetch fetch = unstarted.removeLast();
+            calls.run(() -> fetch.startCall(
+                    services.transport().getChannel(fetch.getStore().getWorkerId())));
+        }
+    }
+
+    /** A paused peer never answers; the coordinator then ends its session and cancels the task. */
+    private static StoreFetch waitForFetch(BlockingQueue<StoreFetch> finished, Task task) {
+        try {
+            StoreFetch fetch = null;
+            while (fetch == null) {
+                task.throwIfCancelled();
+                fetch = finished.poll(CANCELLATION_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+            }
+            return fetch;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw TaskException.forCancellation();
         }
     }
 }

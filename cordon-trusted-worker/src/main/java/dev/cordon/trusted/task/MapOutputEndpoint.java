@@ -1,15 +1,15 @@
 package dev.cordon.trusted.task;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.FetchMapOutputRequest;
 import dev.cordon.protocol.task.MapOutputChunk;
 import dev.cordon.protocol.task.MapOutputServiceGrpc;
 import dev.cordon.protocol.task.MapOutputSummary;
 import dev.cordon.protocol.task.StoreReference;
+import dev.cordon.runtime.hadoop.OutputBuffer;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import java.io.BufferedOutputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
@@ -28,30 +28,8 @@ final class MapOutputEndpoint extends MapOutputServiceGrpc.MapOutputServiceImplB
 
     @Override
     public void fetchMapOutput(FetchMapOutputRequest request, StreamObserver<MapOutputChunk> observer) {
-        var response = (ServerCallStreamObserver<MapOutputChunk>) observer;
-        OutputStream chunks = new OutputStream() {
-            @Override
-            public void write(int value) {
-                write(new byte[] {(byte) value}, 0, 1);
-            }
-
-            @Override
-            public void write(byte[] bytes, int offset, int length) {
-                // gRPC delivers no readiness callback while this handler runs.
-                while (!response.isReady()) {
-                    if (response.isCancelled() || Thread.currentThread().isInterrupted()) {
-                        throw TaskException.forCancellation();
-                    }
-                    LockSupport.parkNanos(READINESS_POLL_INTERVAL.toNanos());
-                }
-                response.onNext(MapOutputChunk.newBuilder()
-                        .setData(ByteString.copyFrom(bytes, offset, length))
-                        .build());
-            }
-        };
-        MapOutputSummary summary = writePartition(request, new BufferedOutputStream(chunks, CHUNK_BYTES));
-        response.onNext(MapOutputChunk.newBuilder().setSummary(summary).build());
-        response.onCompleted();
+        ChunkStream chunks = new ChunkStream((ServerCallStreamObserver<MapOutputChunk>) observer);
+        chunks.sendLastChunk(writePartition(request, chunks));
     }
 
     /** Reports any failure in the summary. */
@@ -70,7 +48,6 @@ final class MapOutputEndpoint extends MapOutputServiceGrpc.MapOutputServiceImplB
             return attempt.call(() -> {
                 MapOutputSummary.Builder summary =
                         store.writePartition(attempt.getResources().findStoreShuffle(), request.getPartition(), output);
-                output.flush();
                 return summary.setCpuNanos(Task.readThreadCpuNanos() - startNanos)
                         .build();
             });
@@ -79,6 +56,49 @@ final class MapOutputEndpoint extends MapOutputServiceGrpc.MapOutputServiceImplB
                     .setFailure(TaskException.classify(e, FailureKind.FAILURE_KIND_TRANSIENT)
                             .getFailure())
                     .build();
+        }
+    }
+
+    /** The last chunk also carries the summary, so a small partition is one message. */
+    private static final class ChunkStream extends OutputStream {
+        private final ServerCallStreamObserver<MapOutputChunk> response;
+        private final OutputBuffer pending = new OutputBuffer();
+
+        ChunkStream(ServerCallStreamObserver<MapOutputChunk> response) {
+            this.response = response;
+        }
+
+        @Override
+        public void write(int value) {
+            pending.write(value);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+            pending.write(bytes, offset, length);
+            if (pending.getLength() < CHUNK_BYTES) {
+                return;
+            }
+            // gRPC delivers no readiness callback while the handler runs.
+            while (!response.isReady()) {
+                if (response.isCancelled() || Thread.currentThread().isInterrupted()) {
+                    throw TaskException.forCancellation();
+                }
+                LockSupport.parkNanos(READINESS_POLL_INTERVAL.toNanos());
+            }
+            sendChunk(MapOutputChunk.newBuilder());
+        }
+
+        void sendLastChunk(MapOutputSummary summary) {
+            sendChunk(MapOutputChunk.newBuilder().setSummary(summary));
+            response.onCompleted();
+        }
+
+        /** gRPC serializes a message before onNext returns, so the buffer may be reused. */
+        private void sendChunk(MapOutputChunk.Builder chunk) {
+            response.onNext(chunk.setData(UnsafeByteOperations.unsafeWrap(pending.getBytes(), 0, pending.getLength()))
+                    .build());
+            pending.reset();
         }
     }
 }

@@ -42,6 +42,10 @@ final class Reduction extends Task {
         output = new AttemptOutput(services, job == null ? "" : job.getSpec().getOutputPath());
     }
 
+    long getTaskId() {
+        return message.getTaskId();
+    }
+
     @Override
     Kind getKind() {
         return Kind.REDUCE;
@@ -171,6 +175,6 @@ final class Reduction extends Task {
     }
 
     private Shuffle.ReduceInput openInput(Shuffle shuffle, FetchedPartition data, int partition) throws IOException {
-        return shuffle.openPartition(partition, data.openStreams(), services.spillSpace());
+        return shuffle.openPartition(partition, data.listMapOutputs(), services.spillSpace());
     }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +57,11 @@ final class TaskQueue implements AutoCloseable {
     }
 
     void cancelAll() {
-        unanswered.forEach(entry -> entry.task.cancel());
+        cancelTasks(_ -> true);
+    }
+
+    void cancelTasks(Predicate<Task> filter) {
+        unanswered.stream().map(entry -> entry.task).filter(filter).forEach(Task::cancel);
     }
 
     /** Answers the tasks that ignore an abort, and replaces their threads. */

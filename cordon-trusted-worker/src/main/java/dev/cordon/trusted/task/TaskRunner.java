@@ -137,6 +137,9 @@ public final class TaskRunner implements AutoCloseable {
                                 : new SplitMapping(services, command.getMap(), jobs),
                         session::send);
             case REDUCE -> queue.submit(new Reduction(services, command.getReduce(), jobs, mapOutput), session::send);
+            case CANCEL_REDUCE_TASK_ID ->
+                queue.cancelTasks(task -> task instanceof Reduction reduction
+                        && reduction.getTaskId() == command.getCancelReduceTaskId());
             case HEARTBEAT, COMMAND_NOT_SET -> {}
         }
     }

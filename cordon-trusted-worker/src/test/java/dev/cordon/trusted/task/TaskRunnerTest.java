@@ -10,9 +10,12 @@ import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.Split;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.task.FailureKind;
+import dev.cordon.protocol.task.FetchMapOutputRequest;
 import dev.cordon.protocol.task.JobDefinition;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.JobSlice;
+import dev.cordon.protocol.task.MapOutputChunk;
+import dev.cordon.protocol.task.MapOutputServiceGrpc;
 import dev.cordon.protocol.task.MapTask;
 import dev.cordon.protocol.task.ReduceFinished;
 import dev.cordon.protocol.task.ReduceTask;
@@ -25,6 +28,8 @@ import dev.cordon.protocol.transport.GuardedService;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.provision.ClusterDirectory;
 import dev.cordon.trusted.task.ScriptedLeader.Session;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +38,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
@@ -60,8 +66,21 @@ class TaskRunnerTest {
     private final LocalClusterFiles files = new LocalClusterFiles();
     private final List<AutoCloseable> resources = new ArrayList<>();
     private final Session[] workers = new Session[2];
+    private final SilentStores silentStores = new SilentStores();
     private Path input;
     private long jobId;
+
+    /** Accepts each fetch and never answers it. */
+    private static final class SilentStores extends MapOutputServiceGrpc.MapOutputServiceImplBase {
+        final Semaphore startedCalls = new Semaphore(0);
+        final Semaphore cancelledCalls = new Semaphore(0);
+
+        @Override
+        public void fetchMapOutput(FetchMapOutputRequest request, StreamObserver<MapOutputChunk> response) {
+            ((ServerCallStreamObserver<MapOutputChunk>) response).setOnCancelHandler(cancelledCalls::release);
+            startedCalls.release();
+        }
+    }
 
     public static class BracketingMapper extends Mapper<LongWritable, Text, Text, Text> {
         @Override
@@ -112,7 +131,10 @@ class TaskRunnerTest {
     @BeforeAll
     void startWorkers(@TempDir Path directory) throws Exception {
         input = Files.write(directory.resolve("input.txt"), CONTENT);
-        ClusterDirectory cluster = ClusterDirectory.provisionLoopback(directory.resolve("cluster"), 1, 0, 2, 0);
+        ClusterDirectory cluster = ClusterDirectory.provisionLoopback(directory.resolve("cluster"), 1, 0, 3, 0);
+        Transport silentWorker = cluster.openNodeTransport("trusted-3");
+        resources.add(silentWorker);
+        silentWorker.startServer(List.of(GuardedService.allow(silentStores, Role.TRUSTED_WORKER)));
         Transport coordinator = cluster.openNodeTransport("coordinator-1");
         resources.add(coordinator);
         coordinator.startServer(List.of(GuardedService.allow(leader, Role.TRUSTED_WORKER)));
@@ -172,6 +194,27 @@ class TaskRunnerTest {
 
         mapSplit(workers[1], 1, 1);
         assertThat(reduce(0, 2, workers).getFailure().getKind()).isEqualTo(FailureKind.FAILURE_KIND_STORE_LOST);
+    }
+
+    @Test
+    void fetchesConcurrentlyAndStopsWhenCancelled() throws Exception {
+        defineJob(BracketingMapper.class, SliceKind.SLICE_KIND_SPLIT, 2, 12);
+        StoreReference store =
+                createReference(workers[0]).toBuilder().setWorkerId("trusted-3").build();
+        workers[0].send(WorkerCommand.newBuilder()
+                .setReduce(ReduceTask.newBuilder()
+                        .setTaskId(7)
+                        .setJobId(jobId)
+                        .addAllStores(List.of(store, store, store))));
+        silentStores.startedCalls.acquire(3);
+
+        ReduceFinished finished = workers[0]
+                .runTask(WorkerCommand.newBuilder().setCancelReduceTaskId(7))
+                .getReduceFinished();
+
+        assertThat(finished.getFailure())
+                .isEqualTo(TaskException.forCancellation().getFailure());
+        silentStores.cancelledCalls.acquire(3);
     }
 
     @Test
