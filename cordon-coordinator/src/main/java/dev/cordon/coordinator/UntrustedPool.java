@@ -32,7 +32,7 @@ public interface UntrustedPool {
      */
     record TaskResult(UntrustedResultReference reference, List<JobResult> jobs) {}
 
-    record JobResult(boolean failed, long linkBytes, long oversizeBytes, long cpuNanos) {}
+    record JobResult(boolean failed, long linkBytes, long oversizeBytes, long cpuNanos, List<Integer> lostHolders) {}
 
     /** Called from any thread. Implementations must not block. */
     interface Listener {

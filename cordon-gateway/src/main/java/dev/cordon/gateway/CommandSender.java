@@ -73,8 +73,12 @@ final class CommandSender {
             }
             case Outbound.Control control
             when control.getMessage().hasTask() -> {
-                record.setKind(PayloadKind.PAYLOAD_KIND_TASK)
-                        .addSanitizedIds(control.getMessage().getTask().getSanitizedId());
+                record.setKind(PayloadKind.PAYLOAD_KIND_TASK);
+                if (control.getMessage().getTask().hasMerge()) {
+                    record.addNames("merge");
+                } else {
+                    record.addSanitizedIds(control.getMessage().getTask().getSanitizedId());
+                }
                 yield control.getMessage();
             }
             case Outbound.Control control -> {

@@ -8,6 +8,7 @@ import dev.cordon.protocol.link.PullResultsRequest;
 import dev.cordon.protocol.link.ResultFrame;
 import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.node.Member;
+import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.pool.AttachGroup;
 import dev.cordon.protocol.pool.BlockUpload;
 import dev.cordon.protocol.pool.GatewayEvent;
@@ -34,6 +35,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +62,7 @@ final class GroupAttachment {
 
     private final GatewayResources resources;
     private final WorkerGroup group;
+    private final Set<String> untrustedWorkerIds;
     private final long epoch;
     private final Consumer<GatewayEvent.Builder> events;
     private final LinkConnections connections;
@@ -79,6 +82,9 @@ final class GroupAttachment {
     GroupAttachment(GatewayResources resources, WorkerGroup group, long epoch, Consumer<GatewayEvent.Builder> events) {
         this.resources = resources;
         this.group = group;
+        this.untrustedWorkerIds = resources.transport().getConfig().getMembers(Role.UNTRUSTED_WORKER).stream()
+                .map(Member::id)
+                .collect(Collectors.toUnmodifiableSet());
         this.epoch = epoch;
         this.events = event -> events.accept(event.setEpoch(epoch));
         this.connections = new LinkConnections(resources.transport(), resources.meter());
@@ -99,7 +105,7 @@ final class GroupAttachment {
 
     /** Sends the task, after the code of those of {@code jobs} that the leader lacks. */
     void submitTask(UntrustedTask task, List<Outbound.Code> jobs) throws IOException {
-        Outbound.Control command = Outbound.Control.submitTask(task);
+        Outbound.Control command = Outbound.Control.submitTask(task, untrustedWorkerIds);
         jobs.stream().filter(code -> definedJobIds.add(code.getJobId())).forEach(this::send);
         tasks.addTask(task);
         send(command);

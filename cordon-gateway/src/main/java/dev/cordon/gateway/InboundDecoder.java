@@ -114,7 +114,11 @@ final class InboundDecoder {
             checkRange(job.getResidueBytes(), LinkLimits.MAX_RESULT_BYTES, "residue_bytes");
             checkRange(job.getCpuMicros(), MAX_CPU_MICROS, "cpu_micros");
             checkRange(job.getOversizeBytes(), Integer.MAX_VALUE, "oversize_bytes");
+            for (int holderIndex : job.getLostHoldersList()) {
+                checkRange(holderIndex, LinkLimits.MAX_HELD_PARTIALS - 1, "lost_holders");
+            }
             decoded.addJobs(JobResultHeader.newBuilder()
+                    .addAllLostHolders(job.getLostHoldersList())
                     .setFailed(job.getFailed())
                     .setPartialBytes(job.getPartialBytes())
                     .setResidueBytes(job.getResidueBytes())

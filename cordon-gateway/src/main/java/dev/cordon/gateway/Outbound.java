@@ -9,11 +9,14 @@ import dev.cordon.protocol.link.SanitizedIds;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.Provenance;
 import dev.cordon.protocol.task.SealedCode;
+import dev.cordon.protocol.untrusted.MergeRange;
+import dev.cordon.protocol.untrusted.PartialHolder;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.protocol.untrusted.UntrustedJobSlice;
 import dev.cordon.protocol.untrusted.UntrustedTask;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The closed set of what may cross the link outward. A block or a job's code needs a valid seal. Every other message
@@ -86,15 +89,19 @@ final class Outbound {
                     .setAppointment(Appointment.newBuilder().setEpoch(epoch).setRepairDelayMillis(repairDelayMillis)));
         }
 
-        static Control submitTask(UntrustedTask task) throws IOException {
-            UntrustedTask.Builder copy = UntrustedTask.newBuilder()
-                    .setTaskId(task.getTaskId())
-                    .setSanitizedId(checkBlockId(task.getSanitizedId()));
+        static Control submitTask(UntrustedTask task, Set<String> workerIds) throws IOException {
+            UntrustedTask.Builder copy = UntrustedTask.newBuilder().setTaskId(task.getTaskId());
+            if (task.hasMerge()) {
+                copy.setMerge(copyRange(task.getMerge(), workerIds));
+            } else {
+                copy.setSanitizedId(checkBlockId(task.getSanitizedId()));
+            }
             for (UntrustedJobSlice job : task.getJobsList()) {
                 copy.addJobs(UntrustedJobSlice.newBuilder()
                         .setJobId(job.getJobId())
                         .setSliceIndex(job.getSliceIndex())
-                        .setMaxResultBytes(job.getMaxResultBytes()));
+                        .setMaxResultBytes(job.getMaxResultBytes())
+                        .setMinHeldBytes(job.getMinHeldBytes()));
             }
             return new Control(LeaderCommand.newBuilder().setTask(copy));
         }
@@ -121,6 +128,20 @@ final class Outbound {
 
         LeaderCommand getMessage() {
             return message;
+        }
+
+        private static MergeRange.Builder copyRange(MergeRange range, Set<String> workerIds) throws IOException {
+            MergeRange.Builder copy = MergeRange.newBuilder()
+                    .setUnitId(range.getUnitId())
+                    .setRangeIndex(range.getRangeIndex())
+                    .setRangeCount(range.getRangeCount());
+            for (PartialHolder holder : range.getHoldersList()) {
+                if (!workerIds.contains(holder.getWorkerId())) {
+                    throw new IOException("a holder's worker_id is not a configured untrusted worker");
+                }
+                copy.addHoldersBuilder().setWorkerId(holder.getWorkerId()).addAllTaskIds(holder.getTaskIdsList());
+            }
+            return copy;
         }
 
         private static String checkBlockId(String sanitizedId) throws IOException {

@@ -8,9 +8,12 @@ import com.google.protobuf.UnknownFieldSet;
 import dev.cordon.format.SanitizedBlock;
 import dev.cordon.protocol.node.Provenance;
 import dev.cordon.protocol.task.SealedCode;
+import dev.cordon.protocol.untrusted.MergeRange;
+import dev.cordon.protocol.untrusted.PartialHolder;
 import dev.cordon.protocol.untrusted.UntrustedTask;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class OutboundTest {
@@ -50,13 +53,30 @@ class OutboundTest {
                                 .build())
                 .build();
         assertThat(Outbound.Control.submitTask(
-                                task.toBuilder().setUnknownFields(text).build())
+                                task.toBuilder().setUnknownFields(text).build(), Set.of())
                         .getMessage()
                         .getTask())
                 .isEqualTo(task);
         assertThatThrownBy(() -> Outbound.Control.submitTask(
-                        task.toBuilder().setSanitizedId("/data/patients.csv").build()))
+                        task.toBuilder().setSanitizedId("/data/patients.csv").build(), Set.of()))
                 .isInstanceOf(IOException.class);
+        UntrustedTask merge = UntrustedTask.newBuilder()
+                .setMerge(MergeRange.newBuilder()
+                        .setUnitId(1)
+                        .setRangeIndex(2)
+                        .setRangeCount(3)
+                        .addHolders(PartialHolder.newBuilder()
+                                .setWorkerId("untrusted-1")
+                                .addTaskIds(4)))
+                .build();
+        UntrustedTask.Builder withText = merge.toBuilder().setSanitizedId("/data/patients.csv");
+        withText.getMergeBuilder().getHoldersBuilder(0).setUnknownFields(text);
+        assertThat(Outbound.Control.submitTask(withText.build(), Set.of("untrusted-1"))
+                        .getMessage()
+                        .getTask())
+                .isEqualTo(merge);
+        assertThatThrownBy(() -> Outbound.Control.submitTask(merge, Set.of("untrusted-2")))
+                .hasMessageContaining("worker_id");
         assertThatThrownBy(() -> Outbound.Control.removeBlocks(List.of("/data/patients.csv")))
                 .isInstanceOf(IOException.class);
     }

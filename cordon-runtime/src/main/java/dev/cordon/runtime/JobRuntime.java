@@ -1,6 +1,7 @@
 package dev.cordon.runtime;
 
 import dev.cordon.runtime.combine.CombiningShuffle;
+import dev.cordon.runtime.combine.PartialMerger;
 import dev.cordon.runtime.map.BlockMapperFactory;
 import dev.cordon.runtime.shuffle.OrderedShuffle;
 import java.util.Deque;
@@ -29,6 +30,11 @@ public final class JobRuntime {
             shuffle = reducerDecomposed ? CombiningShuffle.create(job) : new OrderedShuffle(job);
         }
         return shuffle;
+    }
+
+    /** Returns null when the job's partials cannot be merged in the untrusted pool. */
+    public @Nullable PartialMerger findMerger() {
+        return getShuffle() instanceof CombiningShuffle combining ? combining.findMerger() : null;
     }
 
     /** Returns a mapper that no other thread uses. Release it after use, unless it threw. */

@@ -10,6 +10,8 @@ import dev.cordon.protocol.untrusted.ClassFile;
 import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.Setting;
 import dev.cordon.protocol.untrusted.UntrustedCode;
+import dev.cordon.runtime.combine.HeldPartials;
+import dev.cordon.runtime.combine.PartialMerger;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.hadoop.JobExecution;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +44,8 @@ public final class SanitizedJob {
 
     private final Supplier<JobRuntime> runtime;
     private final Set<JobExecution> executions = ConcurrentHashMap.newKeySet();
+    private final Object heldLock = new Object();
+    private @Nullable HeldPartials held;
     private volatile boolean cancelled;
 
     private SanitizedJob(UntrustedCode code) {
@@ -70,10 +75,27 @@ public final class SanitizedJob {
                 .build();
     }
 
-    /** Makes the running and all later calls of {@link #mapBlock} fail promptly. */
+    /** Returns null when the job is cancelled or its partials cannot be merged. */
+    public @Nullable HeldPartials findHeldPartials(SpillSpace spillSpace) {
+        PartialMerger merger = runtime.get().findMerger();
+        synchronized (heldLock) {
+            if (held == null && merger != null && !cancelled) {
+                held = new HeldPartials(merger, spillSpace);
+            }
+            return held;
+        }
+    }
+
+    /** Makes the running and all later calls of {@link #mapBlock} fail promptly, and drops the held partials. */
     public void cancel() {
         cancelled = true;
         executions.forEach(JobExecution::cancel);
+        synchronized (heldLock) {
+            if (held != null) {
+                held.close();
+                held = null;
+            }
+        }
     }
 
     private SanitizedMapResult.Builder executeMapper(JobRuntime job, BlockView sanitized, int sliceIndex)

@@ -5,15 +5,20 @@ import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.runtime.SanitizedJob;
+import dev.cordon.runtime.SpillSpace;
+import dev.cordon.runtime.combine.HeldPartials;
 import dev.cordon.untrusted.member.MapJob;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.logging.LogManager;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The untrusted worker's process. */
 public final class UntrustedWorkerMain {
+    private static final int HEAP_BYTES_PER_BUFFER_BYTE = 8;
+
     private UntrustedWorkerMain() {}
 
     public static void main(String[] arguments) {
@@ -23,7 +28,10 @@ public final class UntrustedWorkerMain {
         System.setProperty("org.slf4j.simpleLogger.log.dev.cordon.untrusted", "info");
         NodeProcess.run(arguments, (_, transport) -> {
             discardJobOutput();
-            new UntrustedWorker(transport, UntrustedWorkerMain::loadJob);
+            SpillSpace spillSpace = new SpillSpace(
+                    transport.getConfig().directory().resolve("spill"),
+                    Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BUFFER_BYTE);
+            new UntrustedWorker(transport, code -> loadJob(code, spillSpace));
         });
     }
 
@@ -39,12 +47,17 @@ public final class UntrustedWorkerMain {
         System.setErr(discarded);
     }
 
-    private static MapJob loadJob(UntrustedCode code) {
+    private static MapJob loadJob(UntrustedCode code, SpillSpace spillSpace) {
         SanitizedJob job = SanitizedJob.load(code);
         return new MapJob() {
             @Override
             public SanitizedMapResult mapBlock(BlockView block, int sliceIndex) {
                 return job.mapBlock(block, sliceIndex);
+            }
+
+            @Override
+            public @Nullable HeldPartials findHeldPartials() {
+                return job.findHeldPartials(spillSpace);
             }
 
             @Override

@@ -11,12 +11,9 @@ import dev.cordon.protocol.task.StoreReference;
 import dev.cordon.protocol.task.StoreState;
 import dev.cordon.protocol.task.WorkerCommand;
 import io.grpc.Status;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.roaringbitmap.RoaringBitmap;
 
 /** Starts, restarts and ends jobs, and adopts the stores that workers kept through a lost session or leader. */
 final class JobLifecycle {
@@ -113,14 +110,10 @@ final class JobLifecycle {
             return;
         }
         session.defineJob(job);
-        RoaringBitmap coverage = new RoaringBitmap();
-        try {
-            coverage.deserialize(store.getCoverage().asReadOnlyByteBuffer());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (store.getRejectedHeldPartial()) {
+            job.merging.rejectHeldPartials();
         }
-        if (isCompatible(store.getPlan(), job.plan)
-                && job.ledger.adoptStore(session.workerId, store.getStoreId(), coverage, store.getStatistics())) {
+        if (isCompatible(store.getPlan(), job.plan) && job.ledger.adoptStore(session.workerId, store)) {
             store.getUntrustedWorkerIdsList().forEach(id -> job.untrustedWorkers.set(sampler.getWorkerIndex(id)));
         } else {
             sendDropStore(job, session.workerId, store.getStoreId());
@@ -131,6 +124,8 @@ final class JobLifecycle {
         if (job.ledger.dropStore(workerId, storeId)) {
             job.onMapOutputLost();
             sendDropStore(job, workerId, storeId);
+        } else if (job.merging.hasPieceStore(workerId, storeId)) {
+            job.onMapOutputLost();
         }
     }
 

@@ -15,6 +15,7 @@ final class LinkRateEstimator {
     private static final double MIN_BACKLOG_SECONDS = 0.15;
 
     private double bytesPerSecond = MIN_BYTES_PER_SECOND;
+    private double peakBytesPerSecond;
     private boolean congestedBefore;
     private long intervalStartNanos;
     private long arrivedBytes;
@@ -26,6 +27,15 @@ final class LinkRateEstimator {
 
     double getBytesPerSecond() {
         return bytesPerSecond;
+    }
+
+    /** The estimate, limited to a rate that has been seen. */
+    double getConfirmedBytesPerSecond() {
+        return Math.min(bytesPerSecond, peakBytesPerSecond);
+    }
+
+    boolean wasCongested() {
+        return congestedBefore;
     }
 
     void recordArrival(long byteCount) {
@@ -42,6 +52,7 @@ final class LinkRateEstimator {
             return;
         }
         double observed = arrivedBytes * 1e9 / elapsedNanos;
+        peakBytesPerSecond = Math.max(peakBytesPerSecond, observed);
         if (minBacklogBytes > Math.max(MIN_BACKLOG_BYTES, observed * MIN_BACKLOG_SECONDS)) {
             congestedBefore = true;
             // Arrivals come in whole results, so one interval may see none.

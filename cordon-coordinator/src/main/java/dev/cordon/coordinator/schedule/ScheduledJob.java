@@ -45,6 +45,7 @@ final class ScheduledJob {
 
     final JobReport.Builder report;
     final CostModel costs = new CostModel();
+    final JobMerging merging = new JobMerging();
     /** The untrusted workers whose results were accepted, by {@link VerificationSampler#getWorkerIndex}. */
     final BitSet untrustedWorkers = new BitSet();
 
@@ -87,6 +88,7 @@ final class ScheduledJob {
         plan = newPlan.toBuilder().clearUntrustedCode().build();
         scan = newScan;
         ledger = new SliceLedger(scan.getSliceCount());
+        merging.cancelMerge();
         untrustedWorkers.clear();
         untrustedSlicesInFlight = 0;
         discardReduceResults();
@@ -104,6 +106,7 @@ final class ScheduledJob {
      * running reduce tasks name, and such a task would find them twice if the lost store returned.
      */
     void onMapOutputLost() {
+        merging.cancelMerge();
         if (phase == Phase.RUNNING && (!plan.getMapperTraits().getDeterministic() || plan.getHasSideEffects())) {
             discardReduceResults();
         } else if (phase == Phase.RUNNING) {
@@ -114,7 +117,14 @@ final class ScheduledJob {
     }
 
     boolean mayOffload() {
-        return hasUntrustedCode && scan.isOfBlocks() && spec.getPlacement() != Placement.PLACEMENT_TRUSTED;
+        return hasUntrustedCode
+                && !merging.isRejected()
+                && scan.isOfBlocks()
+                && spec.getPlacement() != Placement.PLACEMENT_TRUSTED;
+    }
+
+    boolean isReadyToReduce() {
+        return ledger.isComplete() && merging.isComplete(ledger);
     }
 
     boolean isRunnable(long nowNanos) {

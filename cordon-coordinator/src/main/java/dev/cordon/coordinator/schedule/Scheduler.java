@@ -67,6 +67,7 @@ public final class Scheduler implements UntrustedPool.Listener {
     private final TrustedDispatcher trusted;
     private final JobLifecycle lifecycle;
     private final TaskOutcomes outcomes;
+    private final MergeScheduler merges;
     private final long recoveryEndNanos;
     private final long startMillis;
 
@@ -92,6 +93,7 @@ public final class Scheduler implements UntrustedPool.Listener {
         trusted = new TrustedDispatcher(jobs, sessions, untrusted, sampler, newId);
         lifecycle = new JobLifecycle(sessions, jobs, untrusted, sampler, catalog, pool, environment);
         outcomes = new TaskOutcomes(jobs, lifecycle, sampler, pool, environment);
+        merges = new MergeScheduler(jobs, sessions, lifecycle, sampler, pool, newId, environment);
         recoveryEndNanos = nowNanos + RECONNECT_NANOS;
         startMillis = environment.getCurrentMillis();
         startAtNanos = nowNanos;
@@ -186,7 +188,11 @@ public final class Scheduler implements UntrustedPool.Listener {
                 outcomes.onPlanFinished(session, event.getPlanFinished());
                 needsDecision = true;
             }
-            case MAP_FINISHED -> outcomes.onMapFinished(session, event.getMapFinished());
+            case MAP_FINISHED -> {
+                if (!merges.onPieceFinished(session, event.getMapFinished())) {
+                    outcomes.onMapFinished(session, event.getMapFinished());
+                }
+            }
             case REDUCE_FINISHED -> outcomes.onReduceFinished(session, event.getReduceFinished());
             default -> {}
         }
@@ -208,11 +214,13 @@ public final class Scheduler implements UntrustedPool.Listener {
     @Override
     public void onGroupStatus(int group, int threadCount, long backlogBytes) {
         untrusted.onGroupStatus(group, threadCount, backlogBytes);
+        merges.onGroupStatus(group, threadCount);
     }
 
     @Override
     public void onGroupLost(int group) {
         untrusted.onGroupLost(group);
+        merges.onGroupStatus(group, 0);
     }
 
     @Override
@@ -223,11 +231,13 @@ public final class Scheduler implements UntrustedPool.Listener {
     @Override
     public void onTaskFinished(UntrustedPool.TaskResult result) {
         untrusted.onTaskFinished(result);
+        merges.onTaskFinished(result);
     }
 
     @Override
     public void onTaskFailed(long taskId) {
         untrusted.onTaskFailed(taskId);
+        merges.onTaskFailed(taskId);
     }
 
     @Override
@@ -274,6 +284,8 @@ public final class Scheduler implements UntrustedPool.Listener {
             checkJob(job, nowNanos, saves);
         }
         untrusted.tick(nowNanos);
+        MergePolicy.decide(jobs.getOrder(), getLoad().getTrustedThreads(), decision, untrusted.getLinkRate());
+        merges.tick();
         if (nowNanos >= nextLogNanos && !jobs.getOrder().isEmpty()) {
             nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
             LOGGER.info(
@@ -301,6 +313,7 @@ public final class Scheduler implements UntrustedPool.Listener {
                     untrusted.getLinkRate().getBytesPerSecond());
         }
         if (nowNanos >= startAtNanos && !(hasInheritedJobs && nowNanos < recoveryEndNanos)) {
+            merges.dispatch();
             untrusted.dispatch(nowNanos, decision);
             trusted.dispatch(nowNanos, decision);
         }

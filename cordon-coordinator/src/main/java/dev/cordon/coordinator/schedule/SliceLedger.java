@@ -1,11 +1,17 @@
 package dev.cordon.coordinator.schedule;
 
+import dev.cordon.protocol.Bitmaps;
+import dev.cordon.protocol.task.HeldPartial;
 import dev.cordon.protocol.task.MapStatistics;
+import dev.cordon.protocol.task.SliceOutcome;
+import dev.cordon.protocol.task.StoreState;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -30,6 +36,9 @@ final class SliceLedger {
         final String workerId;
         final long storeId;
         final RoaringBitmap coverage = new RoaringBitmap();
+        /** The partials of covered slices that are still in the untrusted pool. */
+        final List<HeldPartial> heldPartials = new ArrayList<>();
+
         long rowsMappedUntrusted;
         long rowsMappedTrusted;
         long rowsDeferred;
@@ -131,13 +140,17 @@ final class SliceLedger {
     }
 
     /** Records a mapped slice; gives it back when its store was dropped meanwhile. */
-    void accept(String workerId, long storeId, int slice, MapStatistics statistics) {
+    void accept(String workerId, long storeId, int slice, SliceOutcome outcome) {
         Store store = stores.get(workerId);
         if (store == null || store.storeId != storeId) {
             giveBack(slice);
         } else {
             store.coverage.add(slice);
-            store.addRows(statistics);
+            store.addRows(outcome.getStatistics());
+            if (outcome.hasHeldPartial()) {
+                store.heldPartials.add(
+                        outcome.getHeldPartial().toBuilder().clearKeySample().build());
+            }
             storedCount++;
         }
     }
@@ -177,14 +190,16 @@ final class SliceLedger {
     }
 
     /** Counts on a store that a worker reports, if all of its slices are pending; returns whether it did. */
-    boolean adoptStore(String workerId, long storeId, RoaringBitmap coverage, MapStatistics statistics) {
+    boolean adoptStore(String workerId, StoreState state) {
+        RoaringBitmap coverage = Bitmaps.decode(state.getCoverage());
         if (stores.containsKey(workerId) || !coverage.stream().allMatch(pending::get)) {
             return false;
         }
-        Store store = new Store(workerId, storeId);
+        Store store = new Store(workerId, state.getStoreId());
         coverage.stream().forEach(this::take);
         store.coverage.or(coverage);
-        store.addRows(statistics);
+        store.addRows(state.getStatistics());
+        store.heldPartials.addAll(state.getHeldPartialsList());
         storedCount += coverage.getCardinality();
         stores.put(workerId, store);
         return true;

@@ -18,6 +18,9 @@ sealed interface Task {
         }
     }
 
+    /** Adds one piece of a merge to a store: the result of {@code range}, or else a recomputed partial. */
+    record Piece(Merge merge, int index, RangeTasks.@Nullable RangeTask range) implements Task {}
+
     /** Maps one slice whole, or completes {@code offload}. */
     record Map(
             int slice,

@@ -76,6 +76,9 @@ final class TaskOutcomes {
             if (outcome.hasFailure() && outcome.getFailure().getKind() == FailureKind.FAILURE_KIND_MISMATCH) {
                 mismatched = assignment.job();
             }
+            if (outcome.getRejectedHeldPartial()) {
+                assignment.job().merging.rejectHeldPartials();
+            }
             if (!assignment.isCurrent()) {
                 continue;
             }
@@ -135,11 +138,12 @@ final class TaskOutcomes {
                     }
                 }
                 case Task.Map task -> holdSlices(session, task);
+                case Task.Piece task -> task.merge().job.addFailedAttempts(1);
             }
         }
         session.tasks.clear();
         for (ScheduledJob job : jobs.getAll()) {
-            if (job.ledger.holdStore(session.workerId)) {
+            if (job.ledger.holdStore(session.workerId) || job.merging.hasPieceStore(session.workerId)) {
                 job.onMapOutputLost();
             }
         }
@@ -162,7 +166,10 @@ final class TaskOutcomes {
         ScheduledJob job = assignment.job();
         long length = job.scan.getSlice(task.slice()).length();
         long cpuNanos = outcome.getStatistics().getCpuNanos() - outcome.getVerificationCpuNanos();
-        job.ledger.accept(session.workerId, assignment.storeId(), task.slice(), outcome.getStatistics());
+        job.ledger.accept(session.workerId, assignment.storeId(), task.slice(), outcome);
+        if (outcome.hasHeldPartial()) {
+            job.merging.estimate.addPartial(outcome.getHeldPartial());
+        }
         job.recordProgress();
         Task.Offload offload = task.offload();
         if (offload == null) {

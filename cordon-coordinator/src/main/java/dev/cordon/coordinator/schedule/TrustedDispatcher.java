@@ -111,7 +111,7 @@ final class TrustedDispatcher {
 
     private void dispatchReduces(long nowNanos) {
         for (ScheduledJob job : jobs.getOrder()) {
-            while (job.isRunnable(nowNanos) && job.ledger.isComplete() && !job.unassignedPartitions.isEmpty()) {
+            while (job.isRunnable(nowNanos) && job.isReadyToReduce() && !job.unassignedPartitions.isEmpty()) {
                 WorkerSession session = findLeastLoaded().orElseThrow();
                 if (!session.hasCapacity()) {
                     return;
@@ -131,6 +131,7 @@ final class TrustedDispatcher {
                                 .setStoreId(store.storeId));
                     }
                 }
+                job.merging.addPieceStores(reduce);
                 session.defineJob(job);
                 session.connection.send(
                         WorkerCommand.newBuilder().setReduce(reduce).build());

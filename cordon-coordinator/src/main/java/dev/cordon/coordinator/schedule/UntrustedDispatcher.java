@@ -344,6 +344,7 @@ final class UntrustedDispatcher {
             message.addJobs(UntrustedJobSlice.newBuilder()
                     .setJobId(part.job.id)
                     .setSliceIndex(task.slice)
+                    .setMinHeldBytes(MergePolicy.getMinHeldBytes(part.job))
                     .setMaxResultBytes(getMaxResultBytes(part.job, task.getLength())));
         }
         return message.build();

@@ -418,7 +418,8 @@ final class PoolState {
                                 job.getFailed() || excluded,
                                 (long) job.getPartialBytes() + job.getResidueBytes() + job.getSerializedSize(),
                                 job.getOversizeBytes(),
-                                TimeUnit.MICROSECONDS.toNanos(job.getCpuMicros())))
+                                TimeUnit.MICROSECONDS.toNanos(job.getCpuMicros()),
+                                job.getLostHoldersList()))
                         .toList()));
     }
 

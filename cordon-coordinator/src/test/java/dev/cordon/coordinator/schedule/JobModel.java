@@ -6,6 +6,7 @@ import java.util.function.IntToDoubleFunction;
  * A simulated job's cost for one block.
  *
  * @param linkBytes the size of the untrusted result for each slice index
+ * @param mergedShare what remains of the results after a merge; zero when they cannot be merged
  */
 record JobModel(
         Kind kind,
@@ -13,7 +14,22 @@ record JobModel(
         double completionSeconds,
         IntToDoubleFunction linkBytes,
         double reduceSeconds,
-        int partitionCount) {
+        int partitionCount,
+        double mergedShare) {
+    JobModel(
+            Kind kind,
+            double mapSeconds,
+            double completionSeconds,
+            IntToDoubleFunction linkBytes,
+            double reduceSeconds,
+            int partitionCount) {
+        this(kind, mapSeconds, completionSeconds, linkBytes, reduceSeconds, partitionCount, 0);
+    }
+
+    JobModel withMergedShare(double share) {
+        return new JobModel(kind, mapSeconds, completionSeconds, linkBytes, reduceSeconds, partitionCount, share);
+    }
+
     enum Kind {
         OFFLOADABLE,
         TRUSTED_ONLY,

@@ -2,6 +2,7 @@ package dev.cordon.coordinator.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.Placement;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,13 +19,22 @@ class PlacementTest {
     private static final JobModel ROLLUP = JobModel.createOffloadable(0.005, 0.0005, 1_000);
     private static final JobModel PER_KEY = JobModel.createOffloadable(0.015, 0.004, 300_000);
     private static final JobModel NO_SAVING = JobModel.createOffloadable(0.015, 0.02, 100_000);
+    private static final JobModel MERGEABLE =
+            JobModel.createOffloadable(0.05, 0.03, 600_000).withMergedShare(0.125);
     private static final List<JobModel> NIGHT = createNight();
 
     @ParameterizedTest
     @ValueSource(doubles = {1e6, 3.6e6, 58e6, 2e9})
     void hybridIsNeverSlowerThanTrustedOnly(double linkBitsPerSecond) {
-        for (List<JobModel> jobs :
-                List.of(List.of(TEXT), List.of(ROLLUP), List.of(PER_KEY), List.of(NO_SAVING), NIGHT)) {
+        for (List<JobModel> jobs : List.of(
+                List.of(TEXT),
+                List.of(ROLLUP),
+                List.of(PER_KEY),
+                List.of(NO_SAVING),
+                NIGHT,
+                List.of(MERGEABLE),
+                List.of(MERGEABLE.withMergedShare(0.99)),
+                Collections.nCopies(20, MERGEABLE))) {
             double trustedOnly = run(jobs, Placement.PLACEMENT_TRUSTED, linkBitsPerSecond, _ -> {});
             double hybrid = run(jobs, Placement.PLACEMENT_AUTO, linkBitsPerSecond, _ -> {});
             assertThat(hybrid).isLessThan(Math.max(trustedOnly * 1.05, trustedOnly + 1));
@@ -51,6 +61,24 @@ class PlacementTest {
         double trustedOnly = run(List.of(changing), Placement.PLACEMENT_TRUSTED, 3.6e6, _ -> {});
         assertThat(run(List.of(changing), Placement.PLACEMENT_AUTO, 3.6e6, _ -> {}))
                 .isLessThan(trustedOnly * 0.7);
+    }
+
+    @Test
+    void mergingShortensANightOfManyKeys() {
+        double unmerged =
+                run(Collections.nCopies(20, MERGEABLE.withMergedShare(0)), Placement.PLACEMENT_AUTO, 2e8, _ -> {});
+        assertThat(run(Collections.nCopies(20, MERGEABLE), Placement.PLACEMENT_AUTO, 2e8, _ -> {}))
+                .isLessThan(unmerged * 0.5);
+    }
+
+    @Test
+    void forcedMergeCrossesEachKeyOnce() {
+        Simulation simulation = new Simulation(1, new Simulation.Setup(2, 1, 3, 8, 58e6, BLOCK_COUNT));
+        long jobId = simulation.addJob(MERGEABLE, Placement.PLACEMENT_UNTRUSTED, 1, "");
+        simulation.runToEnd(10_000);
+        JobReport report = simulation.endedJobs.get(jobId);
+        assertThat(report.getRowsMappedUntrusted()).isEqualTo(BLOCK_COUNT);
+        assertThat((double) report.getLinkBytesToTrusted()).isLessThan(1.05 * 0.125 * 600_000 * BLOCK_COUNT);
     }
 
     @Test

@@ -4,24 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cordon.protocol.job.Placement;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random nights under random faults. {@code -Dcordon.seeds=N} sets the number of seeds. */
 class SchedulerFaultTest {
-    @Test
-    void promisesHoldUnderFaults() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void promisesHoldUnderFaults(boolean merges) {
+        LongAdder rangeCount = new LongAdder();
         LongStream.range(0, Long.getLong("cordon.seeds", 300)).parallel().forEach(seed -> {
             try {
-                runSeed(seed);
+                rangeCount.add(runSeed(seed, merges).pool.merges.readRangeCount);
             } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError("seed " + seed + " failed", e);
             }
         });
+        assertThat(rangeCount.sum() > 0).as("whether merged ranges were read").isEqualTo(merges);
     }
 
-    private static void runSeed(long seed) {
+    private static Simulation runSeed(long seed, boolean merges) {
         RandomGenerator random = new SimulatedClock(~seed).getRandom();
         Simulation simulation = new Simulation(
                 seed,
@@ -38,15 +43,16 @@ class SchedulerFaultTest {
         }
         for (int count = random.nextInt(1, 12); count > 0; count--) {
             double mapSeconds = random.nextDouble(0.01, 0.6);
-            double linkBytes = Math.pow(10, random.nextDouble(2, 5.5));
+            double linkBytes = Math.pow(10, random.nextDouble(2, 5.5) + (merges ? 1 : 0));
             simulation.addJob(
                     new JobModel(
-                            JobModel.Kind.values()[random.nextInt(JobModel.Kind.values().length)],
-                            mapSeconds,
-                            mapSeconds * random.nextDouble(0.02, 1),
-                            _ -> linkBytes,
-                            random.nextDouble(2),
-                            random.nextInt(1, 8)),
+                                    JobModel.Kind.values()[random.nextInt(JobModel.Kind.values().length)],
+                                    mapSeconds,
+                                    mapSeconds * random.nextDouble(0.02, 1),
+                                    _ -> linkBytes,
+                                    random.nextDouble(2),
+                                    random.nextInt(1, 8))
+                            .withMergedShare(merges ? random.nextDouble(0.02, 0.5) : 0),
                     Placement.forNumber(random.nextInt(3)),
                     random.nextDouble(5),
                     "run " + random.nextInt(3));
@@ -54,11 +60,30 @@ class SchedulerFaultTest {
         for (int count = random.nextInt(25); count > 0; count--) {
             simulation.clock.schedule(random.nextDouble(40), () -> injectFault(simulation, random));
         }
+        if (merges) {
+            injectMergeFaults(simulation, random);
+        }
         double makespan = simulation.runToEnd(3000);
         simulation.runUntil(makespan + 60);
         assertThat(simulation.pool.getUnreleasedTaskCount())
                 .as("results left at gateways")
                 .isZero();
+        return simulation;
+    }
+
+    /** Merges are short, so these faults follow the start of a range. */
+    private static void injectMergeFaults(Simulation simulation, RandomGenerator random) {
+        simulation.pool.merges.wrongMergerId = random.nextInt(4) == 0 ? "u0-0" : "";
+        int[] faultCount = {random.nextInt(6)};
+        simulation.pool.merges.onRangeStarted = workerId -> {
+            if (random.nextInt(4) == 0 && faultCount[0]-- > 0) {
+                simulation.clock.schedule(
+                        random.nextDouble(0.5),
+                        random.nextInt(3) == 0
+                                ? () -> simulation.pool.merges.dropPartials(workerId)
+                                : () -> injectFault(simulation, random));
+            }
+        };
     }
 
     private static void injectFault(Simulation simulation, RandomGenerator random) {

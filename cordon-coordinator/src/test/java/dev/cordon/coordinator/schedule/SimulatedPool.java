@@ -3,6 +3,7 @@ package dev.cordon.coordinator.schedule;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.protocol.task.SealedCode;
 import dev.cordon.protocol.task.UntrustedResultReference;
+import dev.cordon.protocol.untrusted.PartialHolder;
 import dev.cordon.protocol.untrusted.UntrustedJobSlice;
 import dev.cordon.protocol.untrusted.UntrustedTask;
 import java.util.ArrayDeque;
@@ -22,6 +23,7 @@ final class SimulatedPool implements UntrustedPool {
     private static final class Group {
         final Deque<UntrustedTask> queue = new ArrayDeque<>();
         final Deque<String> idleWorkerIds = new ArrayDeque<>();
+        final Map<Long, List<PartialHolder>> holdersByUnit = new HashMap<>();
         long backlogBytes;
         boolean lost;
     }
@@ -32,6 +34,7 @@ final class SimulatedPool implements UntrustedPool {
     final Set<Long> disclosedJobIds = new HashSet<>();
 
     final Map<Long, Long> linkBytesByJob = new HashMap<>();
+    final SimulatedMerges merges;
     long taskCount;
 
     private final Simulation simulation;
@@ -48,6 +51,7 @@ final class SimulatedPool implements UntrustedPool {
     SimulatedPool(Simulation simulation, int groupCount, int threadsPerGroup, double linkBytesPerSecond) {
         this.simulation = simulation;
         this.clock = simulation.clock;
+        this.merges = new SimulatedMerges(simulation);
         this.threadsPerGroup = threadsPerGroup;
         this.linkBytesPerSecond = linkBytesPerSecond;
         this.groups = IntStream.range(0, groupCount).mapToObj(this::createGroup).toArray(Group[]::new);
@@ -102,6 +106,10 @@ final class SimulatedPool implements UntrustedPool {
         task.getJobsList().forEach(slice -> disclosedJobIds.add(slice.getJobId()));
         unreleasedTaskIds.add(task.getTaskId());
         Group group = groups[index];
+        if (task.hasMerge()) {
+            group.holdersByUnit.putIfAbsent(
+                    task.getMerge().getUnitId(), task.getMerge().getHoldersList());
+        }
         clock.schedule(DELAY_SECONDS, () -> {
             group.queue.add(task);
             startTasks(group);
@@ -148,12 +156,20 @@ final class SimulatedPool implements UntrustedPool {
     private void runTask(Group group, UntrustedTask task, String workerId) {
         List<JobResult> results = new ArrayList<>();
         for (UntrustedJobSlice slice : task.getJobsList()) {
+            if (task.hasMerge()) {
+                results.add(merges.mergeRange(
+                        task, group.holdersByUnit.get(task.getMerge().getUnitId()), workerId));
+                continue;
+            }
             JobModel model = simulation.getModel(slice.getJobId());
-            long size = (long) model.linkBytes().applyAsDouble(slice.getSliceIndex());
+            long size = merges.holdPartial(task.getTaskId(), slice, workerId);
             boolean oversize = slice.getMaxResultBytes() > 0 && size > slice.getMaxResultBytes();
             results.add(new JobResult(
-                    oversize || simulation.drawTaskFault(), oversize ? 10 : size, oversize ? size : 0, (long)
-                            (model.mapSeconds() * 1e9)));
+                    oversize || simulation.drawTaskFault(),
+                    oversize ? 10 : size,
+                    oversize ? size : 0,
+                    (long) (model.mapSeconds() * 1e9),
+                    List.of()));
         }
         UntrustedResultReference reference = UntrustedResultReference.newBuilder()
                 .setTaskId(task.getTaskId())

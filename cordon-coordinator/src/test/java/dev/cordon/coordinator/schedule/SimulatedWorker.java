@@ -1,14 +1,16 @@
 package dev.cordon.coordinator.schedule;
 
-import com.google.protobuf.ByteString;
+import dev.cordon.protocol.Bitmaps;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.Heartbeat;
+import dev.cordon.protocol.task.HeldPartial;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.JobSlice;
 import dev.cordon.protocol.task.MapFinished;
 import dev.cordon.protocol.task.MapStatistics;
 import dev.cordon.protocol.task.MapTask;
+import dev.cordon.protocol.task.PieceTask;
 import dev.cordon.protocol.task.PlanFinished;
 import dev.cordon.protocol.task.ReduceFinished;
 import dev.cordon.protocol.task.ReduceTask;
@@ -22,13 +24,17 @@ import dev.cordon.protocol.task.WorkerCommand;
 import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.protocol.task.WorkerHello;
 import dev.cordon.protocol.untrusted.MapperTraits;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -38,8 +44,18 @@ import org.roaringbitmap.RoaringBitmap;
 final class SimulatedWorker {
     private static final double NETWORK_SECONDS = 0.0005;
 
-    /** One attempt's output for a slice. */
-    record MappedSlice(int slice, long attemptId, boolean wrong) {}
+    /** One attempt's output for a slice: all of it, or all but its held partial, or one key range of that. */
+    record MappedSlice(
+            int slice,
+            long attemptId,
+            boolean wrong,
+            @Nullable HeldPartial held,
+            int rangeIndex,
+            int rangeCount) {
+        MappedSlice(int slice, long attemptId, boolean wrong, @Nullable HeldPartial held) {
+            this(slice, attemptId, wrong, held, 0, 0);
+        }
+    }
 
     private record Store(long storeId, List<MappedSlice> slices, List<String> untrustedWorkerIds) {}
 
@@ -49,6 +65,8 @@ final class SimulatedWorker {
     private final int threadCount;
     private final Map<Long, JobPlan> plans = new HashMap<>();
     private final Map<Long, Store> stores = new HashMap<>();
+    private final Map<Long, Store> pieceStores = new HashMap<>();
+    private final Set<Long> rejectingJobIds = new HashSet<>();
     private final Deque<WorkerCommand> queue = new ArrayDeque<>();
     private WorkerSession session;
     private int runningCount;
@@ -88,6 +106,7 @@ final class SimulatedWorker {
         WorkerSession closed = session;
         session = null;
         queue.clear();
+        pieceStores.clear();
         runningCount = 0;
         if (closed != null) {
             clock.schedule(NETWORK_SECONDS, () -> simulation.deliver(scheduler -> scheduler.onSessionClosed(closed)));
@@ -118,13 +137,16 @@ final class SimulatedWorker {
         stores.forEach((jobId, store) -> {
             RoaringBitmap coverage = new RoaringBitmap();
             store.slices().forEach(mapped -> coverage.add(mapped.slice()));
-            ByteBuffer serialized = ByteBuffer.allocate(coverage.serializedSizeInBytes());
-            coverage.serialize(serialized);
             hello.addStores(StoreState.newBuilder()
                     .setJobId(jobId)
                     .setStoreId(store.storeId())
                     .setPlan(plans.get(jobId))
-                    .setCoverage(ByteString.copyFrom(serialized.array()))
+                    .setCoverage(Bitmaps.encode(coverage))
+                    .addAllHeldPartials(store.slices().stream()
+                            .map(MappedSlice::held)
+                            .filter(Objects::nonNull)
+                            .toList())
+                    .setRejectedHeldPartial(rejectingJobIds.contains(jobId))
                     .setStatistics(MapStatistics.newBuilder().setRowsMappedTrusted(coverage.getCardinality()))
                     .addAllUntrustedWorkerIds(store.untrustedWorkerIds()));
         });
@@ -168,18 +190,24 @@ final class SimulatedWorker {
                 }
             }
             case PLAN, REDUCE -> queue.addFirst(command);
+            case PIECE -> {
+                openStore(pieceStores, command.getPiece().getTarget());
+                queue.addLast(command);
+            }
             case MAP -> {
-                command.getMap()
-                        .getJobsList()
-                        .forEach(slice -> stores.merge(
-                                slice.getJobId(),
-                                new Store(slice.getStoreId(), new ArrayList<>(), new ArrayList<>()),
-                                (current, created) -> created.storeId() > current.storeId() ? created : current));
+                command.getMap().getJobsList().forEach(slice -> openStore(stores, slice));
                 queue.addLast(command);
             }
             default -> {}
         }
         startTasks();
+    }
+
+    private static void openStore(Map<Long, Store> storesByJob, JobSlice slice) {
+        storesByJob.merge(
+                slice.getJobId(),
+                new Store(slice.getStoreId(), new ArrayList<>(), new ArrayList<>()),
+                (current, created) -> created.storeId() > current.storeId() ? created : current);
     }
 
     private void startTasks() {
@@ -192,17 +220,21 @@ final class SimulatedWorker {
                 runningCount--;
                 WorkerEvent.Builder event = WorkerEvent.newBuilder();
                 send(
-                        command.hasPlan()
-                                ? event.setPlanFinished(plan(command))
-                                : command.hasMap()
-                                        ? event.setMapFinished(map(command.getMap()))
-                                        : event.setReduceFinished(reduce(command.getReduce())));
+                        switch (command.getCommandCase()) {
+                            case PLAN -> event.setPlanFinished(plan(command));
+                            case MAP -> event.setMapFinished(map(command.getMap()));
+                            case PIECE -> event.setMapFinished(addPiece(command.getPiece()));
+                            default -> event.setReduceFinished(reduce(command.getReduce()));
+                        });
                 startTasks();
             });
         }
     }
 
     private double getSeconds(WorkerCommand command) {
+        if (command.hasPiece()) {
+            return simulation.pool.merges.getPieceSeconds(command.getPiece());
+        }
         if (command.hasMap()) {
             return command.getMap().getJobsList().stream()
                     .mapToDouble(slice -> getSeconds(command.getMap(), slice))
@@ -215,8 +247,33 @@ final class SimulatedWorker {
 
     private double getSeconds(MapTask task, JobSlice slice) {
         JobModel model = simulation.getModel(slice.getJobId());
-        return (task.hasUntrustedResult() ? model.completionSeconds() : model.mapSeconds())
+        double completionShare = findHeldPartial(task, slice) == null ? 1 : SimulatedMerges.RESIDUE_SHARE;
+        return (task.hasUntrustedResult() ? model.completionSeconds() * completionShare : model.mapSeconds())
                 + (slice.getVerify() ? model.mapSeconds() : 0);
+    }
+
+    private @Nullable HeldPartial findHeldPartial(MapTask task, JobSlice slice) {
+        return simulation.pool.merges.findReceipt(task.getUntrustedResult().getTaskId(), slice.getJobId());
+    }
+
+    private MapFinished addPiece(PieceTask task) {
+        Store store = pieceStores.get(task.getTarget().getJobId());
+        SliceOutcome.Builder outcome = SliceOutcome.newBuilder();
+        if (store == null || store.storeId() != task.getTarget().getStoreId()) {
+            outcome.setFailure(createFailure(FailureKind.FAILURE_KIND_STORE_LOST));
+        } else if (simulation.drawTaskFault()) {
+            outcome.setFailure(createFailure(FailureKind.FAILURE_KIND_TRANSIENT));
+        } else if (task.hasRecomputation()) {
+            store.slices().add(new MappedSlice(task.getRecomputation().getSliceIndex(), 0, false, null, 0, 1));
+        } else if (simulation.pool.hasResult(task.getRange().getResult().getTaskId())) {
+            outcome.setRangeChecksum(simulation.pool.merges.readRange(task.getRange(), store.slices()));
+        } else {
+            outcome.setFailure(createFailure(FailureKind.FAILURE_KIND_RESULT_UNUSABLE));
+        }
+        return MapFinished.newBuilder()
+                .setTaskId(task.getTaskId())
+                .addOutcomes(outcome)
+                .build();
     }
 
     private PlanFinished plan(WorkerCommand command) {
@@ -245,6 +302,7 @@ final class SimulatedWorker {
         for (JobSlice slice : task.getJobsList()) {
             JobModel model = simulation.getModel(slice.getJobId());
             Store store = stores.get(slice.getJobId());
+            HeldPartial held = findHeldPartial(task, slice);
             SliceOutcome.Builder outcome = SliceOutcome.newBuilder()
                     .setVerificationCpuNanos(slice.getVerify() ? (long) (model.mapSeconds() * 1e9) : 0)
                     .setStatistics(MapStatistics.newBuilder()
@@ -262,6 +320,10 @@ final class SimulatedWorker {
             } else if (offloaded
                     && model.kind() == JobModel.Kind.BREAKS_ASSUMPTIONS
                     && slice.getSliceIndex() % 3 == 0) {
+                if (held != null) {
+                    outcome.setRejectedHeldPartial(true);
+                    rejectingJobIds.add(slice.getJobId());
+                }
                 outcome.setFailure(createFailure(FailureKind.FAILURE_KIND_RESULT_UNUSABLE));
             } else if (wrong && slice.getVerify()) {
                 outcome.setFailure(createFailure(FailureKind.FAILURE_KIND_MISMATCH));
@@ -270,7 +332,10 @@ final class SimulatedWorker {
                     && slice.getSliceIndex() == simulation.blockCount - 1) {
                 outcome.setFailure(createFailure(FailureKind.FAILURE_KIND_COMBINER_REJECTED));
             } else {
-                store.slices().add(new MappedSlice(slice.getSliceIndex(), task.getTaskId(), wrong));
+                store.slices().add(new MappedSlice(slice.getSliceIndex(), task.getTaskId(), wrong, held));
+                if (held != null) {
+                    outcome.setHeldPartial(held);
+                }
                 if (offloaded) {
                     store.untrustedWorkerIds().add(untrustedWorkerId);
                 }
@@ -301,8 +366,10 @@ final class SimulatedWorker {
     }
 
     private Store findStore(StoreReference reference) {
-        Store store = stores.get(reference.getJobId());
-        return store != null && store.storeId() == reference.getStoreId() ? store : null;
+        return Stream.of(stores.get(reference.getJobId()), pieceStores.get(reference.getJobId()))
+                .filter(store -> store != null && store.storeId() == reference.getStoreId())
+                .findAny()
+                .orElse(null);
     }
 
     private static TaskFailure.Builder createFailure(FailureKind kind) {

@@ -176,7 +176,12 @@ final class Simulation implements JobCatalog {
                 .map(file -> outputsByVersion.get(file.getVersion()))
                 .toList();
         for (List<MappedSlice> merged : partitions) {
-            assertThat(merged.stream().mapToInt(MappedSlice::slice).sorted().toArray())
+            SimulatedMerges.checkCoverage(merged);
+            assertThat(merged.stream()
+                            .filter(mapped -> mapped.rangeCount() == 0)
+                            .mapToInt(MappedSlice::slice)
+                            .sorted()
+                            .toArray())
                     .as("P2: each slice is counted once")
                     .isEqualTo(IntStream.range(0, blockCount).toArray());
             assertThat(merged).as("P2: no wrong result is counted").noneMatch(MappedSlice::wrong);

@@ -15,5 +15,8 @@ public final class LinkLimits {
 
     public static final int MAX_BLOCK_IDS_PER_MESSAGE = 2048;
 
+    /** The partials in one unit of a merge. */
+    public static final int MAX_HELD_PARTIALS = 1 << 16;
+
     private LinkLimits() {}
 }

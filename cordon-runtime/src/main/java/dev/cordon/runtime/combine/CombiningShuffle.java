@@ -2,11 +2,11 @@ package dev.cordon.runtime.combine;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.reducer.Combiner;
+import dev.cordon.analysis.reducer.CombinerLayout;
 import dev.cordon.analysis.reducer.LoopRewriter;
 import dev.cordon.analysis.reducer.ReducerAnalysis;
 import dev.cordon.analysis.reducer.ReducerAnalyzer;
@@ -30,7 +30,6 @@ import dev.cordon.runtime.shuffle.MergedRecords;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +37,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.Reducer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries the states of a derived combiner. Partials of different slices can also be merged by key range, which needs
@@ -131,47 +131,14 @@ public final class CombiningShuffle implements Shuffle {
         return summary;
     }
 
-    /**
-     * Merges decoded partials of different slices and the same key range, and splits that range into {@code
-     * splitCount} parts. Part {@code i} of range {@code r} of {@code n} is range {@code r * splitCount + i} of {@code n
-     * * splitCount}. The merge happens in memory, and each part must hold at most 2^21 keys and values, and 32 MiB.
-     */
-    public List<ByteString> mergePartials(Iterable<Partial> partials, int splitCount) {
-        CombinerTable table = new CombinerTable(program);
-        List<Integer> sliceIndexes = new ArrayList<>();
-        Coverage first = ((Summary) partials.iterator().next()).coverage();
-        for (Partial partial : partials) {
-            Coverage coverage = ((Summary) partial).coverage();
-            if (coverage.rangeIndex() != first.rangeIndex() || coverage.rangeCount() != first.rangeCount()) {
-                throw new IllegalArgumentException("The partials have different key ranges");
-            }
-            sliceIndexes.addAll(coverage.sliceIndexes());
-            table.addSummary((Summary) partial);
-        }
-        sliceIndexes.sort(null);
-        int rangeCount = Math.multiplyExact(first.rangeCount(), splitCount);
-        int[] keyIds = sortKeys(table);
-        int[] parts = new int[keyIds.length];
-        EntryRef key = new EntryRef();
-        Arrays.setAll(parts, id -> findRange(table.keys.getEntry(id, key), rangeCount) % splitCount);
-        return IntStream.range(0, splitCount)
-                .mapToObj(part -> codec.encode(
-                        table,
-                        Arrays.stream(keyIds).filter(id -> parts[id] == part).toArray(),
-                        new Coverage(sliceIndexes, first.rangeIndex() * splitCount + part, rangeCount),
-                        part == 0 ? table.getRecordCount() : 0))
-                .toList();
+    /** Returns null for a combiner that keeps distinct values: one hot key's state could then exceed any key range. */
+    public @Nullable PartialMerger findMerger() {
+        return program.layout.distinct() == CombinerLayout.Distinct.NONE
+                ? new PartialMerger(this, program, codec)
+                : null;
     }
 
-    private int findRange(EntryRef key, int rangeCount) {
-        int hash = (program.keyKind.hasSymbols()
-                        ? Hashing.murmur3_32_fixed().hashBytes(key.bytes, key.offset, key.length)
-                        : Hashing.murmur3_32_fixed().hashLong(key.value))
-                .asInt();
-        return (int) (Integer.toUnsignedLong(hash) * rangeCount >>> Integer.SIZE);
-    }
-
-    private int[] sortKeys(CombinerTable table) {
+    int[] sortKeys(CombinerTable table) {
         int[] keyIds = table.listKeyIds();
         IdSorter.sortNaturally(table.keys, program.keyKind.hasSymbols() ? EntryKind.TEXT : program.keyKind, keyIds);
         return keyIds;

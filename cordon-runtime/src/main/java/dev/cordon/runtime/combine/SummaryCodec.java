@@ -27,7 +27,7 @@ import java.util.function.IntToLongFunction;
  *
  * <pre>
  * payload   = sliceCount SLICES rangeIndex rangeCount recordCount keyCount keys SUM* rowCount rows
- * keys      = ENTRIES                                        in ascending order, for a fixed-width kind
+ * keys      = ENTRIES                                        for a fixed-width kind
  *           | SHARED_LENGTHS LENGTHS suffixByte*             each symbol shares a prefix with the previous one
  * rows      = KEY_INDEXES values REPEAT_COUNTS positions?    positions only where the layout keeps them
  * values    = ENTRIES | the symbol column of PartialCodec
@@ -42,8 +42,8 @@ record SummaryCodec(CombinerProgram program) {
     private static final int MAX_COUNT = PartialCodec.MAX_EMISSION_COUNT;
 
     /**
-     * Encodes the given keys of a table, which are in natural order. Throws {@link IllegalArgumentException} for more
-     * than {@link #decode} accepts.
+     * Encodes the given keys of a table, which must be all of them if it keeps distinct values. Keys in natural order
+     * take the least space. Throws {@link IllegalArgumentException} for more than {@link #decode} accepts.
      */
     ByteString encode(CombinerTable table, int[] keyIds, Coverage coverage, long recordCount) {
         OutputBuffer payload = new OutputBuffer();
@@ -113,19 +113,22 @@ record SummaryCodec(CombinerProgram program) {
             payload.writeVarint(0);
             return 0;
         }
-        int[] successorIndexes = new int[table.keys.getSize()];
-        for (int index = 0; index < keyIds.length; index++) {
-            successorIndexes[keyIds[index]] = index + 1;
+        int[] indexes = new int[table.keepsDistinctValues() ? table.keys.getSize() : 0];
+        for (int index = 0; index < indexes.length; index++) {
+            indexes[keyIds[index]] = index;
         }
+        int[] cursor = new int[1];
         EmissionBatch rows = new EmissionBatch();
         // A key entry holds the repeat count above the key's index, until both are written.
         table.forEachRow(keyIds, (keyId, value, position, repeatCount) -> {
-            if (successorIndexes[keyId] > 0) {
-                long entry = program.valueKind.hasSymbols()
-                        ? rows.getValues().addSymbol(value.bytes, value.offset, value.length)
-                        : value.value;
-                rows.add(position, repeatCount * MAX_COUNT + (successorIndexes[keyId] - 1), entry);
+            // Best values come in the order of keyIds, which may be a small part of the table.
+            while (indexes.length == 0 && keyIds[cursor[0]] != keyId) {
+                cursor[0]++;
             }
+            long entry = program.valueKind.hasSymbols()
+                    ? rows.getValues().addSymbol(value.bytes, value.offset, value.length)
+                    : value.value;
+            rows.add(position, repeatCount * MAX_COUNT + (indexes.length == 0 ? cursor[0] : indexes[keyId]), entry);
         });
         int count = rows.getSize();
         long[] packed = rows.getKeys().getEntries();

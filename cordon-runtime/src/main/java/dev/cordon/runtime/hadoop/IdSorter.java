@@ -178,7 +178,7 @@ public final class IdSorter {
     }
 
     /** Returns the first eight of {@code length} bytes as a big-endian number, padded with zeros. */
-    static long readWord(byte[] bytes, int offset, int length) {
+    public static long readWord(byte[] bytes, int offset, int length) {
         if (length <= 0) {
             return 0;
         }

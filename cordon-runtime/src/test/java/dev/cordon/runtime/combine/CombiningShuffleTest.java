@@ -139,47 +139,64 @@ class CombiningShuffleTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"ArraySums", "FirstAndLast", "Tokenizer", "IgnoresValues"})
-    void mergesPartialsByKeyRangeWithoutTheReducer(String name) throws Exception {
+    @ValueSource(strings = {"ArraySums", "FirstAndLast", "ArgmaxFirst", "LatestText", "IgnoresValues"})
+    void mergesHeldPartialsByKeyRangeWithoutTheReducer(String name) throws Exception {
         LoadedJob job = createJob(name);
         var analysis = (ReducerAnalysis.Decomposed) ReducerAnalyzer.analyze(code, job.configuration());
         JobCode shipped = JobCode.fromUntrustedCode(
                 UntrustedCode.newBuilder().addClasses(analysis.classFile()).build());
         CombiningShuffle untrusted =
                 CombiningShuffle.create(new LoadedJob(shipped, job.configuration(), job.mapperTraits()));
-        List<List<Integer>> workers = List.of(List.of(0, 3, 4, 7), List.of(1, 2, 5, 6));
-        List<List<ByteString>> splitPartials = new ArrayList<>();
-        for (List<Integer> slices : workers) {
-            List<Shuffle.Partial> partials = new ArrayList<>();
-            for (int slice : slices) {
-                partials.add(untrusted.decodePartial(
-                        slice, untrusted.encodePartial(slice, generateSlice(job, slice, 300, 100))));
+        Path spills = directory.resolve("held-" + name);
+        List<List<Long>> taskIds = List.of(List.of(0L, 3L, 4L, 7L), List.of(1L, 2L, 5L, 6L));
+        List<HeldPartials> holders = new ArrayList<>();
+        long checksumBalance = 0;
+        for (List<Long> held : taskIds) {
+            holders.add(new HeldPartials(untrusted.findMerger(), new SpillSpace(spills, 1 << 10)));
+            for (long taskId : held) {
+                ByteString partial = untrusted.encodePartial((int) taskId, generateSlice(job, (int) taskId, 300, 100));
+                PartialReceipt receipt = holders.getLast().addPartial(taskId, (int) taskId, partial);
+                assertThat(PartialReceipt.decode(receipt.encode())).isEqualTo(receipt);
+                checksumBalance += receipt.checksum();
             }
-            splitPartials.add(untrusted.mergePartials(partials, 3));
         }
+        assertThatThrownBy(() -> holders.getFirst().readFragments(1, List.of(0L, 1L), 0, 3))
+                .hasMessageContaining("not held");
         CombiningShuffle trusted = CombiningShuffle.create(job);
+        PartialMerger merger = trusted.findMerger();
         SpillSpace spillSpace = new SpillSpace(directory.resolve("merged"), 1 << 28);
         try (Shuffle.MapOutputBuffer buffer = trusted.createBuffer(spillSpace)) {
             int keyCount = 0;
             for (int range = 0; range < 3; range++) {
-                List<Shuffle.Partial> parts = new ArrayList<>();
-                for (int worker = 0; worker < workers.size(); worker++) {
-                    parts.add(untrusted.decodePartial(
-                            new Coverage(workers.get(worker), range, 3),
-                            splitPartials.get(worker).get(range)));
+                List<ByteString> fragments = new ArrayList<>();
+                for (int holder = 0; holder < holders.size(); holder++) {
+                    fragments.addAll(holders.get(holder).readFragments(2, taskIds.get(holder), range, 3));
                 }
-                Shuffle.Partial merged = trusted.decodePartial(
-                        new Coverage(IntStream.range(0, SLICE_COUNT).boxed().toList(), range, 3),
-                        untrusted.mergePartials(parts, 1).getFirst());
+                Coverage coverage =
+                        new Coverage(IntStream.range(0, SLICE_COUNT).boxed().toList(), range, 3);
+                Shuffle.Partial merged =
+                        merger.decodePartial(coverage, holders.getFirst().mergeFragments(fragments, range, 3));
                 keyCount += ((Summary) merged).keyCount();
+                checksumBalance -= merger.computeChecksum(merged);
                 buffer.addPartial(0, merged, new EmissionBatch());
-                assertThatThrownBy(() -> untrusted.mergePartials(List.of(merged, parts.getFirst()), 1))
+
+                ByteString incomplete =
+                        holders.getFirst().mergeFragments(fragments.subList(1, fragments.size()), range, 3);
+                assertThatThrownBy(() -> merger.decodePartial(coverage, incomplete))
+                        .hasMessageContaining("coverage");
+                assertThatThrownBy(() -> merger.decodePartial(coverage, ByteString.EMPTY))
+                        .hasMessageContaining("missing");
+                fragments.add(fragments.getFirst());
+                assertThatThrownBy(() -> holders.getFirst().mergeFragments(fragments, coverage.rangeIndex(), 3))
                         .hasMessageContaining("distinct");
             }
+            assertThat(spills).exists();
             assertThat(keyCount).isEqualTo(100);
+            assertThat(checksumBalance).isZero();
             assertThat(ShuffleDriver.reduce(job, trusted, List.of(buffer), spillSpace))
                     .isEqualTo(reduceInOrder(job, 300, 100));
         }
+        holders.forEach(HeldPartials::close);
     }
 
     @ParameterizedTest

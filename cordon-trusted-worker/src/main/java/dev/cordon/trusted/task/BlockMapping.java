@@ -1,16 +1,12 @@
 package dev.cordon.trusted.task;
 
 import com.google.common.base.Suppliers;
-import com.google.protobuf.ByteString;
 import dev.cordon.format.OriginalView;
-import dev.cordon.protocol.gateway.FetchResultRequest;
-import dev.cordon.protocol.gateway.ResultServiceGrpc;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.MapFinished;
 import dev.cordon.protocol.task.MapStatistics;
 import dev.cordon.protocol.task.MapTask;
 import dev.cordon.protocol.task.TaskFailure;
-import dev.cordon.protocol.task.UntrustedResultReference;
 import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.UntrustedTaskResult;
@@ -20,18 +16,13 @@ import dev.cordon.runtime.BlockMapper.MapSummary;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.JobRuntime;
 import dev.cordon.runtime.Shuffle;
-import dev.cordon.runtime.UnusableResultException;
-import io.grpc.StatusRuntimeException;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Maps one block, or completes its untrusted result, for several jobs that share its decoding. */
 final class BlockMapping extends Task {
-    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
     private static final ThreadLocal<EmissionBatch> BATCH = ThreadLocal.withInitial(EmissionBatch::new);
 
     private final TaskServices services;
@@ -66,7 +57,7 @@ final class BlockMapping extends Task {
             }
         }
         if (message.hasUntrustedResult()) {
-            untrustedResult = fetchResult(message.getUntrustedResult());
+            untrustedResult = UntrustedResults.fetchResult(services, message.getUntrustedResult());
         }
     }
 
@@ -105,22 +96,6 @@ final class BlockMapping extends Task {
         return WorkerEvent.newBuilder().setMapFinished(finished).build();
     }
 
-    private UntrustedTaskResult fetchResult(UntrustedResultReference reference) {
-        try {
-            List<ByteString> chunks = new ArrayList<>();
-            ResultServiceGrpc.newBlockingStub(services.transport().getChannel(reference.getGatewayId()))
-                    .withDeadlineAfter(FETCH_TIMEOUT)
-                    .fetchResult(FetchResultRequest.newBuilder()
-                            .setTaskId(reference.getTaskId())
-                            .build())
-                    .forEachRemaining(chunk -> chunks.add(chunk.getData()));
-            return UntrustedTaskResult.parseFrom(ByteString.copyFrom(chunks));
-        } catch (IOException | StatusRuntimeException e) {
-            throw new TaskException(
-                    FailureKind.FAILURE_KIND_RESULT_UNUSABLE, "Cannot fetch the untrusted result: " + e.getMessage());
-        }
-    }
-
     private void runSlice(SliceWriter writer, OpenBlock block, long sharedNanos) {
         long startNanos = readThreadCpuNanos();
         verificationCpuNanos = 0;
@@ -150,14 +125,25 @@ final class BlockMapping extends Task {
         Shuffle.Partial partial = null;
         MapSummary summary;
         if (untrustedResult != null) {
-            SanitizedMapResult result =
-                    selectResult(untrustedResult, writer.getSlice().getResultIndex());
-            partial = runtime.getShuffle().decodePartial(sliceIndex, result.getPartial());
+            SanitizedMapResult result = UntrustedResults.selectResult(
+                    untrustedResult, writer.getSlice().getResultIndex());
+            HeldResult held = HeldResult.find(runtime, sliceIndex, result);
+            if (held != null) {
+                writer.expectHeldPartial();
+            } else {
+                partial = runtime.getShuffle().decodePartial(sliceIndex, result.getPartial());
+            }
             BlockMapper mapper = runtime.acquireMapper();
             summary = mapper.completeSanitized(block.view(), location, result.getResidue(), batch);
             runtime.releaseMapper(mapper);
             if (writer.getSlice().getVerify()) {
-                verifySlice(job, block, location, sliceIndex, partial, summary);
+                long startNanos = readThreadCpuNanos();
+                Shuffle.Partial claimed = held != null ? held.reproducePartial(block.view()) : partial;
+                verifySlice(job, block, location, sliceIndex, claimed, summary);
+                verificationCpuNanos = readThreadCpuNanos() - startNanos;
+            }
+            if (held != null) {
+                writer.addHeldPartial(held.describe(message.getUntrustedResult()));
             }
         } else if (writer.getJob().getPlan().getRewriteMapper()) {
             BlockMapper mapper = runtime.acquireMapper();
@@ -178,32 +164,23 @@ final class BlockMapping extends Task {
         return summary;
     }
 
-    private static SanitizedMapResult selectResult(UntrustedTaskResult results, int index)
-            throws UnusableResultException {
-        if (index >= results.getResultsCount() || results.getResults(index).getFailed()) {
-            throw new UnusableResultException("The untrusted worker has no result for the job");
-        }
-        return results.getResults(index);
-    }
-
     private void verifySlice(
             JobResources job,
             OpenBlock block,
             BlockContext location,
             int sliceIndex,
-            Shuffle.Partial partial,
+            Shuffle.@Nullable Partial partial,
             MapSummary summary)
             throws Exception {
-        long startNanos = readThreadCpuNanos();
         EmissionBatch expected = new EmissionBatch();
         MapSummary expectedSummary =
                 job.mapUnmodified(block.bytes().get(), block.view()::getColumnNames, location, expected);
-        if (!expectedSummary.counters().hasSameValues(summary.counters())
+        if (partial == null
+                || !expectedSummary.counters().hasSameValues(summary.counters())
                 || !job.getRuntime().getShuffle().matches(sliceIndex, partial, BATCH.get(), expected)) {
             throw new TaskException(
                     FailureKind.FAILURE_KIND_MISMATCH,
                     "The untrusted result of slice " + sliceIndex + " differs from that of the unmodified classes");
         }
-        verificationCpuNanos = readThreadCpuNanos() - startNanos;
     }
 }

@@ -1,5 +1,6 @@
 package dev.cordon.trusted.task;
 
+import dev.cordon.protocol.Bitmaps;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.FetchMapOutputRequest;
@@ -9,7 +10,6 @@ import dev.cordon.protocol.task.StoreReference;
 import dev.cordon.runtime.hadoop.TaskCounters;
 import dev.cordon.runtime.shuffle.ByteLog;
 import io.grpc.Context;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +45,7 @@ final class FetchedPartition implements AutoCloseable {
     /** Fails with STORE_LOST unless the stores' coverage holds each slice exactly once. */
     void fetchStores(ReduceTask message, Task task) throws IOException {
         RoaringBitmap covered = new RoaringBitmap();
+        MergeCoverageCheck merge = new MergeCoverageCheck();
         List<StoreReference> lostStores = new ArrayList<>();
         for (StoreFetch fetch : runFetches(message, task)) {
             StoreReference store = fetch.getStore();
@@ -53,14 +54,14 @@ final class FetchedPartition implements AutoCloseable {
                 lostStores.add(store);
                 continue;
             }
-            RoaringBitmap coverage = new RoaringBitmap();
-            coverage.deserialize(new DataInputStream(summary.getCoverage().newInput()));
+            RoaringBitmap coverage = Bitmaps.decode(summary.getCoverage());
             if (RoaringBitmap.intersects(covered, coverage)) {
                 lostStores.add(store);
                 continue;
             }
             covered.or(coverage);
             ranges.add(fetch.getData());
+            merge.add(summary.getMerge());
             CounterValues.addAll(counters, CounterValues.fromMessages(summary.getCountersList()));
             files.addAll(summary.getFilesList());
             cpuNanos += summary.getCpuNanos();
@@ -72,6 +73,10 @@ final class FetchedPartition implements AutoCloseable {
             throw TaskException.forLostStores(
                     "The stores hold " + covered.getCardinality() + " of " + message.getSliceCount() + " slices",
                     message.getStoresList());
+        }
+        if (!merge.isExact()) {
+            throw TaskException.forLostStores(
+                    "The stores do not supply each held partial exactly once", message.getStoresList());
         }
     }
 

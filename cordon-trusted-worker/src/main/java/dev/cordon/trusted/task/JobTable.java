@@ -59,6 +59,7 @@ final class JobTable {
         definedInSession.clear();
         List<StoreState> states = new ArrayList<>();
         for (Map.Entry<Long, WorkerJob> entry : jobs.entrySet()) {
+            entry.getValue().dropPieces();
             Store store = entry.getValue().findStore();
             StoreState.Builder state = store == null ? null : store.settle();
             if (state == null) {

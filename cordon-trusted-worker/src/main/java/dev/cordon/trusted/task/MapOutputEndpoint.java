@@ -38,7 +38,7 @@ final class MapOutputEndpoint extends MapOutputServiceGrpc.MapOutputServiceImplB
         StoreReference reference = request.getStore();
         try {
             WorkerJob job = jobs.findJob(reference.getJobId());
-            Store store = job == null ? null : job.findStore();
+            Store store = job == null ? null : job.findStore(reference.getStoreId());
             if (job == null || store == null || !store.getReference().equals(reference)) {
                 throw TaskException.forLostStores(
                         "Worker " + reference.getWorkerId() + " lacks store " + reference.getStoreId(),

@@ -1,6 +1,7 @@
 package dev.cordon.trusted.task;
 
 import dev.cordon.protocol.task.FailureKind;
+import dev.cordon.protocol.task.HeldPartial;
 import dev.cordon.protocol.task.JobSlice;
 import dev.cordon.protocol.task.SliceOutcome;
 import dev.cordon.runtime.Shuffle;
@@ -14,6 +15,7 @@ final class SliceWriter {
     private final JobSlice slice;
     private final @Nullable WorkerJob job;
     private @Nullable Store store;
+    private final SliceOutcome.Builder mergeFields = SliceOutcome.newBuilder();
     private boolean opened;
     private @Nullable SliceOutcome outcome;
 
@@ -38,7 +40,7 @@ final class SliceWriter {
     /** Returns whether the slice has to be mapped; it is not when it has failed, or when the store holds it. */
     synchronized boolean begin() {
         if (outcome == null) {
-            store = getJob().openStore(slice.getStoreId());
+            store = getJob().openStore(slice);
             if (store.holdsSlice(slice.getSliceIndex())) {
                 outcome = SliceOutcome.getDefaultInstance();
             }
@@ -53,10 +55,31 @@ final class SliceWriter {
         return buffer;
     }
 
+    /** Opens the slice, as {@link #openBuffer} does. */
+    synchronized MergeLog openMergeLog() {
+        openSlice();
+        return Objects.requireNonNull(store).getMergeLog();
+    }
+
+    /** Says that the untrusted pool holds the slice's partial, which any failure from now on rejects. */
+    synchronized void expectHeldPartial() {
+        mergeFields.setRejectedHeldPartial(true);
+    }
+
+    synchronized void addHeldPartial(HeldPartial held) {
+        openMergeLog().addHeldPartial(held);
+        mergeFields.setHeldPartial(held);
+    }
+
+    synchronized void setRangeChecksum(long checksum) {
+        mergeFields.setRangeChecksum(checksum);
+    }
+
     synchronized void commit(Store.SliceResult result, long verificationCpuNanos) {
         openSlice();
         Objects.requireNonNull(store).commitSlice(slice.getSliceIndex(), result);
-        outcome = SliceOutcome.newBuilder()
+        outcome = mergeFields
+                .clearRejectedHeldPartial()
                 .setStatistics(result.statistics())
                 .setVerificationCpuNanos(verificationCpuNanos)
                 .build();
@@ -66,7 +89,13 @@ final class SliceWriter {
     synchronized void fail(Throwable error) {
         if (outcome == null) {
             TaskException classified = TaskException.classify(error, FailureKind.FAILURE_KIND_TRANSIENT);
+            boolean rejects = mergeFields.getRejectedHeldPartial()
+                    && classified.getFailure().getKind() != FailureKind.FAILURE_KIND_TRANSIENT;
+            if (rejects) {
+                Objects.requireNonNull(store).getMergeLog().recordRejection();
+            }
             outcome = SliceOutcome.newBuilder()
+                    .setRejectedHeldPartial(rejects)
                     .setFailure(
                             (opened ? Objects.requireNonNull(store).abortSlice(classified) : classified).getFailure())
                     .build();

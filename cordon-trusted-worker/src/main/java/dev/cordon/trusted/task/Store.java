@@ -1,6 +1,6 @@
 package dev.cordon.trusted.task;
 
-import com.google.protobuf.ByteString;
+import dev.cordon.protocol.Bitmaps;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.MapOutputSummary;
@@ -12,7 +12,6 @@ import dev.cordon.runtime.SpillSpace;
 import dev.cordon.runtime.hadoop.TaskCounters;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +40,7 @@ final class Store {
     private final List<FileEntry> files = new ArrayList<>();
     private final Set<String> untrustedWorkerIds = new TreeSet<>();
     private final MapStatistics.Builder statistics = MapStatistics.newBuilder();
+    private final MergeLog mergeLog = new MergeLog();
     private Shuffle.@Nullable MapOutputBuffer buffer;
     private long openedSliceCount;
     private boolean discarded;
@@ -56,6 +56,10 @@ final class Store {
 
     StoreReference getReference() {
         return reference;
+    }
+
+    MergeLog getMergeLog() {
+        return mergeLog;
     }
 
     synchronized boolean holdsSlice(int sliceIndex) {
@@ -126,7 +130,7 @@ final class Store {
         synchronized (this) {
             expectedOpenedSliceCount = waitForOpenSlices() ? openedSliceCount : -1;
             throwIfChanged(expectedOpenedSliceCount);
-            summary.setCoverage(serializeCoverage());
+            summary.setCoverage(Bitmaps.encode(coverage)).setMerge(mergeLog.describeCoverage());
             if (partition == 0) {
                 summary.addAllCounters(CounterValues.toMessages(counters)).addAllFiles(files);
             }
@@ -143,10 +147,10 @@ final class Store {
         if (!waitForOpenSlices() || discarded) {
             return null;
         }
-        return StoreState.newBuilder()
+        return mergeLog.describeState()
                 .setJobId(reference.getJobId())
                 .setStoreId(reference.getStoreId())
-                .setCoverage(serializeCoverage())
+                .setCoverage(Bitmaps.encode(coverage))
                 .setStatistics(statistics)
                 .addAllUntrustedWorkerIds(untrustedWorkerIds);
     }
@@ -181,13 +185,6 @@ final class Store {
         if (openedSliceCount != expectedOpenedSliceCount) {
             throw new TaskException(FailureKind.FAILURE_KIND_TRANSIENT, "The store is being written");
         }
-    }
-
-    private ByteString serializeCoverage() {
-        coverage.runOptimize();
-        ByteBuffer bytes = ByteBuffer.allocate(coverage.serializedSizeInBytes());
-        coverage.serialize(bytes);
-        return ByteString.copyFrom(bytes.array());
     }
 
     private void throwIfDiscarded() {

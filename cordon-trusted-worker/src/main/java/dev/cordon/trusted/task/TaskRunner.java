@@ -136,6 +136,7 @@ public final class TaskRunner implements AutoCloseable {
                                 ? new BlockMapping(services, command.getMap(), jobs)
                                 : new SplitMapping(services, command.getMap(), jobs),
                         session::send);
+            case PIECE -> queue.submit(new PieceMapping(services, command.getPiece(), jobs), session::send);
             case REDUCE -> queue.submit(new Reduction(services, command.getReduce(), jobs, mapOutput), session::send);
             case CANCEL_REDUCE_TASK_ID ->
                 queue.cancelTasks(task -> task instanceof Reduction reduction

@@ -3,30 +3,31 @@ package dev.cordon.trusted.task;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.task.JobDefinition;
 import dev.cordon.protocol.task.JobPlan;
-import dev.cordon.protocol.task.StoreReference;
+import dev.cordon.protocol.task.JobSlice;
 import java.io.OutputStream;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** One job under one plan: its resources, its running attempts and its store. Thread-safe. */
+/** One job under one plan: its resources, its running attempts and its stores. Thread-safe. */
 final class WorkerJob {
     private final TaskServices services;
     private final JobDefinition definition;
     private final JobLogs.JobLogStream log;
+    private final StoreSlot slices;
+    private final StoreSlot pieces;
     private final Set<Attempt> attempts = ConcurrentHashMap.newKeySet();
     /** Held during downloads, for which {@link #release} must not wait. */
     private final Object loadLock = new Object();
 
     private volatile @Nullable JobResources resources;
     private volatile boolean released;
-    private @Nullable Store store;
-    private long lowestNewStoreId = Long.MIN_VALUE;
 
     WorkerJob(TaskServices services, JobDefinition definition) {
         this.services = services;
         this.definition = definition;
+        slices = new StoreSlot(services, definition.getJobId());
+        pieces = new StoreSlot(services, definition.getJobId());
         log = services.logs().openLog(definition.getJobId());
     }
 
@@ -61,36 +62,30 @@ final class WorkerJob {
         }
     }
 
-    /** Returns the store with {@code storeId}, which replaces any older one. */
-    synchronized Store openStore(long storeId) {
+    /** Returns the store that {@code target} names, which replaces any older one of its kind. */
+    synchronized Store openStore(JobSlice target) {
         throwIfReleased();
-        if (store != null && store.getReference().getStoreId() == storeId) {
-            return store;
-        }
-        StoreReference reference = StoreReference.newBuilder()
-                .setJobId(definition.getJobId())
-                .setWorkerId(services.workerId())
-                .setStoreId(storeId)
-                .build();
-        if (storeId < lowestNewStoreId) {
-            throw TaskException.forLostStores("Store " + storeId + " was dropped", List.of(reference));
-        }
-        dropStore(storeId - 1);
-        lowestNewStoreId = storeId + 1;
-        store = new Store(reference, services.spillSpace());
-        return store;
+        return (target.getIsPiece() ? pieces : slices).openStore(target.getStoreId());
     }
 
+    /** The store of the job's slices. */
     synchronized @Nullable Store findStore() {
-        return store;
+        return slices.findStore();
     }
 
-    /** Drops the stores up to {@code storeId}, also those that a queued task has not yet created. */
+    synchronized @Nullable Store findStore(long storeId) {
+        return pieces.holdsStore(storeId) ? pieces.findStore() : slices.findStore();
+    }
+
     synchronized void dropStore(long storeId) {
-        lowestNewStoreId = Math.max(lowestNewStoreId, storeId + 1);
-        if (store != null && store.getReference().getStoreId() <= storeId) {
-            store.discard();
-            store = null;
+        slices.dropStore(storeId);
+    }
+
+    /** Pieces are of no use after their merge was cancelled, as it is when a session ends. */
+    synchronized void dropPieces() {
+        Store store = pieces.findStore();
+        if (store != null) {
+            pieces.dropStore(store.getReference().getStoreId());
         }
     }
 
@@ -113,6 +108,7 @@ final class WorkerJob {
         released = true;
         attempts.forEach(attempt -> attempt.abort(TaskException.forCancellation()));
         dropStore(Long.MAX_VALUE - 1);
+        dropPieces();
         JobResources loaded = resources;
         if (loaded != null) {
             loaded.close();

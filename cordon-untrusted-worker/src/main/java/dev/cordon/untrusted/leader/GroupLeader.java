@@ -58,6 +58,7 @@ final class GroupLeader implements EpochFence.Session {
     private final TaskDispatcher dispatcher;
     private final ReplicaPlanner replicas;
     private final ResultQueue results = new ResultQueue();
+    private final MergeUnits units = new MergeUnits();
     private final CodeDecoder decoder = new CodeDecoder();
     private final Map<Long, UntrustedCode> codeByJob = new HashMap<>();
     private final Map<Integer, MemberConnection> connections = new HashMap<>();
@@ -171,7 +172,7 @@ final class GroupLeader implements EpochFence.Session {
             case RELEASE_JOB_ID -> releaseJob(command.getReleaseJobId());
             case TASK -> {
                 replicas.recordUse(command.getTask().getSanitizedId());
-                dispatcher.submitTask(command.getTask());
+                dispatcher.submitTask(units.addHolders(command.getTask()));
             }
             case CANCEL_TASK_ID -> {
                 dispatcher.cancelTask(command.getCancelTaskId());
@@ -193,6 +194,7 @@ final class GroupLeader implements EpochFence.Session {
     private void releaseJob(long jobId) {
         if (codeByJob.remove(jobId) != null) {
             dispatcher.releaseJob(jobId);
+            units.releaseJob(jobId);
             connections.values().forEach(connection -> connection.releaseJob(jobId));
         }
     }

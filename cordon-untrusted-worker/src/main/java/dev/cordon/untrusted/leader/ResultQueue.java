@@ -57,6 +57,7 @@ final class ResultQueue {
                     .setPartialBytes(job.getPartial().size())
                     .setResidueBytes(job.getResidue().size())
                     .setOversizeBytes(job.getOversizeBytes())
+                    .addAllLostHolders(job.getLostHoldersList())
                     .setCpuMicros(job.getCpuMicros()));
             parts.add(job.getPartial());
             parts.add(job.getResidue());

@@ -202,7 +202,7 @@ final class TaskDispatcher {
     private void dispatch() {
         long overdueNanos = clockNanos.getAsLong() - LOCALITY_DELAY_NANOS;
         for (Task task : List.copyOf(waiting)) {
-            long holders = findHolders.applyAsLong(task.message.getSanitizedId());
+            long holders = getHolders(task);
             if (holders == 0) {
                 failTask(task);
             } else if (!assign(task, findMembersBelow(1) & holders) && task.arrivalNanos <= overdueNanos) {
@@ -255,7 +255,12 @@ final class TaskDispatcher {
     }
 
     private long getSources(Task task) {
-        return findHolders.applyAsLong(task.message.getSanitizedId()) & ~suspectedMembers;
+        return getHolders(task) & ~suspectedMembers;
+    }
+
+    /** A merge reads no block, so every member is as good as a holder. */
+    private long getHolders(Task task) {
+        return task.message.hasMerge() ? -1L : findHolders.applyAsLong(task.message.getSanitizedId());
     }
 
     private boolean assign(Task task, long candidates) {
@@ -353,7 +358,7 @@ final class TaskDispatcher {
 
     private void recordCosts(UntrustedTask task, UntrustedTaskResult result) {
         for (int i = 0; i < task.getJobsCount(); i++) {
-            if (!result.getResults(i).getFailed()) {
+            if (!result.getResults(i).getFailed() && !task.hasMerge()) {
                 sliceNanosByJob.merge(
                         task.getJobs(i).getJobId(),
                         result.getResults(i).getCpuMicros() * 1e3,
@@ -367,7 +372,7 @@ final class TaskDispatcher {
         if (!attempt.running || elapsedNanos < MIN_STRAGGLER_NANOS) {
             return false;
         }
-        double expectedNanos = 0;
+        double expectedNanos = attempt.task.message.hasMerge() ? UNMEASURED_JOB_NANOS : 0;
         for (UntrustedJobSlice job : attempt.task.message.getJobsList()) {
             expectedNanos += sliceNanosByJob.getOrDefault(job.getJobId(), UNMEASURED_JOB_NANOS);
         }

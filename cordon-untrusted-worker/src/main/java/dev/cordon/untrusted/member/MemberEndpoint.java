@@ -2,9 +2,12 @@ package dev.cordon.untrusted.member;
 
 import com.google.protobuf.ByteString;
 import dev.cordon.protocol.group.Attempt;
+import dev.cordon.protocol.group.AttemptFinished;
 import dev.cordon.protocol.group.BlockData;
 import dev.cordon.protocol.group.BlockSources;
 import dev.cordon.protocol.group.FetchBlockRequest;
+import dev.cordon.protocol.group.FetchFragmentsRequest;
+import dev.cordon.protocol.group.Fragment;
 import dev.cordon.protocol.group.MemberCommand;
 import dev.cordon.protocol.group.MemberEvent;
 import dev.cordon.protocol.group.MemberHello;
@@ -17,6 +20,8 @@ import dev.cordon.protocol.transport.StreamSender;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.protocol.untrusted.UntrustedJobSlice;
+import dev.cordon.protocol.untrusted.UntrustedTask;
+import dev.cordon.protocol.untrusted.UntrustedTaskResult;
 import dev.cordon.untrusted.member.TaskRunner.Execution;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -29,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -47,6 +53,7 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
     private final BlockStore store;
     private final BlockFetcher fetcher;
     private final TaskRunner runner;
+    private final MergeRunner merges;
     private final EpochFence fence;
     private final Function<UntrustedCode, MapJob> jobLoader;
     private final int threadCount;
@@ -67,6 +74,7 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
         this.threadCount = transport.getConfig().threadCount();
         this.fetcher = new BlockFetcher(transport, group, store);
         this.runner = new TaskRunner(store, threadCount);
+        this.merges = new MergeRunner(transport, threadCount);
         timer.scheduleWithFixedDelay(this::enforceTimeouts, 1, 1, TimeUnit.SECONDS);
     }
 
@@ -94,8 +102,17 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
     }
 
     @Override
+    public void fetchFragments(FetchFragmentsRequest request, StreamObserver<Fragment> fragments) {
+        FollowerSession session = current;
+        JobHandle job = session == null ? null : session.findJob(request.getJobId());
+        Orphan orphan = orphans.get(request.getJobId());
+        merges.sendFragments(job == null && orphan != null ? orphan.job : job, request, fragments);
+    }
+
+    @Override
     public void close() {
         timer.shutdownNow();
+        merges.close();
         runner.close();
     }
 
@@ -119,6 +136,7 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
         private final CodeDecoder decoder = new CodeDecoder();
         private final Map<Long, JobHandle> jobs = new HashMap<>();
         private final Map<Long, Execution> executions = new ConcurrentHashMap<>();
+        private final Map<Long, Future<?>> mergeAttempts = new ConcurrentHashMap<>();
         private volatile long epoch;
         private volatile long lastHeardNanos;
         private volatile boolean ended;
@@ -160,6 +178,7 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
             ended = true;
             executions.values().forEach(Execution::cancel);
             executions.clear();
+            mergeAttempts.values().forEach(merge -> merge.cancel(true));
             jobs.forEach((jobId, job) -> orphans.put(jobId, new Orphan(job, System.nanoTime())));
             jobs.clear();
             events.fail(Status.ABORTED.withDescription("The member no longer follows epoch " + epoch));
@@ -196,6 +215,10 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
                     if (execution != null) {
                         execution.cancel();
                     }
+                    Future<?> merge = mergeAttempts.remove(command.getCancelAttemptId());
+                    if (merge != null) {
+                        merge.cancel(true);
+                    }
                 }
                 case COPY_BLOCK -> copyBlock(command.getCopyBlock());
                 case REMOVE_BLOCK_ID -> store.removeBlock(command.getRemoveBlockId());
@@ -222,7 +245,30 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
             }
         }
 
+        synchronized @Nullable JobHandle findJob(long jobId) {
+            return jobs.get(jobId);
+        }
+
+        private synchronized void finishMerge(long attemptId, UntrustedTaskResult result) {
+            if (mergeAttempts.remove(attemptId) != null) {
+                send(MemberEvent.newBuilder()
+                        .setAttemptFinished(AttemptFinished.newBuilder()
+                                .setAttemptId(attemptId)
+                                .setResult(result)));
+            }
+        }
+
         private void startAttempt(Attempt attempt) {
+            UntrustedTask task = attempt.getTask();
+            if (task.hasMerge()) {
+                mergeAttempts.put(
+                        attempt.getAttemptId(),
+                        merges.submit(
+                                task,
+                                jobs.get(task.getJobs(0).getJobId()),
+                                result -> finishMerge(attempt.getAttemptId(), result)));
+                return;
+            }
             Map<Long, JobHandle> taskJobs = new HashMap<>();
             for (UntrustedJobSlice slice : attempt.getTask().getJobsList()) {
                 taskJobs.computeIfAbsent(slice.getJobId(), jobs::get);

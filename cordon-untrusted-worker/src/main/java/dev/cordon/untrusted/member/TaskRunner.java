@@ -9,6 +9,8 @@ import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.UntrustedJobSlice;
 import dev.cordon.protocol.untrusted.UntrustedTask;
 import dev.cordon.protocol.untrusted.UntrustedTaskResult;
+import dev.cordon.runtime.UnusableResultException;
+import dev.cordon.runtime.combine.HeldPartials;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.time.Duration;
@@ -154,6 +156,21 @@ final class TaskRunner implements AutoCloseable {
         return (long) result.getPartial().size() + result.getResidue().size();
     }
 
+    /** Replaces a partial that the task asks this worker to hold with its receipt. */
+    private static SanitizedMapResult holdPartial(
+            MapJob job, long taskId, UntrustedJobSlice slice, SanitizedMapResult result)
+            throws UnusableResultException {
+        HeldPartials held = slice.getMinHeldBytes() > 0 && result.getPartial().size() >= slice.getMinHeldBytes()
+                ? job.findHeldPartials()
+                : null;
+        return held == null
+                ? result
+                : result.toBuilder()
+                        .setPartial(held.addPartial(taskId, slice.getSliceIndex(), result.getPartial())
+                                .encode())
+                        .build();
+    }
+
     /** Returns null when the job was released. */
     private static @Nullable SanitizedMapResult mapSlice(
             Execution execution, BlockView block, UntrustedJobSlice slice) {
@@ -164,7 +181,9 @@ final class TaskRunner implements AutoCloseable {
         execution.slice = new RunningSlice(handle, System.nanoTime());
         try {
             MapJob job = handle.load();
-            return job == null ? null : job.mapBlock(block, slice.getSliceIndex());
+            return job == null
+                    ? null
+                    : holdPartial(job, execution.task.getTaskId(), slice, job.mapBlock(block, slice.getSliceIndex()));
         } catch (Throwable _) {
             LOGGER.info("Job {} failed in task {}", slice.getJobId(), execution.task.getTaskId());
             return FAILED;

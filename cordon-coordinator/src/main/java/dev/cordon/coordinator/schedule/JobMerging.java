@@ -1,0 +1,66 @@
+package dev.cordon.coordinator.schedule;
+
+import dev.cordon.protocol.task.ReduceTask;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One job's state for merging its held partials: what outlives a {@link Merge}, and the current one. */
+final class JobMerging {
+    final MergeEstimate estimate = new MergeEstimate();
+    /** Workers that did not deliver their partials, which are therefore recomputed. */
+    final Set<String> lostHolderIds = new HashSet<>();
+
+    /** Every held partial is recomputed in the trusted pool. */
+    boolean mergesInside;
+
+    /** These two belong to {@link MergePolicy}. */
+    boolean isWorthwhile;
+
+    double trustedSeconds;
+
+    @Nullable
+    Merge merge;
+
+    private boolean rejected;
+
+    /**
+     * A unit without the rejected slice would tell the untrusted pool which block's withheld fields broke an
+     * assumption. So the pool gets no unit, and no further task, for this job.
+     */
+    void rejectHeldPartials() {
+        rejected = true;
+        mergesInside = true;
+    }
+
+    boolean isRejected() {
+        return rejected;
+    }
+
+    /** The pieces that were added count for nothing from now on. */
+    void cancelMerge() {
+        merge = null;
+    }
+
+    /** Whether the stores of the complete {@code ledger} and those of the merge hold all of the job's map output. */
+    boolean isComplete(SliceLedger ledger) {
+        return merge != null
+                ? merge.isComplete()
+                : ledger.getStores().stream().allMatch(store -> store.heldPartials.isEmpty());
+    }
+
+    boolean hasPieceStore(String workerId) {
+        return merge != null && merge.storeIdsByWorker.containsKey(workerId);
+    }
+
+    boolean hasPieceStore(String workerId, long storeId) {
+        return merge != null && Long.valueOf(storeId).equals(merge.storeIdsByWorker.get(workerId));
+    }
+
+    void addPieceStores(ReduceTask.Builder reduce) {
+        if (merge != null) {
+            reduce.setSliceCount(reduce.getSliceCount() + merge.getPieceCount());
+            reduce.addAllStores(merge.filledStores);
+        }
+    }
+}

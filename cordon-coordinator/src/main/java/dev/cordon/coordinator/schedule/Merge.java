@@ -1,0 +1,184 @@
+package dev.cordon.coordinator.schedule;
+
+import com.google.protobuf.ByteString;
+import dev.cordon.protocol.Bitmaps;
+import dev.cordon.protocol.link.LinkLimits;
+import dev.cordon.protocol.task.HeldPartial;
+import dev.cordon.protocol.task.JobSlice;
+import dev.cordon.protocol.task.MergedRange;
+import dev.cordon.protocol.task.PieceTask;
+import dev.cordon.protocol.task.Recomputation;
+import dev.cordon.protocol.task.StoreReference;
+import dev.cordon.protocol.task.UntrustedResultReference;
+import dev.cordon.protocol.untrusted.MergeRange;
+import dev.cordon.protocol.untrusted.PartialHolder;
+import dev.cordon.protocol.untrusted.UntrustedJobSlice;
+import dev.cordon.protocol.untrusted.UntrustedTask;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * One attempt to supply all held partials of a job whose slices are all stored. Its <em>pieces</em> are fixed when it
+ * is created: the key ranges of the <em>unit</em> that the untrusted pool merges, then each partial that is recomputed
+ * instead. Pieces go to stores of their own, so a merge counts whole or not at all.
+ */
+final class Merge {
+    /** Half of what a partial may hold, since ranges differ in size. */
+    private static final long DECODED_BYTES_PER_RANGE = LinkLimits.MAX_RESULT_BYTES / 2;
+
+    private static final int MAX_RANGE_COUNT = 1 << 16;
+
+    final ScheduledJob job;
+    final int rangeCount;
+    final List<PartialHolder> holders;
+    /** Pieces that no task is responsible for. */
+    final BitSet pendingPieces = new BitSet();
+
+    final Map<String, Long> storeIdsByWorker = new TreeMap<>();
+    final Set<StoreReference> filledStores = new LinkedHashSet<>();
+    /** The groups whose leaders know the holders. */
+    final Set<Integer> informedGroups = new HashSet<>();
+
+    int failureCount;
+    int arrivedRangeCount;
+    long progressNanos;
+    /** Idle time of trusted threads: since the last range arrived, and between the first and the last. */
+    double stalledNanos;
+
+    double waitedNanos;
+
+    private final long unitId;
+    private final ByteString unitSlices;
+    private final List<HeldPartial> recomputed = new ArrayList<>();
+    private long unitLength;
+    /** The checksums of the unit's partials, less those of the ranges that were added. */
+    private long checksumBalance;
+
+    private int addedCount;
+
+    Merge(ScheduledJob job, long unitId, long nowNanos) {
+        this.job = job;
+        this.unitId = unitId;
+        progressNanos = nowNanos;
+        Map<String, PartialHolder.Builder> holdersById = new TreeMap<>();
+        RoaringBitmap slices = new RoaringBitmap();
+        long decodedBytes = 0;
+        // In slice order: the order of completion would show how long each block's deferred rows took.
+        for (HeldPartial held : job.ledger.getStores().stream()
+                .flatMap(store -> store.heldPartials.stream())
+                .sorted(Comparator.comparingInt(HeldPartial::getSliceIndex))
+                .toList()) {
+            if (job.merging.mergesInside
+                    || job.merging.lostHolderIds.contains(held.getWorkerId())
+                    || slices.getCardinality() == LinkLimits.MAX_HELD_PARTIALS) {
+                recomputed.add(held);
+                continue;
+            }
+            holdersById
+                    .computeIfAbsent(
+                            held.getWorkerId(), id -> PartialHolder.newBuilder().setWorkerId(id))
+                    .addTaskIds(held.getTaskId());
+            slices.add(held.getSliceIndex());
+            unitLength += job.scan.getSlice(held.getSliceIndex()).length();
+            decodedBytes += Math.max(1, held.getDecodedBytes());
+            checksumBalance += held.getChecksum();
+        }
+        holders =
+                holdersById.values().stream().map(PartialHolder.Builder::build).toList();
+        unitSlices = Bitmaps.encode(slices);
+        rangeCount = (int) Math.min(MAX_RANGE_COUNT, Math.ceilDiv(decodedBytes, DECODED_BYTES_PER_RANGE));
+        pendingPieces.set(0, getPieceCount());
+    }
+
+    int getPieceCount() {
+        return rangeCount + recomputed.size();
+    }
+
+    boolean isCurrent() {
+        return this == job.merging.merge && job.phase != ScheduledJob.Phase.ENDED;
+    }
+
+    boolean isComplete() {
+        return addedCount == getPieceCount() && checksumBalance == 0;
+    }
+
+    boolean hasWrongChecksum() {
+        return addedCount == getPieceCount() && checksumBalance != 0;
+    }
+
+    boolean awaitsUntrustedPool() {
+        return arrivedRangeCount < rangeCount;
+    }
+
+    /** The trusted CPU time that recomputing the whole unit would take. */
+    double getRecomputationNanos() {
+        return job.costs.getTrustedNanos(unitLength);
+    }
+
+    Scan.Slice getRecomputedSlice(int piece) {
+        return job.scan.getSlice(recomputed.get(piece - rangeCount).getSliceIndex());
+    }
+
+    void recordArrival(long nowNanos) {
+        waitedNanos += arrivedRangeCount++ == 0 ? 0 : stalledNanos;
+        stalledNanos = 0;
+        progressNanos = nowNanos;
+    }
+
+    void acceptPiece(String workerId, long rangeChecksum) {
+        addedCount++;
+        checksumBalance -= rangeChecksum;
+        filledStores.add(StoreReference.newBuilder()
+                .setJobId(job.id)
+                .setWorkerId(workerId)
+                .setStoreId(Objects.requireNonNull(storeIdsByWorker.get(workerId)))
+                .build());
+    }
+
+    UntrustedTask createUntrustedTask(long taskId, int rangeIndex, int group) {
+        MergeRange.Builder range = MergeRange.newBuilder()
+                .setUnitId(unitId)
+                .setRangeIndex(rangeIndex)
+                .setRangeCount(rangeCount);
+        return UntrustedTask.newBuilder()
+                .setTaskId(taskId)
+                .addJobs(UntrustedJobSlice.newBuilder().setJobId(job.id))
+                .setMerge(informedGroups.add(group) ? range.addAllHolders(holders) : range)
+                .build();
+    }
+
+    PieceTask.Builder createRangeTask(int rangeIndex, UntrustedResultReference result) {
+        return createPieceTask(rangeIndex)
+                .setRange(MergedRange.newBuilder()
+                        .setResult(result)
+                        .setUnitSlices(unitSlices)
+                        .setRangeIndex(rangeIndex)
+                        .setRangeCount(rangeCount));
+    }
+
+    PieceTask.Builder createRecomputationTask(int piece) {
+        HeldPartial held = recomputed.get(piece - rangeCount);
+        return createPieceTask(piece)
+                .setRecomputation(Recomputation.newBuilder()
+                        .setBlock(getRecomputedSlice(piece).block())
+                        .setSliceIndex(held.getSliceIndex())
+                        .setResidueHash(held.getResidueHash()));
+    }
+
+    private PieceTask.Builder createPieceTask(int piece) {
+        return PieceTask.newBuilder()
+                .setTarget(JobSlice.newBuilder()
+                        .setJobId(job.id)
+                        .setSliceIndex(job.scan.getSliceCount() + piece)
+                        .setIsPiece(true));
+    }
+}

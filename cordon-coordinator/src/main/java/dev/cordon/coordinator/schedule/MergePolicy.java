@@ -1,0 +1,64 @@
+package dev.cordon.coordinator.schedule;
+
+import dev.cordon.protocol.link.LinkLimits;
+import java.util.List;
+
+/**
+ * Decides which jobs' partials stay in the untrusted pool to be merged. A merge starts after the job's last slice, so
+ * under {@code auto} it must save more than that delay, and the link must carry its result well before the trusted
+ * pool would run out of work.
+ */
+final class MergePolicy {
+    private static final int MIN_HELD_BYTES = 4096;
+    /** About a quarter of a second of hashing for each trusted thread. */
+    private static final double MIN_BYTES_PER_TRUSTED_THREAD = 4e6;
+
+    private static final double MIN_LINK_SECONDS = 3;
+    private static final double MAX_MERGED_SHARE = 0.7;
+    /** The link time of all merged results, as a share of the trusted pool's time. */
+    private static final double MAX_LINK_TIME_SHARE = 0.5;
+
+    private MergePolicy() {}
+
+    static void decide(
+            List<ScheduledJob> jobs,
+            int trustedThreadCount,
+            PlacementPolicy.Decision decision,
+            LinkRateEstimator link) {
+        double rate = Math.max(1, link.getConfirmedBytesPerSecond());
+        double committedSeconds = 0;
+        for (ScheduledJob job : jobs) {
+            JobMerging merging = job.merging;
+            int sliceCount = job.scan.getSliceCount();
+            double length = sliceCount * job.scan.getMeanLength();
+            double partialBytes = merging.estimate.getPartialCount() > 0
+                    ? merging.estimate.getMeanBytes() * sliceCount
+                    : job.costs.getLinkBytes(length);
+            double mergedShare = merging.estimate.getMergedShare(sliceCount);
+            double linkSeconds = partialBytes * mergedShare / rate;
+            double wholeSeconds = job.costs.getTrustedNanos(length) / 1e9 / Math.max(1, trustedThreadCount);
+            // It does not fall as the work runs out, or a job would stop holding just before its merge.
+            merging.trustedSeconds = Math.max(merging.trustedSeconds, decision.trustedSeconds());
+            boolean saves = partialBytes >= MIN_BYTES_PER_TRUSTED_THREAD * trustedThreadCount
+                    || (link.wasCongested() && partialBytes >= MIN_LINK_SECONDS * rate);
+            merging.isWorthwhile = saves
+                    && mergedShare <= MAX_MERGED_SHARE
+                    && (linkSeconds <= MAX_LINK_TIME_SHARE * wholeSeconds
+                            || committedSeconds + linkSeconds <= MAX_LINK_TIME_SHARE * merging.trustedSeconds);
+            if (merging.isWorthwhile && merging.estimate.getPartialCount() > 0) {
+                committedSeconds += linkSeconds;
+            }
+        }
+    }
+
+    /** The size from which the job's next partial is held, or zero. */
+    static int getMinHeldBytes(ScheduledJob job) {
+        JobMerging merging = job.merging;
+        boolean holds = job.plan.getReducerDecomposed()
+                && job.scan.getSliceCount() > 1
+                && !merging.mergesInside
+                && merging.estimate.getPartialCount() < LinkLimits.MAX_HELD_PARTIALS / 2
+                && (PlacementPolicy.isForced(job) || merging.isWorthwhile);
+        return holds ? MIN_HELD_BYTES : 0;
+    }
+}

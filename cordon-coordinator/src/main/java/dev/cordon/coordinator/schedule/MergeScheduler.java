@@ -1,0 +1,292 @@
+package dev.cordon.coordinator.schedule;
+
+import dev.cordon.coordinator.UntrustedPool;
+import dev.cordon.coordinator.schedule.RangeTasks.RangeTask;
+import dev.cordon.protocol.task.FailureKind;
+import dev.cordon.protocol.task.MapFinished;
+import dev.cordon.protocol.task.PieceTask;
+import dev.cordon.protocol.task.SliceOutcome;
+import dev.cordon.protocol.task.TaskFailure;
+import dev.cordon.protocol.task.UntrustedResultReference;
+import dev.cordon.protocol.task.WorkerCommand;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the merges, between each job's last slice and its first reduce task. A merge that cannot finish is replaced by
+ * one that recomputes more in the trusted pool, so the untrusted pool and the link can only delay a job briefly.
+ */
+final class MergeScheduler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MergeScheduler.class);
+    private static final int MAX_FAILED_RANGES = 8;
+    /** Longer than the replacement of a group's leader or gateway takes. */
+    private static final long POOL_TIMEOUT_NANOS = 6_000_000_000L;
+
+    private static final long OVERDUE_NANOS = 60_000_000_000L;
+    private static final int OVERDUE_CPU_MULTIPLE = 4;
+    /** How long idle trusted threads wait for the next range: this time each, or this share of recomputing the unit. */
+    private static final double MIN_STALL_NANOS = 0.8e9;
+
+    private static final double MAX_STALL_SHARE = 0.25;
+
+    private final JobQueue jobs;
+    private final Map<String, WorkerSession> sessions;
+    private final JobLifecycle lifecycle;
+    private final VerificationSampler sampler;
+    private final LongSupplier newId;
+    private final Scheduler.Environment environment;
+    private final RangeTasks ranges;
+    /** The merges with pieces left, oldest first. */
+    private final List<Merge> merges = new ArrayList<>();
+
+    private long poolSeenNanos;
+
+    MergeScheduler(
+            JobQueue jobs,
+            Map<String, WorkerSession> sessions,
+            JobLifecycle lifecycle,
+            VerificationSampler sampler,
+            UntrustedPool pool,
+            LongSupplier newId,
+            Scheduler.Environment environment) {
+        this.jobs = jobs;
+        this.sessions = sessions;
+        this.lifecycle = lifecycle;
+        this.sampler = sampler;
+        this.newId = newId;
+        this.environment = environment;
+        ranges = new RangeTasks(pool, newId);
+        poolSeenNanos = environment.getNanos();
+    }
+
+    /** A group with no threads is lost. Its workers may still hold their partials. */
+    void onGroupStatus(int group, int threadCount) {
+        ranges.setThreadCount(group, threadCount);
+        if (threadCount <= 0) {
+            ranges.listTasks(task -> task.group == group && !task.assigned).forEach(ranges::retryTask);
+            merges.forEach(merge -> merge.informedGroups.remove(group));
+        }
+    }
+
+    void onTaskFinished(UntrustedPool.TaskResult result) {
+        RangeTask task = ranges.findTask(result.reference().getTaskId());
+        if (task == null || task.result != null || !task.merge.isCurrent()) {
+            return;
+        }
+        ScheduledJob job = task.merge.job;
+        UntrustedPool.JobResult merged = result.jobs().getFirst();
+        job.report.setCpuSecondsUntrusted(job.report.getCpuSecondsUntrusted() + merged.cpuNanos() / 1e9);
+        List<String> lostIds = merged.lostHolders().stream()
+                .filter(index -> index < task.merge.holders.size())
+                .map(index -> task.merge.holders.get(index).getWorkerId())
+                .toList();
+        if (!lostIds.isEmpty()) {
+            LOGGER.info("Job {} recomputes the partials of {}", job.id, lostIds);
+            job.merging.lostHolderIds.addAll(lostIds);
+            job.merging.cancelMerge();
+            job.addFailedAttempts(1);
+        } else if (merged.failed()) {
+            onRangeFailed(task);
+        } else {
+            task.result = result.reference();
+            task.merge.recordArrival(environment.getNanos());
+        }
+    }
+
+    void onTaskFailed(long taskId) {
+        RangeTask task = ranges.findTask(taskId);
+        if (task != null && task.result == null && task.merge.isCurrent()) {
+            onRangeFailed(task);
+        }
+    }
+
+    /** Returns false when the task is not a piece. */
+    boolean onPieceFinished(WorkerSession session, MapFinished finished) {
+        if (!(session.tasks.get(finished.getTaskId()) instanceof Task.Piece(Merge merge, int piece, var range))) {
+            return false;
+        }
+        session.tasks.remove(finished.getTaskId());
+        SliceOutcome outcome = finished.getOutcomes(0);
+        merge.job.addTrustedCpu(outcome.getStatistics().getCpuNanos());
+        if (!merge.isCurrent() || merge.job.phase != ScheduledJob.Phase.RUNNING) {
+            return true;
+        }
+        if (outcome.hasFailure()) {
+            onPieceFailed(merge, piece, range, outcome.getFailure());
+            return true;
+        }
+        merge.acceptPiece(session.workerId, outcome.getRangeChecksum());
+        merge.job.recordProgress();
+        if (range != null) {
+            ranges.releaseTask(range);
+            String workerId = Objects.requireNonNull(range.result).getUntrustedWorkerId();
+            merge.job.untrustedWorkers.set(sampler.getWorkerIndex(workerId));
+            if (sampler.isExcluded(workerId)) {
+                merge.job.merging.cancelMerge();
+            }
+        }
+        if (merge.hasWrongChecksum()) {
+            LOGGER.warn("The merged ranges of job {} contradict the checksums of its partials", merge.job.id);
+            takeBack(merge, "their merge had a wrong checksum");
+        }
+        return true;
+    }
+
+    /** Takes back the merges that the untrusted pool or the link delay. */
+    void tick() {
+        long nowNanos = environment.getNanos();
+        poolSeenNanos = ranges.hasGroups() ? nowNanos : poolSeenNanos;
+        int threadCount = 0;
+        int idleCount = 0;
+        for (WorkerSession session : sessions.values()) {
+            threadCount += session.threadCount;
+            idleCount += Math.max(0, session.threadCount - session.tasks.size());
+        }
+        for (Merge merge : merges.reversed()) {
+            if (!merge.isCurrent() || !merge.awaitsUntrustedPool()) {
+                continue;
+            }
+            merge.stalledNanos += (double) idleCount * Scheduler.TICK_NANOS;
+            if (nowNanos - poolSeenNanos > POOL_TIMEOUT_NANOS
+                    || nowNanos - merge.progressNanos
+                            > OVERDUE_NANOS + OVERDUE_CPU_MULTIPLE * merge.getRecomputationNanos()) {
+                takeBack(merge, "the untrusted pool did not merge them");
+            } else if (!PlacementPolicy.isForced(merge.job) && isSlowerThanRecomputing(merge, threadCount)) {
+                takeBack(merge, "that was faster than waiting for their merge");
+                // The idle threads have work now.
+                merges.forEach(other -> other.stalledNanos = 0);
+                return;
+            }
+        }
+    }
+
+    void dispatch() {
+        long nowNanos = environment.getNanos();
+        if (merges.removeIf(merge -> !merge.isCurrent() || merge.isComplete())) {
+            ranges.listTasks(task -> !task.merge.isCurrent()).forEach(ranges::releaseTask);
+        }
+        for (ScheduledJob job : jobs.getOrder()) {
+            if (job.ledger.isComplete()
+                    && job.merging.merge == null
+                    && job.phase == ScheduledJob.Phase.RUNNING
+                    && !job.merging.isComplete(job.ledger)) {
+                job.merging.mergesInside |= !job.mayOffload();
+                Merge merge = new Merge(job, newId.getAsLong(), nowNanos);
+                job.merging.merge = merge;
+                merges.add(merge);
+                LOGGER.info(
+                        "Job {} merges the partials of {} workers in {} ranges, and recomputes {}",
+                        job.id,
+                        merge.holders.size(),
+                        merge.rangeCount,
+                        merge.getPieceCount() - merge.rangeCount);
+            }
+        }
+        for (RangeTask task : ranges.listTasks(task -> task.result != null && !task.assigned)) {
+            WorkerSession session = chooseSession(sessions.values().stream());
+            if (session == null) {
+                break;
+            }
+            task.assigned = true;
+            UntrustedResultReference result = Objects.requireNonNull(task.result);
+            sendPiece(
+                    session,
+                    new Task.Piece(task.merge, task.rangeIndex, task),
+                    task.merge.createRangeTask(task.rangeIndex, result));
+        }
+        for (Merge merge : merges) {
+            if (merge.job.isRunnable(nowNanos)) {
+                ranges.submitRanges(merge);
+                dispatchRecomputations(merge);
+            }
+        }
+    }
+
+    private static boolean isSlowerThanRecomputing(Merge merge, int threadCount) {
+        double recomputationNanos = merge.getRecomputationNanos();
+        double minNanos = MIN_STALL_NANOS * threadCount;
+        double waitedNanos = merge.waitedNanos + merge.stalledNanos;
+        int arrivedCount = merge.arrivedRangeCount;
+        return merge.stalledNanos > Math.max(minNanos, MAX_STALL_SHARE * recomputationNanos)
+                || (arrivedCount > 0
+                        && waitedNanos > minNanos / 2
+                        && waitedNanos / arrivedCount * (merge.rangeCount - arrivedCount) > recomputationNanos);
+    }
+
+    private void dispatchRecomputations(Merge merge) {
+        for (int piece; (piece = merge.pendingPieces.nextSetBit(merge.rangeCount)) >= 0; ) {
+            WorkerSession session = chooseSession(merge.getRecomputedSlice(piece).block().getReplicasList().stream()
+                    .map(sessions::get)
+                    .filter(Objects::nonNull));
+            session = session != null
+                    ? session
+                    : chooseSession(sessions.values().stream().filter(WorkerSession::hasIdleThread));
+            if (session == null) {
+                return;
+            }
+            merge.pendingPieces.clear(piece);
+            sendPiece(session, new Task.Piece(merge, piece, null), merge.createRecomputationTask(piece));
+        }
+    }
+
+    private static @Nullable WorkerSession chooseSession(Stream<WorkerSession> candidates) {
+        return candidates
+                .filter(WorkerSession::hasCapacity)
+                .min(Comparator.comparingDouble(WorkerSession::getLoad))
+                .orElse(null);
+    }
+
+    private void sendPiece(WorkerSession session, Task.Piece task, PieceTask.Builder message) {
+        message.getTargetBuilder()
+                .setStoreId(task.merge().storeIdsByWorker.computeIfAbsent(session.workerId, _ -> newId.getAsLong()));
+        message.setTaskId(newId.getAsLong());
+        session.tasks.put(message.getTaskId(), task);
+        session.defineJob(task.merge().job);
+        session.connection.send(WorkerCommand.newBuilder().setPiece(message).build());
+    }
+
+    private void onRangeFailed(RangeTask task) {
+        ranges.retryTask(task);
+        if (++task.merge.failureCount > MAX_FAILED_RANGES) {
+            takeBack(task.merge, "their merge failed repeatedly");
+        }
+    }
+
+    private void onPieceFailed(Merge merge, int piece, @Nullable RangeTask range, TaskFailure failure) {
+        ScheduledJob job = merge.job;
+        FailureKind kind = failure.getKind();
+        LOGGER.info("A piece of job {} failed with {}", job.id, kind);
+        boolean isStoreIntact =
+                kind == FailureKind.FAILURE_KIND_TRANSIENT || kind == FailureKind.FAILURE_KIND_RESULT_UNUSABLE;
+        if (range != null && isStoreIntact) {
+            onRangeFailed(range);
+            return;
+        }
+        job.addFailedAttempts(1);
+        if (range != null) {
+            takeBack(merge, "a merged range could not be stored");
+        } else if (kind == FailureKind.FAILURE_KIND_TRANSIENT) {
+            merge.pendingPieces.set(piece);
+            job.backOff(environment.getNanos(), failure.getMessage());
+        } else if (kind == FailureKind.FAILURE_KIND_STORE_LOST) {
+            job.merging.cancelMerge();
+            job.backOff(environment.getNanos(), failure.getMessage());
+        } else {
+            lifecycle.restartTrusted(job, true, "a held partial could not be recomputed");
+        }
+    }
+
+    private static void takeBack(Merge merge, String reason) {
+        merge.job.addReason("the held partials were recomputed in the trusted pool: " + reason);
+        merge.job.merging.mergesInside = true;
+        merge.job.merging.cancelMerge();
+    }
+}

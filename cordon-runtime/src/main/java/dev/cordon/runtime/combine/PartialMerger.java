@@ -1,0 +1,174 @@
+package dev.cordon.runtime.combine;
+
+import com.google.common.primitives.ImmutableIntArray;
+import com.google.protobuf.ByteString;
+import dev.cordon.runtime.EmissionBatch;
+import dev.cordon.runtime.EmissionColumn;
+import dev.cordon.runtime.Shuffle;
+import dev.cordon.runtime.UnusableResultException;
+import dev.cordon.runtime.hadoop.EntryKind;
+import dev.cordon.runtime.hadoop.EntryRef;
+import dev.cordon.runtime.hadoop.IdSorter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Partitions and merges the partials of one job by key range, which needs only what the untrusted pool has. A key has
+ * a state of constant size in each partial, so a hot key does not enlarge its range. Thread-safe.
+ */
+public final class PartialMerger {
+    /** With this weight, a range whose decoded size is within the codec's limit also has few enough entries. */
+    private static final int BYTES_PER_ENTRY = 16;
+
+    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private final CombiningShuffle shuffle;
+    private final CombinerProgram program;
+    private final SummaryCodec codec;
+
+    PartialMerger(CombiningShuffle shuffle, CombinerProgram program, SummaryCodec codec) {
+        this.shuffle = shuffle;
+        this.program = program;
+        this.codec = codec;
+    }
+
+    /** Checks and decodes a partial, which must state the {@code expected} coverage; it may not be empty. */
+    public Shuffle.Partial decodePartial(Coverage expected, ByteString encoded) throws UnusableResultException {
+        if (encoded.isEmpty()) {
+            throw new UnusableResultException("The partial is missing");
+        }
+        return shuffle.decodePartial(expected, encoded);
+    }
+
+    public PartialReceipt createReceipt(Shuffle.Partial partial, int byteCount) {
+        Summary summary = (Summary) partial;
+        long[] keyHashes = hashKeys(summary);
+        long checksum = computeChecksum(summary, keyHashes);
+        long digest = checksum;
+        TreeSet<Integer> sample = new TreeSet<>();
+        int sampleLimit = Integer.MAX_VALUE;
+        for (int key = 0; key < keyHashes.length; key++) {
+            long hash = keyHashes[key];
+            for (long[] sums : summary.sums()) {
+                hash = mix(hash ^ sums[key]);
+            }
+            digest += hash;
+            int sampleHash = (int) keyHashes[key] >>> 1;
+            if (sampleHash < sampleLimit && sample.add(sampleHash) && sample.size() > PartialReceipt.SAMPLE_SIZE) {
+                sampleLimit = sample.removeLast();
+            }
+        }
+        EmissionBatch rows = summary.rows();
+        long decodedBytes = getSymbolBytes(summary.keys())
+                + (long) keyHashes.length * (BYTES_PER_ENTRY + Long.BYTES * summary.sums().length);
+        EntryRef value = new EntryRef();
+        for (int row = 0; row < rows.getSize(); row++) {
+            value.set(program.valueKind, rows.getValues().getEntries()[row], rows.getValues());
+            long keyHash = keyHashes[(int) rows.getKeys().getEntries()[row]];
+            digest += mix(mix(keyHash + rows.getPositions()[row]) ^ hashEntry(program.valueKind, value));
+            decodedBytes += BYTES_PER_ENTRY + value.length;
+        }
+        return new PartialReceipt(
+                byteCount, Math.toIntExact(decodedBytes), checksum, digest, ImmutableIntArray.copyOf(sample));
+    }
+
+    /** The same as the checksum of {@link #createReceipt}. */
+    public long computeChecksum(Shuffle.Partial partial) {
+        return computeChecksum((Summary) partial, hashKeys((Summary) partial));
+    }
+
+    /**
+     * Merges whole partials of different slices, and passes {@code output} one fragment for each key range in order.
+     * The first fragment has the record count.
+     */
+    void partitionPartials(List<ByteString> partials, int rangeCount, Consumer<ByteString> output)
+            throws UnusableResultException {
+        CombinerTable table = new CombinerTable(program);
+        List<Integer> sliceIndexes = addPartials(partials, 0, 1, table);
+        int[] ranges = new int[table.keys.getSize()];
+        int[] sizes = new int[rangeCount];
+        EntryRef key = new EntryRef();
+        for (int keyId = 0; keyId < ranges.length; keyId++) {
+            long hash = hashEntry(program.keyKind, table.keys.getEntry(keyId, key));
+            ranges[keyId] = (int) ((hash >>> Integer.SIZE) * rangeCount >>> Integer.SIZE);
+            sizes[ranges[keyId]]++;
+        }
+        int[][] keyIds = new int[rangeCount][];
+        Arrays.setAll(keyIds, range -> new int[sizes[range]]);
+        for (int keyId = ranges.length - 1; keyId >= 0; keyId--) {
+            keyIds[ranges[keyId]][--sizes[ranges[keyId]]] = keyId;
+        }
+        for (int range = 0; range < rangeCount; range++) {
+            Coverage coverage = new Coverage(sliceIndexes, range, rangeCount);
+            output.accept(codec.encode(table, keyIds[range], coverage, range == 0 ? table.getRecordCount() : 0));
+        }
+    }
+
+    /** Merges fragments of one key range and different slices into a partial that states all of those slices. */
+    ByteString mergeFragments(List<ByteString> fragments, int rangeIndex, int rangeCount)
+            throws UnusableResultException {
+        CombinerTable table = new CombinerTable(program);
+        Coverage coverage = new Coverage(addPartials(fragments, rangeIndex, rangeCount, table), rangeIndex, rangeCount);
+        return codec.encode(table, shuffle.sortKeys(table), coverage, table.getRecordCount());
+    }
+
+    /** Returns the slices of the partials in ascending order. */
+    private List<Integer> addPartials(List<ByteString> partials, int rangeIndex, int rangeCount, CombinerTable table)
+            throws UnusableResultException {
+        List<Integer> sliceIndexes = new ArrayList<>();
+        for (ByteString partial : partials) {
+            Summary summary = codec.decode(partial);
+            if (summary.coverage().rangeIndex() != rangeIndex
+                    || summary.coverage().rangeCount() != rangeCount) {
+                throw new UnusableResultException("A partial is not of range " + rangeIndex + " of " + rangeCount);
+            }
+            sliceIndexes.addAll(summary.coverage().sliceIndexes());
+            table.addSummary(summary);
+        }
+        sliceIndexes.sort(null);
+        return sliceIndexes;
+    }
+
+    private long computeChecksum(Summary summary, long[] keyHashes) {
+        long checksum = summary.recordCount();
+        for (int column = 0; column < program.layout.wrappingSumCount(); column++) {
+            long[] sums = summary.sums()[column];
+            for (int key = 0; key < keyHashes.length; key++) {
+                checksum += (mix(keyHashes[key] + column) | 1) * sums[key];
+            }
+        }
+        return checksum;
+    }
+
+    private long[] hashKeys(Summary summary) {
+        long[] hashes = new long[summary.keyCount()];
+        EmissionColumn keys = summary.keys();
+        EntryRef key = new EntryRef();
+        for (int index = 0; index < hashes.length; index++) {
+            hashes[index] = hashEntry(program.keyKind, key.set(program.keyKind, keys.getEntries()[index], keys));
+        }
+        return hashes;
+    }
+
+    private static long getSymbolBytes(EmissionColumn column) {
+        return column.getSymbolOffsets()[column.getSymbolCount()];
+    }
+
+    /** Independent of the hash of {@code EntryTable}, whose slots the keys of one range would otherwise crowd. */
+    private static long hashEntry(EntryKind kind, EntryRef entry) {
+        long hash = mix((kind.hasSymbols() ? entry.length : entry.value) + MULTIPLIER);
+        for (int index = 0; kind.hasSymbols() && index < entry.length; index += Long.BYTES) {
+            hash = mix(hash ^ IdSorter.readWord(entry.bytes, entry.offset + index, entry.length - index));
+        }
+        return hash;
+    }
+
+    private static long mix(long value) {
+        long product = (value ^ (value >>> 29)) * MULTIPLIER;
+        product = (product ^ (product >>> 31)) * MULTIPLIER;
+        return product ^ (product >>> 33);
+    }
+}

@@ -1,0 +1,110 @@
+package dev.cordon.trusted.task;
+
+import com.google.common.primitives.Ints;
+import dev.cordon.format.OriginalView;
+import dev.cordon.protocol.Bitmaps;
+import dev.cordon.protocol.task.MapFinished;
+import dev.cordon.protocol.task.MapStatistics;
+import dev.cordon.protocol.task.MergedRange;
+import dev.cordon.protocol.task.PieceTask;
+import dev.cordon.protocol.task.Recomputation;
+import dev.cordon.protocol.task.TaskFailure;
+import dev.cordon.protocol.task.WorkerEvent;
+import dev.cordon.protocol.untrusted.UntrustedTaskResult;
+import dev.cordon.runtime.EmissionBatch;
+import dev.cordon.runtime.JobRuntime;
+import dev.cordon.runtime.Shuffle;
+import dev.cordon.runtime.UnusableResultException;
+import dev.cordon.runtime.combine.Coverage;
+import dev.cordon.runtime.combine.PartialMerger;
+import dev.cordon.runtime.hadoop.TaskCounters;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Adds a merged key range, or a held partial that it computes again, to the job's store of pieces. */
+final class PieceMapping extends Task {
+    private final TaskServices services;
+    private final PieceTask message;
+    private final SliceWriter writer;
+    private UntrustedTaskResult untrustedResult = UntrustedTaskResult.getDefaultInstance();
+
+    PieceMapping(TaskServices services, PieceTask message, JobTable jobs) {
+        this.services = services;
+        this.message = message;
+        writer = new SliceWriter(
+                this, message.getTarget(), jobs.findJob(message.getTarget().getJobId()));
+    }
+
+    @Override
+    Kind getKind() {
+        return Kind.MAP;
+    }
+
+    @Override
+    void prepare() {
+        writer.getJob().loadResources();
+        if (message.hasRange()) {
+            untrustedResult =
+                    UntrustedResults.fetchResult(services, message.getRange().getResult());
+        }
+    }
+
+    @Override
+    void run() throws IOException {
+        if (!writer.begin()) {
+            return;
+        }
+        long startNanos = readThreadCpuNanos();
+        Attempt attempt = new Attempt(writer.getJob(), null);
+        Recomputation recomputation = message.getRecomputation();
+        OriginalView original = message.hasRange() ? null : services.files().openOriginal(recomputation.getBlock());
+        callAttempt(attempt, () -> {
+            JobRuntime runtime = attempt.getResources().getRuntime();
+            if (original == null) {
+                addRange(runtime, message.getRange());
+            } else {
+                addRecomputed(runtime, original, recomputation);
+            }
+            return true;
+        });
+        MapStatistics statistics = MapStatistics.newBuilder()
+                .setCpuNanos(readThreadCpuNanos() - startNanos)
+                .build();
+        writer.commit(new Store.SliceResult(new TaskCounters(), List.of(), statistics, ""), 0);
+    }
+
+    @Override
+    WorkerEvent complete(@Nullable TaskFailure failure) {
+        if (failure != null) {
+            writer.fail(new TaskException(failure));
+        }
+        return WorkerEvent.newBuilder()
+                .setMapFinished(
+                        MapFinished.newBuilder().setTaskId(message.getTaskId()).addOutcomes(writer.getOutcome()))
+                .build();
+    }
+
+    private void addRange(JobRuntime runtime, MergedRange range) throws IOException, UnusableResultException {
+        PartialMerger merger = HeldResult.getMerger(runtime);
+        Coverage coverage = new Coverage(
+                Ints.asList(Bitmaps.decode(range.getUnitSlices()).toArray()),
+                range.getRangeIndex(),
+                range.getRangeCount());
+        Shuffle.Partial partial = merger.decodePartial(
+                coverage, UntrustedResults.selectResult(untrustedResult, 0).getPartial());
+        writer.setRangeChecksum(merger.computeChecksum(partial));
+        writer.openBuffer(runtime.getShuffle()).addPartial(0, partial, new EmissionBatch());
+        writer.openMergeLog().addRange(range);
+    }
+
+    private void addRecomputed(JobRuntime runtime, OriginalView original, Recomputation recomputation)
+            throws IOException, UnusableResultException {
+        EmissionBatch batch = new EmissionBatch();
+        if (HeldResult.mapSanitized(runtime, original, batch) != recomputation.getResidueHash()) {
+            throw new UnusableResultException("The block's residue differs from the one that was completed");
+        }
+        writer.openBuffer(runtime.getShuffle()).addBatch(recomputation.getSliceIndex(), batch);
+        writer.openMergeLog().addRecomputedSlice(recomputation.getSliceIndex());
+    }
+}

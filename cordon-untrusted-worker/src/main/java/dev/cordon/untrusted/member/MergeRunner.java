@@ -1,0 +1,167 @@
+package dev.cordon.untrusted.member;
+
+import com.google.protobuf.ByteString;
+import dev.cordon.protocol.group.FetchFragmentsRequest;
+import dev.cordon.protocol.group.Fragment;
+import dev.cordon.protocol.group.MemberServiceGrpc;
+import dev.cordon.protocol.transport.Transport;
+import dev.cordon.protocol.untrusted.MergeRange;
+import dev.cordon.protocol.untrusted.PartialHolder;
+import dev.cordon.protocol.untrusted.SanitizedMapResult;
+import dev.cordon.protocol.untrusted.UntrustedTask;
+import dev.cordon.protocol.untrusted.UntrustedTaskResult;
+import dev.cordon.runtime.UnusableResultException;
+import dev.cordon.runtime.combine.HeldPartials;
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.StreamObserver;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Merges key ranges from the fragments of every holder, and serves this worker's own fragments. Thread-safe. */
+final class MergeRunner implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MergeRunner.class);
+    private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+    private static final Duration HOLDER_TIMEOUT = Duration.ofSeconds(5);
+    private static final int CONCURRENT_FETCHES = 16;
+
+    private final Transport transport;
+    private final ExecutorService mergeThreads;
+    /** Apart from the merge threads, which wait for them. Their number bounds the memory for partitioning. */
+    private final ExecutorService partitionThreads;
+
+    MergeRunner(Transport transport, int threadCount) {
+        this.transport = transport;
+        mergeThreads = Executors.newFixedThreadPool(
+                threadCount, Thread.ofPlatform().daemon().name("merge-", 0).factory());
+        partitionThreads = Executors.newFixedThreadPool(
+                threadCount, Thread.ofPlatform().daemon().name("partition-", 0).factory());
+    }
+
+    /** {@code job} is null when it was released. */
+    Future<?> submit(UntrustedTask task, @Nullable JobHandle job, Consumer<UntrustedTaskResult> onFinished) {
+        return mergeThreads.submit(() -> {
+            long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            SanitizedMapResult.Builder result = SanitizedMapResult.newBuilder().setFailed(true);
+            try {
+                mergeRange(task, getHeldPartials(job), result);
+            } catch (Throwable e) {
+                LOGGER.info(
+                        "Merge task {} ended with {}",
+                        task.getTaskId(),
+                        e.getClass().getSimpleName());
+            }
+            long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+            onFinished.accept(UntrustedTaskResult.newBuilder()
+                    .setTaskId(task.getTaskId())
+                    .addResults(result.setCpuMicros(TimeUnit.NANOSECONDS.toMicros(cpuNanos)))
+                    .build());
+        });
+    }
+
+    void sendFragments(@Nullable JobHandle job, FetchFragmentsRequest request, StreamObserver<Fragment> output) {
+        MergeRange range = request.getRange();
+        Future<List<ByteString>> fragments = partitionThreads.submit(() -> getHeldPartials(job)
+                .readFragments(
+                        range.getUnitId(), request.getTaskIdsList(), range.getRangeIndex(), range.getRangeCount()));
+        try {
+            while (true) {
+                try {
+                    for (ByteString partial : fragments.get(HEARTBEAT_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
+                        output.onNext(Fragment.newBuilder().setPartial(partial).build());
+                    }
+                    output.onCompleted();
+                    return;
+                } catch (TimeoutException _) {
+                    output.onNext(Fragment.getDefaultInstance());
+                }
+            }
+        } catch (ExecutionException | InterruptedException _) {
+            output.onError(Status.NOT_FOUND.asRuntimeException());
+        } finally {
+            fragments.cancel(false);
+        }
+    }
+
+    @Override
+    public void close() {
+        mergeThreads.shutdownNow();
+        partitionThreads.shutdownNow();
+    }
+
+    private void mergeRange(UntrustedTask task, HeldPartials held, SanitizedMapResult.Builder result)
+            throws InterruptedException, UnusableResultException {
+        MergeRange range = task.getMerge();
+        FetchFragmentsRequest request = FetchFragmentsRequest.newBuilder()
+                .setJobId(task.getJobs(0).getJobId())
+                .setRange(range.toBuilder().clearHolders())
+                .build();
+        List<Callable<List<ByteString>>> fetches = new ArrayList<>();
+        // Each range starts at another holder, so that all of them partition at once.
+        int holderCount = range.getHoldersCount();
+        int firstIndex = (int) ((long) range.getRangeIndex() * holderCount / range.getRangeCount());
+        for (int index = 0; index < holderCount; index++) {
+            PartialHolder holder = range.getHolders((firstIndex + index) % holderCount);
+            fetches.add(() -> fetchFragments(holder, request));
+        }
+        List<ByteString> fragments = new ArrayList<>();
+        try (ExecutorService fetchThreads = Executors.newFixedThreadPool(
+                CONCURRENT_FETCHES, Thread.ofVirtual().factory())) {
+            List<Future<List<ByteString>>> fetched = fetchThreads.invokeAll(fetches);
+            for (int index = 0; index < holderCount; index++) {
+                if (fetched.get(index).state() == Future.State.SUCCESS) {
+                    fragments.addAll(fetched.get(index).resultNow());
+                } else {
+                    result.addLostHolders((firstIndex + index) % holderCount);
+                }
+            }
+        }
+        if (result.getLostHoldersCount() == 0) {
+            result.setPartial(held.mergeFragments(fragments, range.getRangeIndex(), range.getRangeCount()))
+                    .setFailed(false);
+        }
+    }
+
+    private List<ByteString> fetchFragments(PartialHolder holder, FetchFragmentsRequest request)
+            throws InterruptedException, StatusException, TimeoutException {
+        BlockingClientCall<?, Fragment> call = MemberServiceGrpc.newBlockingV2Stub(
+                        transport.getChannel(holder.getWorkerId()))
+                .fetchFragments(request.toBuilder()
+                        .addAllTaskIds(holder.getTaskIdsList())
+                        .build());
+        try {
+            List<ByteString> fragments = new ArrayList<>();
+            for (Fragment next; (next = call.read(HOLDER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) != null; ) {
+                if (!next.getPartial().isEmpty()) {
+                    fragments.add(next.getPartial());
+                }
+            }
+            return fragments;
+        } finally {
+            call.cancel("The fetch has ended", null);
+        }
+    }
+
+    private static HeldPartials getHeldPartials(@Nullable JobHandle handle) throws UnusableResultException {
+        MapJob job = handle == null ? null : handle.load();
+        HeldPartials held = job == null ? null : job.findHeldPartials();
+        if (held == null) {
+            throw new UnusableResultException("The job was released, or has no mergeable partials");
+        }
+        return held;
+    }
+}
