@@ -9,6 +9,9 @@
   </parent>
   <artifactId>cordon-tests</artifactId>
   <description>Multi-process, fault and leak tests.</description>
+  <properties>
+    <cordon.forkCount>0.25C</cordon.forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.cordon</groupId>
@@ -18,6 +21,13 @@
   </dependencies>
   <build>
     <plugins>
+      <!-- One test class at a time for every four cores, and at least one. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>${cordon.forkCount}</forkCount>
+        </configuration>
+      </plugin>
       <!-- Published jobs for the tests, kept off the class path as a user's jar is. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
