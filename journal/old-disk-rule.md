@@ -41,10 +41,53 @@ would block every election.
   vote replies, which Ratis accepts as an older release's.
 - **A restored snapshot vanished.** Ratis clears a group directory that it has not formatted, so restore formats first.
 
+## Five members: the peer that does not report
+
+With three members every peer reports. With five, the reports may omit one, X, and the floor says nothing of what X
+still counts. Ratis 3.3.1 commits by the sorted match indices (`LeaderStateImpl.updateCommit`), which a failed append
+never lowers (`FollowerInfoImpl.updateMatchIndex`), and it keeps a granted vote for the whole election. That left two
+windows, of which only the first was known:
+
+1. Leader X holds A's acknowledgement of an entry. A forgets it, and hears from B, C and D, which lack it. X then
+   reaches B and commits with two real copies. A, C and D can elect a leader without the entry.
+2. Candidate X holds A's vote in a term that B, C and D have not seen. A votes again in that term: two leaders.
+
+| Option | Objection |
+|---|---|
+| Wait for the leader's report | There may be no leader, and a candidate is not known. |
+| Wait for all four | One dead member then blocks every restart, as with three. |
+| Raise every reporter's term by one | X's term can be any amount higher, and each restart would cost an election. |
+| Let X compare its match index with A's log | An acknowledgement that X has not read yet passes the comparison. |
+| Fence X at the reporters | Chosen. It costs nothing when all report, or when X is dead. |
+
+A tells each reporter which peers were silent. The reporter first fences them and then reads its log. It answers a
+fenced peer again only in terms above the one that this peer later reports. Every majority of X that counts A also
+holds a reporter. That reporter either answered X before the fence, and then its report covers the entry or the term, or
+never answers X in that term. A peer that did report is covered by its own position.
+
+Three details came from checking that argument. A request can be past the filter and not yet in the log when the fence
+is set, so replies are filtered too. Fences are in memory, so a restarted member takes over those of its reporters. And
+one reporter can learn X's term later than the others, after X has won a new election; it then asks X to step down.
+
+`RestartGuardTest` has both windows on five real guards. `CoordinatorGroupTest` wipes one of five real members while the
+leader answers Raft but no probe.
+
+## Changing the members
+
+Ratis changes the voters through a joint configuration. An old disk can name old voters, so the guard takes the voters
+from the most current log among the reports, and needs enough reports for both halves of a joint configuration.
+
+Suppose that the reports suffice for that configuration K. Its successor commits only with a majority of K, or of K's new
+half, and the reports intersect every such majority. So a committed successor would have been reported, and K is the
+last committed configuration or an uncommitted successor of it. Every quorum of a neighbouring configuration contains a
+majority of one of K's halves, so the argument above holds for it, and silent peers are fenced whether they vote or not.
+
+The rest is enforced where the change is made. Every voter must know the new members before they are added. Fewer are
+added than stay, so empty members cannot form a group of their own. There are at least three voters, since a single
+one elects itself without a message.
+
 ## Limits
 
 - With three members, a restart waits for both peers.
-- With five, the three reports may omit the leader. An entry that only the leader and the rolled-back member held at
-  the time of the reports can then still commit on the stale match index. The window closes when a probe reaches the
-  leader before the member has caught up. Two members rolled back together can also hide an entry from each other.
-- The tests cover groups of three. Five members are covered only by the count in `ElectionRuleTest`.
+- Two members that are rolled back together can hide an entry from each other while its third holder is down. No rule
+  can tell that from a restart of the whole cluster with one member dead, which must recover unaided.

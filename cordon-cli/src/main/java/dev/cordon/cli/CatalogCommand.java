@@ -1,6 +1,7 @@
 package dev.cordon.cli;
 
 import dev.cordon.coordinator.raft.CatalogDirectory;
+import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.Transport;
@@ -10,11 +11,12 @@ import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "catalog", description = "Backs up and restores the catalog: file names, block lists and job reports.")
+@Command(name = "catalog", description = "Administers the catalog of file names, block lists and job reports.")
 final class CatalogCommand {
     @Mixin
     ClusterOption cluster = new ClusterOption();
@@ -29,6 +31,19 @@ final class CatalogCommand {
             var content =
                     new CatalogClient(transport.getCoordinator()).createBackup().asReadOnlyByteBufferList();
             DurableFiles.writeFile(target, Files.createTempFile(target.getParent(), "backup", ".tmp"), content);
+        }
+    }
+
+    @Command(
+            name = "reconfigure",
+            description = "Adds and retires coordinators, so that exactly those of the cluster directory vote.")
+    void reconfigureVoters(@Mixin ClusterOption option) throws IOException {
+        try (Transport transport = option.openTransport()) {
+            List<String> ids = transport.getConfig().getMembers(Role.COORDINATOR).stream()
+                    .map(Member::id)
+                    .toList();
+            new CatalogClient(transport.getCoordinator()).setVoters(ids);
+            System.out.println("Voters: " + String.join(", ", ids));
         }
     }
 

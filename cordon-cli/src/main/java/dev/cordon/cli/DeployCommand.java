@@ -42,10 +42,14 @@ final class DeployCommand implements Callable<Integer> {
             description = "Revokes every certificate of a node or user, and issues a new one.")
     Set<String> revokedNames = new HashSet<>();
 
+    @Option(names = "--change-coordinators", description = "Allows the file to add or retire coordinators.")
+    boolean changesCoordinators;
+
     @Override
     public Integer call() throws IOException {
-        Map<String, Deployment.Change> changes =
-                new Deployment(ClusterFile.read(clusterFile), directory).apply(renewedNames, revokedNames);
+        Map<String, Deployment.Change> changes = new Deployment(
+                        ClusterFile.read(clusterFile), directory, changesCoordinators)
+                .apply(renewedNames, revokedNames);
         changes.forEach((name, change) -> System.out.println(change.name().toLowerCase(Locale.ROOT) + " " + name));
         System.err.printf(
                 "Nothing takes effect until each directory in %s is copied to its host, as listed in %s.%n",

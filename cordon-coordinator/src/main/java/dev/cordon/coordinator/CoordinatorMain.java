@@ -1,6 +1,7 @@
 package dev.cordon.coordinator;
 
 import dev.cordon.coordinator.audit.AccessLog;
+import dev.cordon.coordinator.raft.MembershipEndpoint;
 import dev.cordon.coordinator.raft.RaftMember;
 import dev.cordon.coordinator.raft.ReplicatedCatalog;
 import dev.cordon.coordinator.schedule.JobEndpoint;
@@ -39,6 +40,7 @@ public final class CoordinatorMain {
         ReplicatedCatalog catalog = new ReplicatedCatalog(member, clock);
         CoordinatorContext context = new CoordinatorContext(transport, catalog);
         context.addService(member.createStateService());
+        context.addService(MembershipEndpoint.createService(transport, member));
         AccessLog accessLog = new AccessLog(transport.getConfig().directory());
         context.addService(accessLog.createService());
         StorageManager.register(context, catalog, accessLog, clock);

@@ -48,19 +48,16 @@ public final class Deployment {
     private final List<Member> members;
     private final Map<String, Role> rolesByName = new LinkedHashMap<>();
 
-    /** Fails when {@code file} changes the set of coordinators. */
-    public Deployment(ClusterFile file, Path directory) throws IOException {
+    /** @param changesCoordinators whether {@code file} may change them, as an edit of the trusted hosts can by default */
+    public Deployment(ClusterFile file, Path directory, boolean changesCoordinators) throws IOException {
         this.file = file;
         cluster = new ClusterDirectory(directory.toAbsolutePath().normalize());
         boolean exists = Files.exists(cluster.getAuthorityDirectory().resolve(NodeConfig.CONFIG_FILE));
         List<Member> previous = exists ? cluster.readClusterConfig().members() : List.of();
         authority = CertificateAuthority.open(cluster.getAuthorityDirectory());
         members = MemberAssignment.assignMembers(file.nodes(), previous, authority.listHolders());
-        if (exists && !filterCoordinators(previous).equals(filterCoordinators(members))) {
-            throw new IOException("The coordinators of " + directory + " cannot change; list them as coordinators: "
-                    + filterCoordinators(previous).stream()
-                            .map(member -> member.host() + ":" + member.port())
-                            .toList());
+        if (exists) {
+            checkCoordinators(filterCoordinators(previous), filterCoordinators(members), changesCoordinators);
         }
         members.forEach(member -> rolesByName.put(member.id(), member.role()));
         rolesByName.put(ClusterDirectory.ADMINISTRATOR_NAME, Role.ADMINISTRATOR);
@@ -157,6 +154,24 @@ public final class Deployment {
             return Credentials.readCertificate(directory.resolve(NodeConfig.CERTIFICATE_FILE));
         } catch (CertificateException e) {
             throw new IOException("Invalid certificate in " + directory + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** The coordinators that stay must be able to restart without the others, and to outvote the new ones. */
+    private static void checkCoordinators(List<Member> previous, List<Member> next, boolean allowsChange)
+            throws IOException {
+        if (!allowsChange && !previous.equals(next)) {
+            throw new IOException("The coordinators cannot change without --change-coordinators; they are "
+                    + previous.stream()
+                            .map(member -> member.host() + ":" + member.port())
+                            .toList());
+        }
+        long keptCount = next.stream().filter(previous::contains).count();
+        long addedCount = next.size() - keptCount;
+        long retiredCount = previous.size() - keptCount;
+        if (addedCount >= keptCount || (addedCount > 0 && retiredCount > 0 && keptCount < retiredCount + 3)) {
+            throw new IOException("The file keeps " + keptCount + " coordinators, adds " + addedCount + " and retires "
+                    + retiredCount + "; add fewer than stay, and retire in a separate step");
         }
     }
 

@@ -2,6 +2,7 @@ package dev.cordon.provision;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.node.Member;
@@ -118,6 +119,27 @@ class DeploymentTest {
         assertThat(deploy(CLUSTER)).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "a b c, a b c d e, true",
+        "a b c d e, a b c, true",
+        "a b c d e, a b c d f, true",
+        "a b c d e, a b c f g, false",
+        "a b c, a b d, false",
+        "a b c, a b c d e f g, false"
+    })
+    void changesCoordinatorsOnlyInSafeSteps(String before, String after, boolean isSafe) throws Exception {
+        deploy(CLUSTER + "coordinators: [" + before.replace(' ', ',') + "]");
+        Path file = Files.writeString(
+                directory.resolve("cluster.yaml"), CLUSTER + "coordinators: [" + after.replace(' ', ',') + "]");
+        Throwable failure = catchThrowable(
+                () -> new Deployment(ClusterFile.read(file), directory.resolve("out"), true).apply(Set.of(), Set.of()));
+        assertThat(failure == null).isEqualTo(isSafe);
+        assertThat(readConfig("").getMembers(Role.COORDINATOR))
+                .extracting(Member::host)
+                .containsExactly((isSafe ? after : before).split(" "));
+    }
+
     private static String listHosts(int hostCount) {
         return IntStream.rangeClosed(1, hostCount)
                 .mapToObj(i -> "u" + i)
@@ -127,7 +149,7 @@ class DeploymentTest {
 
     private Deployment createDeployment(String text) throws IOException {
         Path file = Files.writeString(directory.resolve("cluster.yaml"), text);
-        return new Deployment(ClusterFile.read(file), directory.resolve("out"));
+        return new Deployment(ClusterFile.read(file), directory.resolve("out"), false);
     }
 
     private Map<String, Change> deploy(String text) throws IOException {

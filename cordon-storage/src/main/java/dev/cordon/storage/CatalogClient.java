@@ -18,6 +18,7 @@ import dev.cordon.protocol.catalog.GetStatusRequest;
 import dev.cordon.protocol.catalog.ListStatusRequest;
 import dev.cordon.protocol.catalog.ListWorkersRequest;
 import dev.cordon.protocol.catalog.MakeDirectory;
+import dev.cordon.protocol.catalog.MembershipServiceGrpc;
 import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.catalog.PathStatuses;
 import dev.cordon.protocol.catalog.Publish;
@@ -25,6 +26,7 @@ import dev.cordon.protocol.catalog.Purge;
 import dev.cordon.protocol.catalog.PurgeState;
 import dev.cordon.protocol.catalog.Rename;
 import dev.cordon.protocol.catalog.SetHeld;
+import dev.cordon.protocol.catalog.Voters;
 import dev.cordon.protocol.catalog.WorkerStatus;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
@@ -231,6 +233,14 @@ public final class CatalogClient {
     ClusterUnavailableException reportUnavailability(ClusterUnavailableException failure) {
         unavailabilityReported = true;
         return failure;
+    }
+
+    /** Makes exactly these coordinators vote, once the new ones have copied the catalog. */
+    public void setVoters(List<String> coordinatorIds) throws IOException {
+        Voters voters = Voters.newBuilder().addAllCoordinatorIds(coordinatorIds).build();
+        coordinator.call(channel -> MembershipServiceGrpc.newBlockingStub(channel)
+                .withDeadlineAfter(STREAM_TIMEOUT)
+                .setVoters(voters));
     }
 
     private ChangeResult applyChange(Change.Builder builder) throws IOException {

@@ -3,6 +3,7 @@ package dev.cordon.coordinator.raft;
 import dev.cordon.protocol.catalog.RaftPosition;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Set;
 
 /**
  * What a member may do when its disk can be older than its promises. It takes as its <b>floor</b> the best position
@@ -17,10 +18,11 @@ final class ElectionRule {
 
     private ElectionRule() {}
 
-    /** The fewest other members that intersect every majority which includes this one. */
-    static int getRequiredReportCount(int memberCount) {
-        int majority = memberCount / 2 + 1;
-        return Math.min(memberCount - 1, memberCount - majority + 1);
+    /** Whether {@code reporterIds} hold a member of every majority of {@code voterIds}, or every voter but this one. */
+    static boolean intersectsEveryMajority(Collection<String> voterIds, String selfId, Set<String> reporterIds) {
+        int majority = voterIds.size() / 2 + 1;
+        return voterIds.stream().allMatch(id -> id.equals(selfId) || reporterIds.contains(id))
+                || voterIds.stream().filter(reporterIds::contains).count() > voterIds.size() - majority;
     }
 
     /** The highest term together with the most current log. */

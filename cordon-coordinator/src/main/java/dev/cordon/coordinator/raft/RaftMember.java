@@ -7,6 +7,7 @@ import dev.cordon.protocol.catalog.CoordinatorStateServiceGrpc;
 import dev.cordon.protocol.catalog.GetCoordinatorStateRequest;
 import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.catalog.RaftPosition;
+import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.GuardedService;
 import dev.cordon.protocol.transport.Identity;
@@ -20,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -29,12 +31,17 @@ import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LeaderInfoProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.function.CheckedSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,10 +58,11 @@ public final class RaftMember {
     private static final Pattern CLOSED_SEGMENT_NAME = Pattern.compile("log_\\d+-(\\d+)");
 
     private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(
-            3, Thread.ofPlatform().daemon().name("raft-member-", 0).factory());
+            4, Thread.ofPlatform().daemon().name("raft-member-", 0).factory());
     private final CatalogStateMachine stateMachine = new CatalogStateMachine();
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong callCount = new AtomicLong();
+    private final List<String> coordinatorIds;
     private final RestartGuard guard;
     private final RaftServer server;
     private final RaftServer.Division division;
@@ -62,7 +70,10 @@ public final class RaftMember {
     /** Loads the catalog and starts Ratis, which takes no part in the group before {@link #start}. */
     public RaftMember(Transport transport) throws IOException {
         CatalogDirectory directory = new CatalogDirectory(transport.getConfig().directory());
-        guard = new RestartGuard(transport);
+        coordinatorIds = transport.getConfig().getMembers(Role.COORDINATOR).stream()
+                .map(Member::id)
+                .toList();
+        guard = new RestartGuard(transport.getConfig().id(), coordinatorIds, PeerProber.create(transport));
         server = RaftServers.createServer(transport, directory.openRaftDirectory(), stateMachine, guard);
         server.start();
         division = server.getDivision(RaftServers.GROUP_ID);
@@ -82,10 +93,11 @@ public final class RaftMember {
         schedule(POLL_PERIOD_MILLIS, onFailure, () -> {
             stateMachine.refreshLeadership();
             if (!division.getInfo().isAlive()) {
-                throw new IllegalStateException("The Raft server has closed; see the errors above");
+                throw new IllegalStateException("The Raft server has closed, after a failure or its retirement");
             }
         });
-        schedule(PROBE_PERIOD_MILLIS, onFailure, () -> guard.refreshFloor(this::getOwnPosition));
+        schedule(PROBE_PERIOD_MILLIS, onFailure, () -> guard.refreshFloor(this::getRaftState));
+        schedule(PROBE_PERIOD_MILLIS, onFailure, guard::resolveFences);
         schedule(SNAPSHOT_PERIOD_MILLIS, onFailure, this::takeDueSnapshot);
     }
 
@@ -133,8 +145,13 @@ public final class RaftMember {
                 .setType(type)
                 .setMessage(message)
                 .build();
+        return submitToServer(() -> server.submitClientRequestAsync(request));
+    }
+
+    private CompletableFuture<Message> submitToServer(
+            CheckedSupplier<CompletableFuture<RaftClientReply>, IOException> submission) {
         try {
-            return server.submitClientRequestAsync(request).handle((reply, failure) -> {
+            return submission.get().handle((reply, failure) -> {
                 if (failure != null || !reply.isSuccess()) {
                     throw createUnavailable(String.valueOf(failure != null ? failure : reply.getException()));
                 }
@@ -143,6 +160,26 @@ public final class RaftMember {
         } catch (IOException e) {
             return CompletableFuture.failedFuture(createUnavailable(e.toString()));
         }
+    }
+
+    List<String> listCoordinatorIds() {
+        return coordinatorIds;
+    }
+
+    Optional<String> findOtherLeaderId() {
+        return Optional.ofNullable(division.getInfo().getLeaderId())
+                .filter(id -> !id.equals(server.getId()))
+                .map(RaftPeerId::toString);
+    }
+
+    /** Ratis first lets the new voters catch up, and then commits a joint configuration and the final one. */
+    CompletableFuture<?> setVoters(List<Member> voters) {
+        return submitToServer(() -> server.setConfigurationAsync(new SetConfigurationRequest(
+                clientId,
+                server.getId(),
+                RaftServers.GROUP_ID,
+                callCount.incrementAndGet(),
+                RaftServers.createPeers(voters))));
     }
 
     private StatusRuntimeException createUnavailable(String reason) {
@@ -203,17 +240,28 @@ public final class RaftMember {
         }
     }
 
-    private CoordinatorState getState() {
-        RaftPosition floor = guard.getFloor();
-        boolean up = guard.isCaughtUp() && division.getInfo().getLeaderId() != null;
-        CoordinatorState.Builder state = CoordinatorState.newBuilder()
-                .setState(up ? NodeState.NODE_STATE_UP : NodeState.NODE_STATE_RECOVERING)
+    private CoordinatorState answerProbe(GetCoordinatorStateRequest request) {
+        stepDown(request.getRolledBackTerm());
+        CoordinatorState.Builder report = guard.createReport(request, this::getRaftState);
+        boolean up = guard.isCaughtUp()
+                && division.getInfo().getLeaderId() != null
+                && report.getVoterIdsList().contains(server.getId().toString());
+        return report.setState(up ? NodeState.NODE_STATE_UP : NodeState.NODE_STATE_RECOVERING)
                 .setLeader(stateMachine.getLeadingTerm() >= 0)
                 .setCompactedPurgeCount(getCompactedPurgeCount())
-                .setPosition(getOwnPosition());
-        if (floor != null) {
-            state.setFloor(floor).setPosition(ElectionRule.mergePositions(List.of(state.getPosition(), floor)));
-        }
+                .addAllConfiguredIds(coordinatorIds)
+                .build();
+    }
+
+    private CoordinatorState getRaftState() {
+        CoordinatorState.Builder state = CoordinatorState.newBuilder().setOwnPosition(getOwnPosition());
+        RaftConfiguration configuration = division.getRaftConf();
+        configuration
+                .getCurrentPeers()
+                .forEach(peer -> state.addVoterIds(peer.getId().toString()));
+        configuration
+                .getPreviousPeers()
+                .forEach(peer -> state.addPreviousVoterIds(peer.getId().toString()));
         // Ratis lists the followers and their match indices in the same order.
         LeaderInfoProto leader = division.getInfo().getRoleInfoProto().getLeaderInfo();
         long[] matchIndices = division.getInfo().getFollowerMatchIndices();
@@ -250,10 +298,8 @@ public final class RaftMember {
                     @Override
                     public void getCoordinatorState(
                             GetCoordinatorStateRequest request, StreamObserver<CoordinatorState> response) {
-                        if (Identity.getCaller().role() == Role.COORDINATOR) {
-                            stepDown(request.getRolledBackTerm());
-                        }
-                        response.onNext(getState());
+                        boolean isPeer = Identity.getCaller().role() == Role.COORDINATOR;
+                        response.onNext(answerProbe(isPeer ? request : request.getDefaultInstanceForType()));
                         response.onCompleted();
                     }
                 },

@@ -42,13 +42,8 @@ final class RaftServers {
     static RaftServer createServer(
             Transport transport, Path directory, CatalogStateMachine stateMachine, RestartGuard guard)
             throws IOException {
-        List<RaftPeer> peers = transport.getConfig().getMembers(Role.COORDINATOR).stream()
-                .map(member -> RaftPeer.newBuilder()
-                        .setId(member.id())
-                        .setAddress(HostAndPort.fromParts(member.host(), member.raftPort())
-                                .toString())
-                        .build())
-                .toList();
+        // Ratis uses these only until its log names the voters.
+        List<RaftPeer> peers = createPeers(transport.getConfig().getMembers(Role.COORDINATOR));
         Credentials credentials = transport.getCredentials();
         Parameters parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(
@@ -60,7 +55,8 @@ final class RaftServers {
                         .setMutualTls(true)
                         .setProtocols("TLSv1.3")
                         .build());
-        GrpcConfigKeys.Server.setServicesCustomizer(parameters, (builder, _) -> builder.intercept(guard));
+        GrpcConfigKeys.Server.setServicesCustomizer(
+                parameters, (builder, _) -> builder.intercept(new RaftMessageFilter(guard)));
         Member self = transport.getConfig().getSelf();
         return RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(self.id()))
@@ -70,6 +66,16 @@ final class RaftServers {
                 .setParameters(parameters)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
+    }
+
+    static List<RaftPeer> createPeers(List<Member> coordinators) {
+        return coordinators.stream()
+                .map(member -> RaftPeer.newBuilder()
+                        .setId(member.id())
+                        .setAddress(HostAndPort.fromParts(member.host(), member.raftPort())
+                                .toString())
+                        .build())
+                .toList();
     }
 
     private static RaftProperties createProperties(Member self, Path directory) {

@@ -2,8 +2,11 @@ package dev.cordon.coordinator.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import dev.cordon.protocol.catalog.RaftPosition;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,9 +21,14 @@ class ElectionRuleTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1,0", "3,2", "5,3", "7,4"})
-    void reportsIntersectEveryMajority(int memberCount, int expectedReportCount) {
-        assertThat(ElectionRule.getRequiredReportCount(memberCount)).isEqualTo(expectedReportCount);
+    @CsvSource({"1,1,0", "3,1,2", "4,1,2", "5,1,3", "7,1,4", "3,9,2", "5,9,3"})
+    void reportsIntersectEveryMajority(int voterCount, String selfId, int requiredCount) {
+        List<String> voterIds =
+                IntStream.rangeClosed(1, voterCount).mapToObj(String::valueOf).toList();
+        for (Set<String> reporterIds : Sets.powerSet(Sets.difference(Set.copyOf(voterIds), Set.of(selfId)))) {
+            assertThat(ElectionRule.intersectsEveryMajority(voterIds, selfId, Sets.union(reporterIds, Set.of("other"))))
+                    .isEqualTo(reporterIds.size() >= requiredCount);
+        }
     }
 
     @Test

@@ -42,6 +42,7 @@ final class EmbeddedCluster implements AutoCloseable {
     final StorageClient storage;
     final CatalogClient catalog;
     private final Map<String, Runnable> stopActions = new LinkedHashMap<>();
+    private final Map<String, Transport> nodeTransports = new LinkedHashMap<>();
     private final AtomicLong clockOffsetMillis = new AtomicLong();
 
     EmbeddedCluster(Path root, int coordinatorCount, int workerCount) throws Exception {
@@ -61,6 +62,7 @@ final class EmbeddedCluster implements AutoCloseable {
 
     void startNode(String id) throws IOException {
         Transport node = directory.openNodeTransport(id);
+        nodeTransports.put(id, node);
         if (node.getConfig().getSelf().role() == Role.COORDINATOR) {
             var coordinator = CoordinatorMain.startCoordinator(
                     node, () -> Instant.now().plusMillis(clockOffsetMillis.get()), () -> {});
@@ -72,6 +74,11 @@ final class EmbeddedCluster implements AutoCloseable {
 
     void stopNode(String id) {
         stopActions.remove(id).run();
+    }
+
+    /** Closes all of a coordinator's connections but those of Raft. */
+    void cutProbes(String id) {
+        nodeTransports.get(id).close();
     }
 
     void advanceClock(Duration duration) {
@@ -94,6 +101,10 @@ final class EmbeddedCluster implements AutoCloseable {
 
     /** The default instance, whose state is DOWN, when the coordinator does not answer. */
     CoordinatorState getState(String coordinatorId) {
+        return getState(transport, coordinatorId);
+    }
+
+    static CoordinatorState getState(Transport transport, String coordinatorId) {
         try {
             return CoordinatorStateServiceGrpc.newBlockingStub(transport.getChannel(coordinatorId))
                     .getCoordinatorState(GetCoordinatorStateRequest.getDefaultInstance());

@@ -1,0 +1,88 @@
+package dev.cordon.coordinator.raft;
+
+import dev.cordon.protocol.catalog.CoordinatorState;
+import dev.cordon.protocol.catalog.GetCoordinatorStateRequest;
+import dev.cordon.protocol.catalog.MembershipServiceGrpc;
+import dev.cordon.protocol.catalog.Voters;
+import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.transport.GuardedService;
+import dev.cordon.protocol.transport.Identity;
+import dev.cordon.protocol.transport.Transport;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Changes which coordinators vote. */
+public final class MembershipEndpoint extends MembershipServiceGrpc.MembershipServiceImplBase {
+    /** A single voter would elect itself without a message that a {@link RestartGuard} could refuse. */
+    private static final int MINIMUM_VOTER_COUNT = 3;
+
+    private final Transport transport;
+    private final RaftMember member;
+
+    private MembershipEndpoint(Transport transport, RaftMember member) {
+        this.transport = transport;
+        this.member = member;
+    }
+
+    public static GuardedService createService(Transport transport, RaftMember member) {
+        return GuardedService.allow(new MembershipEndpoint(transport, member), Role.ADMINISTRATOR, Role.COORDINATOR);
+    }
+
+    @Override
+    public void setVoters(Voters voters, StreamObserver<Voters> response) {
+        // The administrator's configuration does not list a leader that is being retired.
+        Optional<String> leaderId = member.findOtherLeaderId();
+        if (leaderId.isPresent() && Identity.getCaller().role() == Role.ADMINISTRATOR) {
+            MembershipServiceGrpc.newStub(transport.getChannel(leaderId.get())).setVoters(voters, response);
+            return;
+        }
+        var unused = changeVoters(voters.getCoordinatorIdsList()).whenComplete((_, failure) -> {
+            if (failure != null) {
+                response.onError(Status.fromThrowable(failure).asRuntimeException());
+            } else {
+                response.onNext(voters);
+                response.onCompleted();
+            }
+        });
+    }
+
+    private CompletableFuture<?> changeVoters(List<String> ids) {
+        if (Set.copyOf(ids).size() != ids.size() || ids.size() < MINIMUM_VOTER_COUNT) {
+            return refuseChange("expected at least " + MINIMUM_VOTER_COUNT + " distinct coordinators, but got " + ids);
+        }
+        if (!member.listCoordinatorIds().containsAll(ids)) {
+            return refuseOutdatedMember(transport.getConfig().id(), ids);
+        }
+        Map<String, CoordinatorState> states =
+                PeerProber.create(transport).probeMembers(ids, GetCoordinatorStateRequest.getDefaultInstance());
+        for (String id : ids) {
+            CoordinatorState state = states.get(id);
+            if (state == null) {
+                return CompletableFuture.failedFuture(Status.UNAVAILABLE
+                        .withDescription(id + " does not answer; every voter must run during the change")
+                        .asRuntimeException());
+            }
+            if (!state.getConfiguredIdsList().containsAll(ids)) {
+                return refuseOutdatedMember(id, ids);
+            }
+        }
+        return member.setVoters(
+                ids.stream().map(transport.getConfig()::getMember).toList());
+    }
+
+    private static CompletableFuture<?> refuseOutdatedMember(String memberId, List<String> ids) {
+        return refuseChange(
+                memberId + " does not know all of " + ids + "; copy its new directory to its host and restart it");
+    }
+
+    private static CompletableFuture<?> refuseChange(String reason) {
+        return CompletableFuture.failedFuture(Status.FAILED_PRECONDITION
+                .withDescription("The voters are unchanged: " + reason)
+                .asRuntimeException());
+    }
+}

@@ -1,0 +1,198 @@
+package dev.cordon.coordinator.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cordon.protocol.catalog.CoordinatorState;
+import dev.cordon.protocol.catalog.GetCoordinatorStateRequest;
+import dev.cordon.protocol.catalog.RaftPosition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Five real guards over scripted logs. Member a restarts, and member e is the one that does not report. */
+class RestartGuardTest {
+    private static final List<String> IDS = List.of("a", "b", "c", "d", "e");
+    private static final List<String> REPORTER_IDS = List.of("b", "c", "d");
+    private static final long TERM = 4;
+
+    private final Map<String, RestartGuard> guards = new ConcurrentHashMap<>();
+    private final Map<String, CoordinatorState> states = new ConcurrentHashMap<>();
+    private final Set<String> silentIds = ConcurrentHashMap.newKeySet();
+    private final List<String> stepDownIds = new CopyOnWriteArrayList<>();
+
+    @BeforeEach
+    void startMembers() {
+        IDS.forEach(id -> setState(id, TERM - 1, 10, IDS));
+        IDS.forEach(id -> guards.put(id, new RestartGuard(id, IDS, this::probeMember)));
+        IDS.forEach(this::restartMember);
+        IDS.forEach(id -> setState(id, TERM, 10, IDS));
+    }
+
+    /** Leader e holds entry 11 and the forgotten acknowledgement of a. One more acknowledgement would commit it. */
+    @Test
+    void silentLeaderCannotCommitWithAForgottenAcknowledgement() {
+        setState("e", TERM, 11, IDS);
+        assertThat(REPORTER_IDS).allMatch(id -> guards.get(id).allowsLeader("e", TERM));
+        restartWithout("a", "e");
+        assertThat(guards.get("a").allowsVote("c", createPosition(TERM + 1, 10), false))
+                .isTrue();
+        assertThat(REPORTER_IDS).noneMatch(id -> guards.get(id).allowsLeader("e", TERM));
+
+        guards.values().forEach(RestartGuard::resolveFences);
+        assertThat(stepDownIds).containsOnly("e");
+        assertThat(REPORTER_IDS).noneMatch(id -> guards.get(id).allowsLeader("e", TERM));
+        assertThat(REPORTER_IDS).allMatch(id -> guards.get(id).allowsLeader("e", TERM + 1));
+    }
+
+    /** Candidate e holds the forgotten vote of a, in a term that no reporter has seen. */
+    @Test
+    void silentCandidateCannotWinWithAForgottenVote() {
+        setState("e", TERM + 3, 10, IDS);
+        restartWithout("a", "e");
+        guards.values().forEach(RestartGuard::resolveFences);
+        assertThat(REPORTER_IDS).noneMatch(id -> guards.get(id).allowsVote("e", createPosition(TERM + 3, 10), false));
+        assertThat(REPORTER_IDS).allMatch(id -> guards.get(id).allowsVote("e", createPosition(TERM + 4, 10), false));
+    }
+
+    @Test
+    void fenceSurvivesTheRestartOfEachHolder() {
+        restartWithout("a", "e");
+        REPORTER_IDS.forEach(this::restartMember);
+        assertThat(REPORTER_IDS).noneMatch(id -> guards.get(id).allowsLeader("e", TERM));
+    }
+
+    @Test
+    void leaderThatReportsIsNotFencedAndRaisesTheFloor() {
+        setState("e", TERM, 11, IDS);
+        restartWithout("a", "b");
+        assertThat(IDS).allMatch(id -> guards.get(id).allowsLeader("e", TERM));
+        assertThat(guards.get("a").allowsVote("c", createPosition(TERM + 1, 10), false))
+                .isFalse();
+    }
+
+    @Test
+    void replyIsDroppedWhenItsSenderWasFencedAfterTheRequest() {
+        RecordingCall call = new RecordingCall();
+        List<ServerCall<Object, Object>> filteredCalls = new ArrayList<>();
+        new RaftMessageFilter(guards.get("b"))
+                .interceptCall(call, new Metadata(), (filtered, _) -> {
+                    filteredCalls.add(filtered);
+                    return new ServerCall.Listener<>() {};
+                })
+                .onMessage(AppendEntriesRequestProto.newBuilder()
+                        .setServerRequest(RaftRpcRequestProto.newBuilder().setRequestorId(ByteString.copyFromUtf8("e")))
+                        .setLeaderTerm(TERM)
+                        .build());
+        filteredCalls.getFirst().sendMessage(AppendEntriesReplyProto.getDefaultInstance());
+        restartWithout("a", "e");
+        filteredCalls.getFirst().sendMessage(AppendEntriesReplyProto.getDefaultInstance());
+        assertThat(call.replyCount).isEqualTo(1);
+    }
+
+    /** The old disk of a names three voters, which have all reported. Two more have been added since. */
+    @Test
+    void votersComeFromTheMostCurrentLog() {
+        setState("a", TERM, 3, List.of("a", "b", "c"));
+        setState("b", TERM, 3, List.of("a", "b", "c"));
+        restartWithout("a", "d", "e");
+        assertThat(guards.get("a").allowsLeader("c", TERM)).isFalse();
+        restartWithout("a", "e");
+        assertThat(guards.get("a").allowsLeader("c", TERM)).isTrue();
+    }
+
+    @Test
+    void jointConfigurationNeedsReportsFromBothSetsOfVoters() {
+        setState("d", TERM, 11, List.of("a", "c", "d"));
+        states.put("d", states.get("d").toBuilder().addAllPreviousVoterIds(IDS).build());
+        restartWithout("a", "b", "e");
+        assertThat(guards.get("a").allowsLeader("d", TERM)).isFalse();
+        restartWithout("a", "c");
+        assertThat(guards.get("a").allowsLeader("d", TERM)).isFalse();
+        restartWithout("a", "e");
+        assertThat(guards.get("a").allowsLeader("d", TERM)).isTrue();
+    }
+
+    private void restartWithout(String id, String... unreachableIds) {
+        silentIds.addAll(List.of(unreachableIds));
+        restartMember(id);
+        silentIds.clear();
+    }
+
+    private void restartMember(String id) {
+        RestartGuard guard = new RestartGuard(id, IDS, this::probeMember);
+        guards.put(id, guard);
+        for (int round = 0; round < 3; round++) {
+            guard.refreshFloor(() -> states.get(id));
+        }
+    }
+
+    private Optional<CoordinatorState> probeMember(String id, GetCoordinatorStateRequest request) {
+        if (silentIds.contains(id)) {
+            return Optional.empty();
+        }
+        if (request.getRolledBackTerm() == TERM) {
+            stepDownIds.add(id);
+        }
+        return Optional.of(
+                guards.get(id).createReport(request, () -> states.get(id)).build());
+    }
+
+    private void setState(String id, long term, long lastIndex, List<String> voterIds) {
+        states.put(
+                id,
+                CoordinatorState.newBuilder()
+                        .setOwnPosition(createPosition(term, lastIndex))
+                        .addAllVoterIds(voterIds)
+                        .build());
+    }
+
+    private static RaftPosition createPosition(long term, long lastIndex) {
+        return RaftPosition.newBuilder()
+                .setTerm(term)
+                .setLastEntryTerm(1)
+                .setLastEntryIndex(lastIndex)
+                .build();
+    }
+
+    private static final class RecordingCall extends ServerCall<Object, Object> {
+        int replyCount;
+
+        @Override
+        public void sendMessage(Object message) {
+            replyCount++;
+        }
+
+        @Override
+        public void request(int messageCount) {}
+
+        @Override
+        public void sendHeaders(Metadata headers) {}
+
+        @Override
+        public void close(Status status, Metadata trailers) {}
+
+        @Override
+        public boolean isCancelled() {
+            return false;
+        }
+
+        @Override
+        public MethodDescriptor<Object, Object> getMethodDescriptor() {
+            throw new UnsupportedOperationException();
+        }
+    }
+}

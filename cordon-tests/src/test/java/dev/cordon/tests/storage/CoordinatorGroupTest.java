@@ -1,0 +1,116 @@
+package dev.cordon.tests.storage;
+
+import static dev.cordon.tests.storage.EmbeddedCluster.copyTree;
+import static dev.cordon.tests.storage.EmbeddedCluster.deleteTree;
+import static dev.cordon.tests.storage.EmbeddedCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cordon.protocol.catalog.NodeState;
+import dev.cordon.protocol.node.Member;
+import dev.cordon.protocol.node.NodeConfig;
+import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.transport.Transport;
+import dev.cordon.provision.ClusterDirectory;
+import dev.cordon.provision.LoopbackLayout;
+import dev.cordon.storage.CatalogClient;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Groups of five coordinators, and changes of a group's members. */
+class CoordinatorGroupTest {
+    @TempDir
+    Path root;
+
+    /** The leader's Raft connections work, so only a fence can end the term in which it counts the lost entries. */
+    @Test
+    void leaderThatMissesARestartLosesItsTerm() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 5, 0)) {
+            List<String> followers = new ArrayList<>(cluster.listIds(Role.COORDINATOR));
+            for (String id : followers) {
+                cluster.waitUntilCoordinatorIsUp(id);
+            }
+            cluster.catalog.makeDirectory("/acknowledged");
+            String leader = cluster.waitForLeader();
+            long term = cluster.getState(leader).getLeadingTerm();
+            followers.remove(leader);
+            String replaced = followers.getFirst();
+            cluster.cutProbes(leader);
+            cluster.stopNode(replaced);
+            deleteTree(cluster.getPath(replaced, "catalog"));
+            cluster.startNode(replaced);
+
+            cluster.waitUntilCoordinatorIsUp(replaced);
+            assertThat(cluster.catalog.findStatus("/acknowledged")).isPresent();
+            assertThat(cluster.getState(cluster.waitForLeader()).getLeadingTerm())
+                    .isGreaterThan(term);
+        }
+    }
+
+    @Test
+    void addsAndRetiresCoordinatorsAcrossAnOldDisk() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 3, 0)) {
+            cluster.catalog.makeDirectory("/three");
+            // The new members then start from a snapshot.
+            cluster.catalog.purgePath("/purged");
+            List<Member> members = new ArrayList<>(cluster.transport.getConfig().members());
+            members.addAll(new LoopbackLayout().createMembers(5, 0, 0, 0).subList(3, 5));
+            List<String> ids = members.stream().map(Member::id).toList();
+            ClusterDirectory.provision(cluster.directory.root(), members, 1, null);
+            try (Transport transport = cluster.directory.openAdministratorTransport()) {
+                CatalogClient catalog = new CatalogClient(transport.getCoordinator());
+                assertThatThrownBy(() -> catalog.setVoters(ids)).hasMessageContaining("restart it");
+                Path disk = cluster.getPath(ids.getFirst(), "catalog");
+                for (String id : ids.subList(0, 3)) {
+                    cluster.stopNode(id);
+                }
+                copyTree(disk, root.resolve("old"));
+                for (String id : ids) {
+                    cluster.startNode(id);
+                }
+                catalog.setVoters(ids);
+                catalog.makeDirectory("/five");
+
+                // The old disk names three voters.
+                cluster.stopNode(ids.getFirst());
+                deleteTree(disk);
+                copyTree(root.resolve("old"), disk);
+                cluster.startNode(ids.getFirst());
+                for (String id : ids) {
+                    waitUntil(
+                            id + " is UP",
+                            () -> EmbeddedCluster.getState(transport, id).getState() == NodeState.NODE_STATE_UP);
+                }
+                catalog.makeDirectory("/rolled-back");
+                retireLeader(cluster, transport, members);
+            }
+        }
+    }
+
+    /** Retires the leader and one more member, and then stops one of the three that stay. */
+    private static void retireLeader(EmbeddedCluster cluster, Transport transport, List<Member> members)
+            throws Exception {
+        List<Member> kept = members.reversed().stream()
+                .filter(member ->
+                        !EmbeddedCluster.getState(transport, member.id()).getLeader())
+                .limit(3)
+                .toList();
+        try (Transport keptTransport =
+                new Transport(new NodeConfig(cluster.directory.root(), "admin", kept, 1, null))) {
+            CatalogClient catalog = new CatalogClient(keptTransport.getCoordinator());
+            catalog.setVoters(kept.stream().map(Member::id).toList());
+            for (Member member : members) {
+                if (!kept.subList(0, 2).contains(member)) {
+                    cluster.stopNode(member.id());
+                }
+            }
+            catalog.makeDirectory("/two-of-three");
+            assertThat(catalog.listStatus("/", false, false))
+                    .extracting(status -> status.getEntry().getPath())
+                    .containsExactly("/five", "/rolled-back", "/three", "/two-of-three");
+        }
+    }
+}
