@@ -37,6 +37,12 @@
       <artifactId>commons-cli</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>com.opencsv</groupId>
+      <artifactId>opencsv</artifactId>
+      <version>5.12.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -49,7 +49,12 @@ public final class JobCode {
         }
         // As on Hadoop, the platform's classes take precedence over copies bundled in a job's jar.
         classFiles.keySet().removeIf(name -> JobCode.class.getResource("/" + name + CLASS_SUFFIX) != null);
-        return new JobCode(classFiles, jars);
+        return new JobCode(classFiles, jars).convertRunOverrides();
+    }
+
+    /** Returns code that behaves the same, in which the mappers that {@link RunOverrides} accepts do not override run. */
+    public JobCode convertRunOverrides() {
+        return replaceClasses(RunOverrides.convertOverrides(classFiles));
     }
 
     public static JobCode fromUntrustedCode(UntrustedCode code) {
@@ -58,6 +63,13 @@ public final class JobCode {
             classFiles.put(classFile.getInternalName(), classFile.getBytecode().toByteArray());
         }
         return new JobCode(classFiles, List.of());
+    }
+
+    /** Returns a copy with {@code replacements}, which are class files by internal name. */
+    public JobCode replaceClasses(Map<String, byte[]> replacements) {
+        Map<String, byte[]> replaced = new HashMap<>(classFiles);
+        replaced.putAll(replacements);
+        return new JobCode(replaced, jars);
     }
 
     public Set<String> getClassNames() {

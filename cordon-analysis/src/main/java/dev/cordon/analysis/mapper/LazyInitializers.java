@@ -18,7 +18,6 @@ import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LookupSwitchInsnNode;
 import org.objectweb.asm.tree.TableSwitchInsnNode;
-import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.VarInsnNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
@@ -74,7 +73,8 @@ final class LazyInitializers implements Opcodes {
         InsnList instructions = invocation.method.node().instructions;
         int start = instructions.indexOf(jump);
         int end = instructions.indexOf(jump.label);
-        if (end < start || mayCatchFailure(guard) || !isSelfContained(invocation, start, end)) {
+        // A block that fails halfway would treat its own record differently from the later ones.
+        if (end < start || guard.mayResumeAfter(_ -> true) || !isSelfContained(invocation, start, end)) {
             return null;
         }
         Set<Site> inside = new HashSet<>();
@@ -105,23 +105,6 @@ final class LazyInitializers implements Opcodes {
                         && inside.stream().noneMatch(site -> site.emits || site.invocation.recursive)
                 ? writes
                 : null;
-    }
-
-    /** A block that fails halfway would treat its own record differently from the later ones. */
-    private static boolean mayCatchFailure(Site guard) {
-        for (Site site = guard; site != null; site = site.invocation.caller) {
-            InsnList instructions = site.invocation.method.node().instructions;
-            if (site.invocation.caller == null) {
-                return false;
-            }
-            int index = instructions.indexOf(site.instruction);
-            for (TryCatchBlockNode block : site.invocation.method.node().tryCatchBlocks) {
-                if (instructions.indexOf(block.start) <= index && index < instructions.indexOf(block.end)) {
-                    return true;
-                }
-            }
-        }
-        return false;
     }
 
     /** Whether control stays within the range, which uses only its own locals, the mapper and its context. */

@@ -87,6 +87,13 @@ final class LibraryCalls {
         applyAccess(site, call, access, receivers, elements);
         site.isWeak |= isCallback;
         writeParameters(site, call, elements);
+        if (ValueOrigins.holdsInputFields(call)) {
+            created.getObjects().forEach(result -> analysis.recordChange(result.traits.add(Trait.INPUT_FIELDS)));
+            if (call.name().equals("get") && call.arguments().size() == 2) {
+                return getResult(call, returnType, created, elements)
+                        .union(ValueOrigins.selectFields(call.arguments().get(1)));
+            }
+        }
         return getResult(call, returnType, created, elements);
     }
 
@@ -286,7 +293,8 @@ final class LibraryCalls {
         if (LibraryRules.isImmutable(returnType) || LibraryRules.isLogging(call.owner())) {
             return ValueOrigins.derive(call);
         }
-        ValueSet candidates = elements;
+        // A stream that a call returns is new, or is an operand.
+        ValueSet candidates = LibraryRules.isStream(returnType.getInternalName()) ? ValueSet.EMPTY : elements;
         for (HeapObject object : created.getObjects()) {
             if (object.type != null) {
                 if (object.type.endsWith("/Matcher")) {

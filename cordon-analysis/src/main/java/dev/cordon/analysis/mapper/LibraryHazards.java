@@ -37,9 +37,26 @@ final class LibraryHazards {
                     "the array of Text.getBytes also holds bytes of earlier records",
                     "call copyBytes or toString, or pass (text.getBytes(), 0, text.getLength())"));
         }
+        if (call.owner().equals(LibraryRules.OPENCSV_MODELS) && call.name().equals("splitRecord")) {
+            checkParserFailure(site);
+        }
         boolean setsPattern = call.name().equals("<init>") || call.name().startsWith("apply");
         if (LibraryRules.isDateFormat(call.owner()) && setsPattern && mayHoldTimeZone(call)) {
             addTrait(call.arguments().getFirst().getObjects(), Trait.PARSES_TIME_ZONE);
+        }
+    }
+
+    /** After a line with an unclosed quote, opencsv's CSVParser misreads a next line that starts with two quotes. */
+    private void checkParserFailure(Site site) {
+        boolean isReused = site.invocation.method.owner().endsWith("/CSVParser")
+                && site.invocation.arguments[0].getObjects().stream()
+                        .anyMatch(parser -> parser.site.getPhase().outlivesRecord());
+        if (isReused
+                && site.mayResumeAfter(type -> analysis.hierarchy.isSubtype("java/io/IOException", type))
+                && site.invocation.caller instanceof Site caller) {
+            analysis.findings.hiddenState.add(caller.createReason(
+                    "a CSVParser that failed on one record carries state to the next",
+                    "create the parser for each record, or use RFC4180Parser"));
         }
     }
 
@@ -114,7 +131,7 @@ final class LibraryHazards {
     private void checkOrder(Site site, Call call, Set<HeapObject> reached) {
         List<HeapObject> receivers =
                 call.hasReceiver() ? call.arguments().getFirst().getObjects() : List.of();
-        if (!call.getParameters().isEmpty() && hasIdentityKeys(call)) {
+        if (!call.getParameters().isEmpty() && !LibraryRules.isStream(call.owner()) && hasIdentityKeys(call)) {
             addTrait(receivers.stream().filter(this::isHashCollection).toList(), Trait.UNORDERED);
         }
         if (LibraryRules.isOrderIndependent(call.name())) {

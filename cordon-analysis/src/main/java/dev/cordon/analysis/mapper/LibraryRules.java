@@ -33,6 +33,11 @@ final class LibraryRules {
 
     private static final String HADOOP_IO = "org/apache/hadoop/io/";
 
+    private static final String COMMONS_CSV = "org/apache/commons/csv/";
+
+    /** The runtime's methods that the stand-ins of opencsv call. */
+    static final String OPENCSV_MODELS = "dev/cordon/runtime/symbolic/OpenCsvModels";
+
     private static final Set<String> IMMUTABLE = union(
             prefix("java/lang/", "String Integer Long Short Byte Double Float Boolean Character Class"),
             prefix("java/math/", "BigDecimal BigInteger MathContext RoundingMode"),
@@ -41,7 +46,8 @@ final class LibraryRules {
             prefix("java/time/", "LocalDate LocalTime LocalDateTime ZonedDateTime OffsetDateTime Instant Duration"),
             prefix("java/time/", "Period Year YearMonth MonthDay Month DayOfWeek ZoneId ZoneOffset"),
             prefix("java/time/", "format/DateTimeFormatter temporal/ChronoUnit temporal/ChronoField"),
-            prefix("java/", "nio/charset/Charset nio/ByteOrder text/Normalizer$Form"));
+            prefix("java/", "nio/charset/Charset nio/ByteOrder text/Normalizer$Form"),
+            prefix(COMMONS_CSV, "CSVFormat CSVFormat$Predefined QuoteMode DuplicateHeaderMode"));
 
     private static final Set<String> BOXED_WRITABLES = prefix(
             HADOOP_IO,
@@ -78,6 +84,7 @@ final class LibraryRules {
             prefix("java/lang/", "Object Enum Record Number Math StrictMath CharSequence Comparable Iterable Runnable"),
             prefix("java/util/", "Objects Arrays Collections Comparator Optional Base64 regex/MatchResult"),
             prefix("java/", "text/Normalizer nio/charset/StandardCharsets net/URLDecoder net/URLEncoder"),
+            Set.of(COMMONS_CSV + "CSVRecord", OPENCSV_MODELS),
             prefix("com/google/common/base/", "Splitter Joiner Strings Preconditions CharMatcher"),
             prefix("com/google/common/collect/", "ImmutableList ImmutableSet ImmutableMap"));
 
@@ -87,6 +94,7 @@ final class LibraryRules {
             prefix("java/util/", "AbstractMap$SimpleEntry AbstractMap$SimpleImmutableEntry"),
             prefix("java/util/", "PrimitiveIterator$OfInt concurrent/atomic/AtomicReference"),
             prefix("java/text/", "ParsePosition DecimalFormatSymbols"),
+            prefix(COMMONS_CSV, "CSVParser CSVFormat$Builder"),
             prefix("java/io/", "DataOutput DataInput DataOutputStream DataInputStream ByteArrayInputStream"),
             prefix("java/io/", "Reader BufferedReader InputStreamReader Closeable"),
             prefix("java/", "nio/ByteBuffer nio/CharBuffer time/format/DateTimeFormatterBuilder"),
@@ -170,8 +178,17 @@ final class LibraryRules {
         return HASH_COLLECTIONS.contains(type);
     }
 
+    /** The analysis sees stand-ins for some of these classes, which lack the methods that are not modeled. */
+    static boolean isOpenCsvClass(String type) {
+        return type.startsWith("com/opencsv/");
+    }
+
     static boolean isDateFormat(String type) {
         return DATE_FORMATS.contains(type) || type.equals("java/text/Format");
+    }
+
+    static boolean isStream(String type) {
+        return type.startsWith("java/util/stream/") && type.endsWith("Stream");
     }
 
     static boolean isCalendar(String type) {
@@ -241,6 +258,9 @@ final class LibraryRules {
     static Access getAccess(String owner, String name, String descriptor) {
         if (isStateless(owner) || isLogging(owner)) {
             return Access.READ;
+        }
+        if (owner.equals(COMMONS_CSV + "CSVParser")) {
+            return Access.WRITE;
         }
         if (owner.startsWith("java/nio/") || owner.startsWith("java/io/")) {
             return name.equals("toString") || name.equals("toByteArray") ? Access.READ : Access.WRITE;

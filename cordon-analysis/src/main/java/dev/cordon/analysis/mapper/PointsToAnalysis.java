@@ -187,6 +187,12 @@ final class PointsToAnalysis {
     /** Applies every method that {@code call} may dispatch to, and returns what they may return. */
     ValueSet call(Site site, Call call, boolean isCallback) {
         JobMethod declared = hierarchy.findMethod(call.owner(), call.name(), call.descriptor());
+        if (declared == null
+                && LibraryRules.isOpenCsvClass(call.owner())
+                && !call.owner().endsWith("Exception")) {
+            findings.rejectOperation(site, call.describe());
+            return ValueSet.UNKNOWN;
+        }
         if (call.opcode() == Opcodes.INVOKESTATIC
                 || call.opcode() == Opcodes.INVOKESPECIAL
                 || (declared != null && declared.hasAccess(Opcodes.ACC_PRIVATE))) {

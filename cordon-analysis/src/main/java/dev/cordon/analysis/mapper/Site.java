@@ -5,8 +5,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.LineNumberNode;
 
 /** One instruction in one calling context, and its effects. The sets only grow. */
@@ -49,6 +52,19 @@ final class Site {
                         && !invocation.loopInstructions.get(
                                 invocation.method.node().instructions.indexOf(instruction))
                         && caller.runsOnce());
+    }
+
+    /** Whether a handler whose exception type {@code catches} accepts covers the instruction, in any calling method. */
+    boolean mayResumeAfter(Predicate<String> catches) {
+        InsnList instructions = invocation.method.node().instructions;
+        return invocation.caller != null
+                && (invocation.caller.mayResumeAfter(catches)
+                        || invocation.method.node().tryCatchBlocks.stream()
+                                .anyMatch(
+                                        block -> instructions.indexOf(block.start) <= instructions.indexOf(instruction)
+                                                && instructions.indexOf(instruction) < instructions.indexOf(block.end)
+                                                && catches.test(Objects.requireNonNullElse(
+                                                        block.type, "java/lang/Throwable"))));
     }
 
     int getLine() {

@@ -21,6 +21,8 @@ final class ValueOrigins {
             "equals equalsIgnoreCase contentEquals startsWith endsWith contains matches compareTo compareToIgnoreCase"
                     + " regionMatches indexOf containsKey get getOrDefault matcher reset binarySearch");
 
+    private static final Set<String> FIELD_LIST_NAMES = LibraryRules.split("asList of stream map toList collect get");
+
     private ValueOrigins() {}
 
     /** Returns the origin of the immutable result of a library call. */
@@ -47,7 +49,17 @@ final class ValueOrigins {
 
     static boolean splitsLine(Call call) {
         return call.name().startsWith("split")
-                && call.arguments().stream().anyMatch(value -> value.contains(Opaque.LINE));
+                && (call.owner().equals(LibraryRules.OPENCSV_MODELS)
+                        || call.arguments().stream().anyMatch(value -> value.contains(Opaque.LINE)));
+    }
+
+    /** Whether the call's first operand holds the input's fields in order, and so may its result. */
+    static boolean holdsInputFields(Call call) {
+        return call.owner().endsWith("/CSVRecord")
+                || (!call.arguments().isEmpty()
+                        && FIELD_LIST_NAMES.contains(call.name())
+                        && call.arguments().getFirst().getObjects().stream()
+                                .anyMatch(object -> object.traits.contains(HeapObject.Trait.INPUT_FIELDS)));
     }
 
     static ValueSet selectFields(ValueSet columns) {

@@ -2,8 +2,8 @@ package dev.cordon.analysis.rewrite;
 
 import dev.cordon.analysis.rewrite.RuntimeClasses.ModelMethod;
 import java.lang.invoke.MethodType;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.Opcodes;
@@ -26,7 +26,7 @@ final class Bridges implements Opcodes {
 
     private final ClassNode owner;
     private final RuntimeClasses runtime;
-    private final List<MethodNode> handleBridges = new ArrayList<>();
+    private final Map<MethodNode, MethodRewriter.Caller> handleBridges = new LinkedHashMap<>();
 
     Bridges(ClassNode owner, RuntimeClasses runtime) {
         this.owner = owner;
@@ -39,7 +39,7 @@ final class Bridges implements Opcodes {
     }
 
     /** The bridges of method handles, whose bodies still need guards. */
-    List<MethodNode> getHandleBridges() {
+    Map<MethodNode, MethodRewriter.Caller> getHandleBridges() {
         return handleBridges;
     }
 
@@ -59,7 +59,7 @@ final class Bridges implements Opcodes {
     }
 
     /** Returns a handle to a method that does what {@code handle} does. Its leading parameters are {@code captured}. */
-    Handle bridgeHandle(Handle handle, Type[] captured) {
+    Handle bridgeHandle(Handle handle, Type[] captured, MethodRewriter.Caller caller) {
         Type handleOwner = Type.getObjectType(handle.getOwner());
         MethodNode bridge;
         if (handle.getTag() == H_GETFIELD) {
@@ -83,7 +83,7 @@ final class Bridges implements Opcodes {
             bridge.instructions.add(call);
         }
         bridge.visitInsn(Type.getReturnType(bridge.desc).getOpcode(IRETURN));
-        handleBridges.add(bridge);
+        handleBridges.put(bridge, caller);
         return new Handle(H_INVOKESTATIC, owner.name, bridge.name, bridge.desc, isInterface());
     }
 
@@ -202,7 +202,7 @@ final class Bridges implements Opcodes {
         int slot = 0;
         for (Type type : Type.getArgumentTypes(bridge.desc)) {
             bridge.visitVarInsn(type.getOpcode(ILOAD), slot);
-            if (Types.mayHoldString(type)) {
+            if (runtime.allowsContainers() ? runtime.needsGuard(type) : Types.mayHoldString(type)) {
                 bridge.instructions.add(runtime.createGuardCall("materialize", GUARD_OBJECT));
                 bridge.instructions.add(new TypeInsnNode(CHECKCAST, type.getInternalName()));
             }

@@ -28,7 +28,10 @@ final class BuilderFields implements Opcodes {
                 .map(field -> node.name + "." + field.name)
                 .collect(Collectors.toCollection(HashSet::new));
         // A record's generated methods read its fields through method handles.
-        if (candidates.isEmpty() || runtime.confinesToLocals() || "java/lang/Record".equals(node.superName)) {
+        if (candidates.isEmpty()
+                || runtime.confinesToLocals()
+                || runtime.allowsContainers()
+                || "java/lang/Record".equals(node.superName)) {
             return Set.of();
         }
         for (ClassNode nestMate : listOtherNestMates(code, node)) {

@@ -49,7 +49,7 @@ final class ClassHierarchy {
         return isDeclaredInJobClass(owner, name + descriptor);
     }
 
-    private boolean isJobClass(String internalName) {
+    boolean isJobClass(String internalName) {
         return code.findClassFile(internalName) != null;
     }
 

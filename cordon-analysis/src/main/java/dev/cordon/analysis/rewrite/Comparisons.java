@@ -32,6 +32,10 @@ public final class Comparisons implements Opcodes {
         return call.getOpcode() != INVOKESPECIAL && LENGTH_METHODS.contains(call.owner + "." + call.name + call.desc);
     }
 
+    static boolean isBuilderLengthCall(MethodInsnNode call) {
+        return call.owner.equals(Types.STRING_BUILDER) && call.name.equals("length");
+    }
+
     /** Rewrites {@code key.get() == 0} and the other comparisons of a LongWritable with zero. */
     static boolean fuseOffset(InsnList instructions, MethodInsnNode call, RuntimeClasses runtime) {
         if (!call.owner.equals(Types.LONG_WRITABLE) || !call.name.equals("get") || call.getOpcode() != INVOKEVIRTUAL) {

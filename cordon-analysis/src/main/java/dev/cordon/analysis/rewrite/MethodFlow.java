@@ -16,6 +16,7 @@ import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.MultiANewArrayInsnNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
@@ -115,10 +116,11 @@ final class MethodFlow extends Interpreter<FlowValue> implements Opcodes {
             case FieldInsnNode field
             when field.owner.equals("java/lang/System") || readsBuilderField(field) -> FlowValue.createTracked(field);
             case FieldInsnNode field -> newValue(Type.getType(field.desc));
-            case TypeInsnNode type when type.desc.equals(Types.STRING_BUILDER) -> FlowValue.createTracked(type);
+            case TypeInsnNode type
+            when type.desc.equals(Types.STRING_BUILDER) && !runtime.allowsContainers() -> FlowValue.createTracked(type);
             case TypeInsnNode type ->
                 createValue(Type.getObjectType(type.desc), runtime.findSubstitute(type.desc) != null);
-            case LdcInsnNode constant when constant.cst instanceof String -> createValue(Types.STRING, false);
+            case LdcInsnNode constant when constant.cst instanceof String -> FlowValue.createUntracked(1, false, true);
             default -> createOfSize(SIZES.newOperation(instruction));
         };
     }
@@ -139,7 +141,14 @@ final class MethodFlow extends Interpreter<FlowValue> implements Opcodes {
                 readsBuilderField((FieldInsnNode) instruction)
                         ? FlowValue.createTracked(instruction)
                         : newValue(Type.getType(((FieldInsnNode) instruction).desc));
-            case ANEWARRAY -> FlowValue.createTracked(instruction);
+            case ANEWARRAY ->
+                runtime.allowsContainers()
+                        ? createValue(
+                                Type.getType("["
+                                        + Type.getObjectType(((TypeInsnNode) instruction).desc)
+                                                .getDescriptor()),
+                                false)
+                        : FlowValue.createTracked(instruction);
             case CHECKCAST -> {
                 Type type = Type.getObjectType(((TypeInsnNode) instruction).desc);
                 yield createValue(type, value.symbolic() && Types.mayBeSymbolic(type));
@@ -178,7 +187,7 @@ final class MethodFlow extends Interpreter<FlowValue> implements Opcodes {
                     Type.getReturnType(dynamic.desc),
                     Bridges.isConcatenation(dynamic) && operands.stream().anyMatch(FlowValue::symbolic));
         }
-        return FlowValue.createUntracked(1, false, false);
+        return createValue(Type.getType(((MultiANewArrayInsnNode) instruction).desc), false);
     }
 
     @Override
@@ -221,8 +230,12 @@ final class MethodFlow extends Interpreter<FlowValue> implements Opcodes {
                 returnType, hierarchy.isJobMethod(call.owner, call.name, call.desc) && Types.mayBeSymbolic(returnType));
     }
 
-    private static FlowValue createValue(Type type, boolean symbolic) {
-        return FlowValue.createUntracked(type.getSize(), symbolic, Types.mayHoldString(type));
+    private FlowValue createValue(Type type, boolean symbolic) {
+        boolean mayComeFromContainer = runtime.allowsContainers()
+                && (type.getSort() == Type.ARRAY
+                        ? Types.mayHoldString(type.getElementType())
+                        : Types.mayBeSymbolic(type));
+        return FlowValue.createUntracked(type.getSize(), symbolic || mayComeFromContainer, Types.mayHoldString(type));
     }
 
     private static @Nullable FlowValue createOfSize(@Nullable BasicValue value) {

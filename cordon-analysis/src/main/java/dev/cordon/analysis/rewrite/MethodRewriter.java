@@ -1,11 +1,14 @@
 package dev.cordon.analysis.rewrite;
 
+import dev.cordon.analysis.rewrite.ContainerCalls.Role;
 import dev.cordon.analysis.rewrite.RuntimeClasses.ModelMethod;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -37,6 +40,10 @@ final class MethodRewriter implements Opcodes {
     private final MethodNode method;
     private final InsnList instructions;
     private final MethodFlow flow;
+
+    /** Null unless containers may hold placeholders. */
+    private final @Nullable ContainerGuards containers;
+
     /** The allocations of builders whose appended placeholders may be kept aside. */
     private final Set<AbstractInsnNode> lazyBuilders = new HashSet<>();
 
@@ -53,13 +60,26 @@ final class MethodRewriter implements Opcodes {
         this.owner = owner;
         this.method = method;
         instructions = method.instructions;
+        TextDecoding.replaceDecodings(instructions);
+        if (runtime.allowsContainers()) {
+            ScanRewriter.rewriteScans(owner.name, method, runtime);
+        }
         MethodFlow initialFlow = new MethodFlow(hierarchy, runtime, owner.name, method, builderFields);
-        flow = LoopHoisting.hoistGuards(instructions, initialFlow, runtime)
+        containers = runtime.allowsContainers() ? new ContainerGuards(runtime, hierarchy, method) : null;
+        flow = containers == null && LoopHoisting.hoistGuards(instructions, initialFlow, runtime)
                 ? new MethodFlow(hierarchy, runtime, owner.name, method, builderFields)
                 : initialFlow;
     }
 
-    void rewriteMethod(boolean returnsToLibrary) {
+    /** Who may receive a method's result. */
+    enum Caller {
+        JOB,
+        /** Library code, through a function whose caller guards the results that it reads. */
+        GUARDED_LIBRARY,
+        LIBRARY
+    }
+
+    void rewriteMethod(Caller caller) {
         List<AbstractInsnNode> reachable = new ArrayList<>(List.of(instructions.toArray()));
         reachable.removeIf(instruction -> !flow.isReachable(instruction));
         for (AbstractInsnNode instruction : reachable) {
@@ -76,14 +96,25 @@ final class MethodRewriter implements Opcodes {
                 case FieldInsnNode field -> rewriteFieldAccess(field);
                 case TypeInsnNode type when type.getOpcode() == NEW -> type.desc = getInstantiatedClass(type.desc);
                 case JumpInsnNode jump -> rewriteReferenceComparison(jump);
-                default -> rewriteSimpleInstruction(instruction, returnsToLibrary);
+                default -> rewriteSimpleInstruction(instruction, caller);
             }
         }
     }
 
-    private void rewriteSimpleInstruction(AbstractInsnNode instruction, boolean returnsToLibrary) {
+    private void rewriteSimpleInstruction(AbstractInsnNode instruction, Caller caller) {
         int opcode = instruction.getOpcode();
-        if (opcode == ARETURN && returnsToLibrary) {
+        if (opcode == ARETURN && caller == Caller.GUARDED_LIBRARY && containers != null) {
+            containers.guardOperands(instruction, List.of(Type.getReturnType(method.desc)), Role.ELEMENT);
+        } else if (opcode == ARETURN
+                && caller != Caller.JOB
+                && containers != null
+                && isToString(method.name, method.desc)) {
+            instructions.insertBefore(instruction, new VarInsnNode(ALOAD, 0));
+            instructions.insertBefore(
+                    instruction,
+                    runtime.createContainerCall(
+                            "returnString", Bridges.getDescriptor(String.class, String.class, Object.class)));
+        } else if (opcode == ARETURN && caller != Caller.JOB) {
             guardOperands(instruction, List.of(Type.getReturnType(method.desc)), "materialize");
         } else if (opcode == ARRAYLENGTH && isSymbolic(instruction, 0)) {
             if (!Comparisons.fuseLength(instructions, instruction, runtime)) {
@@ -94,8 +125,12 @@ final class MethodRewriter implements Opcodes {
             guard.add(runtime.createGuardCall("translateIndex", "([Ljava/lang/Object;I)I"));
             instructions.insertBefore(instruction, guard);
         } else if (opcode == AASTORE && isSymbolic(instruction, 2)) {
+            String descriptor = "([Ljava/lang/Object;ILjava/lang/Object;)V";
             instructions.set(
-                    instruction, runtime.createGuardCall("storeElement", "([Ljava/lang/Object;ILjava/lang/Object;)V"));
+                    instruction,
+                    containers != null
+                            ? runtime.createContainerCall("storeElement", descriptor)
+                            : runtime.createGuardCall("storeElement", descriptor));
         } else if (opcode == AASTORE && !flow.isConfined(flow.getOperand(instruction, 2))) {
             guardOperands(instruction, List.of(Types.OBJECT), "materialize");
         }
@@ -120,17 +155,36 @@ final class MethodRewriter implements Opcodes {
 
     private void rewriteCall(MethodInsnNode call) {
         List<Type> types = Types.getOperandTypes(call);
+        if (runtime.isScanGuard(call)) {
+            return;
+        }
         if (types.isEmpty()) {
+            applyModel(call, 0);
             return;
         }
         FlowValue first = flow.getOperand(call, types.size() - 1);
-        if (first.symbolic() && Comparisons.isLengthCall(call) && Comparisons.fuseLength(instructions, call, runtime)) {
+        boolean mayHideLength = containers != null
+                ? Comparisons.isLengthCall(call) || Comparisons.isBuilderLengthCall(call)
+                : first.symbolic() && Comparisons.isLengthCall(call);
+        if (mayHideLength && Comparisons.fuseLength(instructions, call, runtime)) {
             return;
         }
         if (first.symbolic() && Comparisons.fuseFirstCharacter(instructions, call, runtime)) {
             return;
         }
         if (Comparisons.fuseOffset(instructions, call, runtime) || applyModel(call, types.size())) {
+            return;
+        }
+        if (containers != null
+                && call.getOpcode() == INVOKEVIRTUAL
+                && hierarchy.isJobClass(call.owner)
+                && isToString(call.name, call.desc)) {
+            call.owner = Types.OBJECT.getInternalName();
+            instructions.set(
+                    call, Objects.requireNonNull(runtime.findModel(call)).createCall());
+            return;
+        }
+        if (containers != null && call.owner.equals(Types.STRING_BUILDER) && containers.rewriteBuilderCall(call)) {
             return;
         }
         if (call.name.equals("<init>") && !getInstantiatedClass(call.owner).equals(call.owner)) {
@@ -142,6 +196,9 @@ final class MethodRewriter implements Opcodes {
         } else if (!hierarchy.isJobMethod(call.owner, call.name, call.desc)
                 && !COLLECTOR_METHODS.contains(call.owner + "." + call.name)) {
             // Neither "this" nor an object whose class overrides every method needs a guard.
+            if (containers != null && call.getOpcode() == INVOKESPECIAL && !call.name.equals("<init>")) {
+                containers.guardThis(call);
+            }
             boolean skipsReceiver = call.getOpcode() == INVOKESPECIAL
                     || (call.getOpcode() == INVOKEVIRTUAL
                             && (call.owner.equals(Types.LONG_WRITABLE)
@@ -162,6 +219,13 @@ final class MethodRewriter implements Opcodes {
             case DISCARDED_RESULT -> hasSymbolicOperand && call.getNext().getOpcode() == POP;
             case PARTIAL -> hasSymbolicOperand && bridges.canAddMethods();
         };
+        if (call.name.equals("<init>")) {
+            // The two uninitialized references are dropped. The class is final, so they come from "new".
+            instructions.insert(call, createList(DUP_X2, POP, POP2));
+        }
+        if (applies && containers != null) {
+            containers.guardModelCall(call);
+        }
         if (applies) {
             instructions.set(
                     call,
@@ -184,33 +248,39 @@ final class MethodRewriter implements Opcodes {
         MethodInsnNode append = runtime.createGuardCall(
                 "appendLazily", Bridges.getDescriptor(StringBuilder.class, StringBuilder.class, Object.class));
         if (isLazyAppend(call) && call.name.equals("<init>")) {
-            InsnList before = new InsnList();
-            before.add(new MethodInsnNode(
-                    INVOKESTATIC,
-                    "java/util/Objects",
-                    "requireNonNull",
-                    Bridges.getDescriptor(Object.class, Object.class)));
-            before.add(createList(SWAP, DUP_X1));
-            instructions.insertBefore(call, before);
-            call.desc = "()V";
-            instructions.insert(call, append);
-            instructions.insert(append, new InsnNode(POP));
+            replaceBuilderConstructor(instructions, call, append);
         } else if (isLazyAppend(call)) {
             instructions.set(call, append);
-        } else if (call.name.equals("setLength")) {
-            instructions.set(
-                    call,
-                    runtime.createGuardCall(
-                            "setLength", Bridges.getDescriptor(void.class, StringBuilder.class, int.class)));
-        } else if (call.name.equals("toString")) {
-            instructions.set(
-                    call,
-                    runtime.createGuardCall("buildString", Bridges.getDescriptor(String.class, StringBuilder.class)));
+        } else if (call.name.equals("setLength") || call.name.equals("toString")) {
+            instructions.set(call, createBuilderGuard(runtime, call));
         } else if (call.name.equals("append") || call.name.equals("<init>")) {
             guardOperands(call, types.subList(1, types.size()), "materialize");
         } else {
             guardOperands(call, types, "materialize");
         }
+    }
+
+    /** Replaces a builder's constructor that takes text with the empty constructor and {@code append}. */
+    static void replaceBuilderConstructor(InsnList instructions, MethodInsnNode call, MethodInsnNode append) {
+        InsnList before = new InsnList();
+        before.add(new MethodInsnNode(
+                INVOKESTATIC,
+                "java/util/Objects",
+                "requireNonNull",
+                Bridges.getDescriptor(Object.class, Object.class)));
+        before.add(createList(SWAP, DUP_X1));
+        instructions.insertBefore(call, before);
+        call.desc = "()V";
+        instructions.insert(call, append);
+        instructions.insert(append, new InsnNode(POP));
+    }
+
+    /** Returns the guard that replaces a builder's {@code setLength} or {@code toString}. */
+    static MethodInsnNode createBuilderGuard(RuntimeClasses runtime, MethodInsnNode call) {
+        return call.name.equals("setLength")
+                ? runtime.createGuardCall(
+                        "setLength", Bridges.getDescriptor(void.class, StringBuilder.class, int.class))
+                : runtime.createGuardCall("buildString", Bridges.getDescriptor(String.class, StringBuilder.class));
     }
 
     private void rewriteDynamicCall(InvokeDynamicInsnNode dynamic) {
@@ -221,7 +291,12 @@ final class MethodRewriter implements Opcodes {
             // Captured values go only to the implementation method, which is job code or a bridge.
             Handle implementation = (Handle) dynamic.bsmArgs[1];
             if (needsBridge(implementation)) {
-                dynamic.bsmArgs[1] = bridges.bridgeHandle(implementation, types);
+                Type function = Type.getReturnType(dynamic.desc);
+                boolean isGuarded = ContainerCalls.isFunction(function)
+                        || hierarchy.isJobMethod(
+                                function.getInternalName(), dynamic.name, ((Type) dynamic.bsmArgs[0]).getDescriptor());
+                dynamic.bsmArgs[1] = bridges.bridgeHandle(
+                        implementation, types, isGuarded ? Caller.GUARDED_LIBRARY : Caller.LIBRARY);
             }
             if (runtime.confinesToLocals()) {
                 guardOperands(dynamic, List.of(types), "materialize");
@@ -230,8 +305,8 @@ final class MethodRewriter implements Opcodes {
             for (int index = 0; index < dynamic.bsmArgs.length; index++) {
                 if (dynamic.bsmArgs[index] instanceof Handle getter
                         && getter.getTag() == H_GETFIELD
-                        && Types.needsGuard(Type.getType(getter.getDesc()))) {
-                    dynamic.bsmArgs[index] = bridges.bridgeHandle(getter, new Type[0]);
+                        && runtime.needsGuard(Type.getType(getter.getDesc()))) {
+                    dynamic.bsmArgs[index] = bridges.bridgeHandle(getter, new Type[0], Caller.LIBRARY);
                 }
             }
             guardOperands(dynamic, List.of(types), "materialize");
@@ -241,38 +316,30 @@ final class MethodRewriter implements Opcodes {
     private boolean needsBridge(Handle handle) {
         MethodInsnNode call = Bridges.createCall(handle);
         return hierarchy.isJobMethod(call.owner, call.name, call.desc)
-                ? Types.needsGuard(Type.getReturnType(call.desc))
-                : Types.getOperandTypes(call).stream().anyMatch(Types::needsGuard);
+                ? runtime.needsGuard(Type.getReturnType(call.desc))
+                : containers != null || Types.getOperandTypes(call).stream().anyMatch(Types::needsGuard);
     }
 
     /** Passes the symbolic ones among the topmost stack entries, which have {@code types}, through a guard. */
     private void guardOperands(AbstractInsnNode instruction, List<Type> types, String guardName) {
-        int firstGuarded = 0;
-        while (firstGuarded < types.size() && !needsGuard(instruction, types, firstGuarded)) {
-            firstGuarded++;
+        if (containers != null && guardName.equals("materialize")) {
+            if (instruction instanceof MethodInsnNode call) {
+                containers.guardCall(call, types);
+            } else {
+                containers.guardOperands(instruction, types, Role.INSPECTED);
+            }
+            return;
         }
-        InsnList stores = new InsnList();
-        InsnList loads = new InsnList();
-        int slot = method.maxLocals;
-        for (int index = firstGuarded; index < types.size(); index++) {
+        OperandGuards.insertGuards(method, instruction, types, index -> {
             Type type = types.get(index);
-            if (index > firstGuarded) {
-                stores.insert(new VarInsnNode(type.getOpcode(ISTORE), slot));
-                loads.add(new VarInsnNode(type.getOpcode(ILOAD), slot));
-                slot += type.getSize();
-            }
-            if (needsGuard(instruction, types, index)) {
-                boolean hasOverload = guardName.equals("materialize")
-                        && (type.equals(Types.STRING) || Types.isClass(type, Types.STRING_BUILDER));
-                Type guarded = hasOverload ? type : Types.OBJECT;
-                loads.add(runtime.createGuardCall(guardName, Type.getMethodDescriptor(guarded, guarded)));
-                if (!guarded.equals(type)) {
-                    loads.add(new TypeInsnNode(CHECKCAST, type.getInternalName()));
-                }
-            }
-        }
-        stores.add(loads);
-        instructions.insertBefore(instruction, stores);
+            boolean hasOverload = guardName.equals("materialize")
+                    && (type.equals(Types.STRING) || Types.isClass(type, Types.STRING_BUILDER));
+            Type guarded = hasOverload ? type : Types.OBJECT;
+            return needsGuard(instruction, types, index)
+                    ? OperandGuards.createGuard(
+                            runtime.createGuardCall(guardName, Type.getMethodDescriptor(guarded, guarded)), type)
+                    : new InsnList();
+        });
     }
 
     private boolean needsGuard(AbstractInsnNode instruction, List<Type> types, int index) {
@@ -305,6 +372,10 @@ final class MethodRewriter implements Opcodes {
         String substitute = runtime.findSubstitute(internalName);
         boolean mayInitializeThis = method.name.equals("<init>") && internalName.equals(owner.superName);
         return substitute == null || mayInitializeThis ? internalName : substitute;
+    }
+
+    private static boolean isToString(String name, String descriptor) {
+        return name.equals("toString") && descriptor.equals("()Ljava/lang/String;");
     }
 
     private static InsnList createList(int... opcodes) {

@@ -15,7 +15,7 @@ public @interface Model {
     /** Internal names of the classes that declare a static method. If empty, the first parameter is the receiver. */
     String[] owners() default {};
 
-    /** The library method's name, where it differs from the model's. */
+    /** The library method's name, where it differs from the model's; {@code <init>} for a final class's constructor. */
     String name() default "";
 
     Use use() default Use.SYMBOLIC_OPERAND;

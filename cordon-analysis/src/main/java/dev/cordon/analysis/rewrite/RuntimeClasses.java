@@ -5,6 +5,7 @@ import java.lang.reflect.Method;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -14,6 +15,12 @@ import org.objectweb.asm.tree.MethodInsnNode;
 public final class RuntimeClasses {
     private final String guards;
     private final boolean confinesToLocals;
+
+    /** Null unless containers may hold placeholders. */
+    private final @Nullable String containerGuards;
+
+    private @Nullable String scanGuards;
+
     private final Map<String, String> substitutes = new HashMap<>();
     private final Map<String, ModelMethod> models = new HashMap<>();
 
@@ -26,6 +33,7 @@ public final class RuntimeClasses {
     private RuntimeClasses(RuntimeClasses original) {
         guards = original.guards;
         confinesToLocals = true;
+        containerGuards = null;
         models.putAll(original.models);
         // A model that returns a library object other than a string or an array may return a view of placeholders.
         models.values().removeIf(model -> model.descriptor.matches(".*\\)Ljava/util/.*"));
@@ -40,7 +48,20 @@ public final class RuntimeClasses {
      */
     public RuntimeClasses(Class<?> guards, List<Class<?>> substitutes, List<Class<?>> modelClasses) {
         confinesToLocals = false;
+        containerGuards = null;
         this.guards = Type.getInternalName(guards);
+        addClasses(substitutes, modelClasses);
+    }
+
+    private RuntimeClasses(RuntimeClasses original, Class<?> containerGuards) {
+        guards = original.guards;
+        confinesToLocals = false;
+        this.containerGuards = Type.getInternalName(containerGuards);
+        substitutes.putAll(original.substitutes);
+        models.putAll(original.models);
+    }
+
+    private void addClasses(List<Class<?>> substitutes, List<Class<?>> modelClasses) {
         for (Class<?> substitute : substitutes) {
             this.substitutes.put(Type.getInternalName(substitute.getSuperclass()), Type.getInternalName(substitute));
         }
@@ -61,6 +82,46 @@ public final class RuntimeClasses {
         return new RuntimeClasses(this);
     }
 
+    /**
+     * Returns the variant under which arrays, collections, streams and builders may hold the placeholders of withheld
+     * fields. It has more guards, and so is slower.
+     *
+     * @param guardClass declares the guards of {@link ContainerCalls.Role}
+     * @param scanGuardClass declares the guards of {@link ScanRewriter}
+     */
+    public RuntimeClasses allowContainers(
+            Class<?> guardClass,
+            Class<?> scanGuardClass,
+            List<Class<?>> moreSubstitutes,
+            List<Class<?>> moreModelClasses) {
+        RuntimeClasses variant = new RuntimeClasses(this, guardClass);
+        variant.scanGuards = Type.getInternalName(scanGuardClass);
+        variant.addClasses(moreSubstitutes, moreModelClasses);
+        return variant;
+    }
+
+    boolean allowsContainers() {
+        return containerGuards != null;
+    }
+
+    MethodInsnNode createContainerCall(String name, String descriptor) {
+        return new MethodInsnNode(
+                Opcodes.INVOKESTATIC, Objects.requireNonNull(containerGuards), name, descriptor, false);
+    }
+
+    MethodInsnNode createScanCall(String name, String descriptor) {
+        return new MethodInsnNode(Opcodes.INVOKESTATIC, Objects.requireNonNull(scanGuards), name, descriptor, false);
+    }
+
+    boolean isScanGuard(MethodInsnNode call) {
+        return call.owner.equals(scanGuards);
+    }
+
+    /** Whether a value of {@code type} must be guarded before library code sees it. */
+    boolean needsGuard(Type type) {
+        return allowsContainers() ? ContainerCalls.mayReachPlaceholder(type) : Types.needsGuard(type);
+    }
+
     boolean confinesToLocals() {
         return confinesToLocals;
     }
@@ -76,7 +137,9 @@ public final class RuntimeClasses {
 
     @Nullable
     ModelMethod findModel(MethodInsnNode call) {
-        return call.getOpcode() == Opcodes.INVOKESPECIAL ? null : models.get(call.owner + "." + call.name + call.desc);
+        return call.getOpcode() == Opcodes.INVOKESPECIAL && !call.name.equals("<init>")
+                ? null
+                : models.get(call.owner + "." + call.name + call.desc);
     }
 
     private void addModel(Method method, Model model) {
@@ -88,6 +151,9 @@ public final class RuntimeClasses {
                 model.use());
         if (model.use() == Model.Use.PARTIAL) {
             type = type.changeReturnType(type.unwrap().returnType());
+        }
+        if (model.name().equals("<init>")) {
+            type = type.changeReturnType(void.class);
         }
         String[] owners = model.owners();
         if (owners.length == 0) {

@@ -1,6 +1,7 @@
 package dev.cordon.analysis.rewrite;
 
 import dev.cordon.analysis.JobCode;
+import dev.cordon.analysis.rewrite.MethodRewriter.Caller;
 import dev.cordon.text.TextRewriter;
 import java.util.HashMap;
 import java.util.List;
@@ -49,11 +50,14 @@ public final class SymbolicRewriter {
                 boolean isStatic = (method.access & Opcodes.ACC_STATIC) != 0;
                 MissingLoggers.removeCalls(method.instructions, code);
                 new MethodRewriter(hierarchy, runtime, bridges, node, method, builderFields)
-                        .rewriteMethod(!isStatic && hierarchy.mayBeCalledByLibrary(method.name, method.desc));
+                        .rewriteMethod(
+                                !isStatic && hierarchy.mayBeCalledByLibrary(method.name, method.desc)
+                                        ? Caller.LIBRARY
+                                        : Caller.JOB);
             }
         }
-        for (MethodNode bridge : bridges.getHandleBridges()) {
-            new MethodRewriter(hierarchy, runtime, bridges, node, bridge, Set.of()).rewriteMethod(true);
-        }
+        bridges.getHandleBridges()
+                .forEach((bridge, caller) ->
+                        new MethodRewriter(hierarchy, runtime, bridges, node, bridge, Set.of()).rewriteMethod(caller));
     }
 }

@@ -2,6 +2,7 @@ package dev.cordon.runtime.map;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Suppliers;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.rewrite.RuntimeClasses;
 import dev.cordon.analysis.rewrite.SymbolicRewriter;
@@ -9,9 +10,12 @@ import dev.cordon.runtime.BlockMapper;
 import dev.cordon.runtime.JobClassLoader;
 import dev.cordon.runtime.LoadedJob;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
+import dev.cordon.runtime.opencsv.OpenCsvStandIns;
+import dev.cordon.runtime.symbolic.Containers;
 import dev.cordon.runtime.symbolic.Guards;
 import dev.cordon.runtime.symbolic.RowScope;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.objectweb.asm.tree.ClassNode;
 
@@ -20,6 +24,11 @@ public final class BlockMapperFactory {
     private static final int MAX_CACHED_CODES = 512;
     /** A new loader starts in the interpreter, so the jobs and threads that may share one do. */
     private static final Cache<JobCode, RewrittenCode> REWRITTEN_CODES = Caffeine.newBuilder()
+            .maximumSize(MAX_CACHED_CODES)
+            .executor(Runnable::run)
+            .build();
+
+    private static final Cache<JobCode, RewrittenCode> CONTAINER_CODES = Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_CODES)
             .executor(Runnable::run)
             .build();
@@ -33,17 +42,32 @@ public final class BlockMapperFactory {
     /** Creates a mapper for one thread at a time. It copies the configuration, so keep it for many blocks. */
     public BlockMapper createMapper() {
         JobCode code = job.code();
-        RewrittenCode rewritten = REWRITTEN_CODES.get(code, _ -> new RewrittenCode(code, Guards.RUNTIME_CLASSES));
+        JobCode sanitizedCode = OpenCsvStandIns.replaceLibrary(code);
         boolean sharesClasses = !job.mapperTraits().getHasMutableStatics();
+        MapperSource rewritten = createSource(REWRITTEN_CODES, code, Guards.RUNTIME_CLASSES);
         return new ColumnarMapper(
                 job.mapperTraits(),
                 job.mapperTraits().getHasSplitEffects() || declaresCleanup(),
-                new MapperSource(job, () -> sharesClasses ? rewritten.sharedLoader : rewritten.createLoader()),
+                rewritten,
+                sanitizedCode == code
+                        ? rewritten
+                        : createSource(REWRITTEN_CODES, sanitizedCode, Guards.RUNTIME_CLASSES),
+                createSource(CONTAINER_CODES, sanitizedCode, Containers.RUNTIME_CLASSES),
                 new MapperSource(
                         job,
                         () -> sharesClasses
                                 ? JobClassLoaders.getSharedLoader(code)
                                 : JobClassLoaders.createLoader(code)));
+    }
+
+    private MapperSource createSource(Cache<JobCode, RewrittenCode> cache, JobCode code, RuntimeClasses runtime) {
+        Supplier<RewrittenCode> rewritten =
+                Suppliers.memoize(() -> cache.get(code, _ -> new RewrittenCode(code, runtime)));
+        return new MapperSource(
+                job,
+                () -> job.mapperTraits().getHasMutableStatics()
+                        ? rewritten.get().createLoader()
+                        : rewritten.get().sharedLoader);
     }
 
     /** A cleanup without effects can still fail the job. */

@@ -24,6 +24,13 @@ final class ColumnarMapper implements BlockMapper {
     private final MapperTraits traits;
     private final boolean runsSplitMethods;
     private final MapperSource rewritten;
+
+    /** For sanitized blocks. It differs from {@link #rewritten} when a library has stand-ins. */
+    private final MapperSource withStandIns;
+
+    /** The slower rewrite, for a mapper that passes sensitive fields through containers. */
+    private final MapperSource withContainers;
+
     private final MapperSource unmodified;
     private BitSet columnsRead = new BitSet();
     private int deferredRowCount;
@@ -33,7 +40,15 @@ final class ColumnarMapper implements BlockMapper {
         T execute(RowScope scope) throws Throwable;
     }
 
-    ColumnarMapper(MapperTraits traits, boolean runsSplitMethods, MapperSource rewritten, MapperSource unmodified) {
+    ColumnarMapper(
+            MapperTraits traits,
+            boolean runsSplitMethods,
+            MapperSource rewritten,
+            MapperSource withStandIns,
+            MapperSource withContainers,
+            MapperSource unmodified) {
+        this.withStandIns = withStandIns;
+        this.withContainers = withContainers;
         this.traits = traits;
         this.runsSplitMethods = runsSplitMethods;
         this.rewritten = rewritten;
@@ -42,11 +57,18 @@ final class ColumnarMapper implements BlockMapper {
 
     @Override
     public ByteString mapSanitized(BlockView sanitized, EmissionBatch output) {
+        SanitizedResult result = mapSanitized(withStandIns, sanitized, output);
+        return (result.needsContainers() ? mapSanitized(withContainers, sanitized, output) : result).residue();
+    }
+
+    private record SanitizedResult(ByteString residue, boolean needsContainers) {}
+
+    private SanitizedResult mapSanitized(MapperSource mappers, BlockView sanitized, EmissionBatch output) {
         return execute(sanitized, true, output, scope -> {
-            SanitizedRun run = new SanitizedRun(scope, rewritten, traits, output);
+            SanitizedRun run = new SanitizedRun(scope, mappers, traits, output);
             ByteString residue = Residues.encode(run.mapBlock());
             deferredRowCount = run.getDeferredRowCount();
-            return residue;
+            return new SanitizedResult(residue, run.isLimitedBySensitiveColumn());
         });
     }
 
@@ -116,6 +138,8 @@ final class ColumnarMapper implements BlockMapper {
                 return run.execute(scope);
             } catch (Throwable e) {
                 rewritten.discardReadyMapper();
+                withStandIns.discardReadyMapper();
+                withContainers.discardReadyMapper();
                 unmodified.discardReadyMapper();
                 output.clear();
                 JobExecution.checkCancellation();

@@ -30,6 +30,15 @@ final class DeferredRows {
         return rows.cardinality();
     }
 
+    /** Whether a sensitive column deferred more than a few of the rows that the mapper ran on. */
+    boolean isCausedBySensitiveColumn() {
+        int count = 0;
+        for (int index = 0; index < deferralCounts.length; index++) {
+            count += view.getFacts(index).alwaysWithheld() ? deferralCounts[index] : 0;
+        }
+        return count > 0 && getCount() > rowCount / 8;
+    }
+
     /** Returns the first row from {@code rowIndex} on that is not deferred. */
     int findRowToMap(int rowIndex) {
         return rows.nextClearBit(rowIndex);

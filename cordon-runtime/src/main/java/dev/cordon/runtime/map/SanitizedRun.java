@@ -73,6 +73,10 @@ final class SanitizedRun {
         return createResidue();
     }
 
+    boolean isLimitedBySensitiveColumn() {
+        return deferredRows.isCausedBySensitiveColumn();
+    }
+
     int getDeferredRowCount() {
         return deferredRows.getCount();
     }

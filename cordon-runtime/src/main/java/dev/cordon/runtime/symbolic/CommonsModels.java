@@ -6,9 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Models of Commons Lang's {@code StringUtils}. Each returns null to let the job's own copy of the method run. */
 public final class CommonsModels {
-    private static final String LANG = "org/apache/commons/lang/StringUtils";
-    private static final String LANG3 = "org/apache/commons/lang3/StringUtils";
-    private static final String SHADED = "org/apache/hadoop/shaded/org/apache/commons/lang3/StringUtils";
+    static final String LANG = "org/apache/commons/lang/StringUtils";
+    static final String LANG3 = "org/apache/commons/lang3/StringUtils";
+    static final String SHADED = "org/apache/hadoop/shaded/org/apache/commons/lang3/StringUtils";
 
     private CommonsModels() {}
 
@@ -72,6 +72,77 @@ public final class CommonsModels {
     @Model(owners = LANG, use = Use.PARTIAL)
     public static @Nullable Boolean startsWith(@Nullable String string, @Nullable String prefix) {
         return string == null || prefix == null ? null : StringModels.startsWith(string, prefix);
+    }
+
+    @Model(
+            owners = {LANG3, SHADED},
+            use = Use.PARTIAL)
+    public static @Nullable Boolean equals(@Nullable CharSequence first, @Nullable CharSequence second) {
+        return first instanceof String string && second instanceof String other
+                ? StringModels.equals(string, other)
+                : null;
+    }
+
+    @Model(
+            owners = {LANG3, SHADED},
+            use = Use.PARTIAL)
+    public static @Nullable Boolean equalsIgnoreCase(@Nullable CharSequence first, @Nullable CharSequence second) {
+        return first instanceof String string && second instanceof String other
+                ? StringModels.equalsIgnoreCase(string, other)
+                : null;
+    }
+
+    @Model(
+            owners = {LANG3, SHADED},
+            use = Use.PARTIAL)
+    public static @Nullable Boolean contains(@Nullable CharSequence text, @Nullable CharSequence part) {
+        return text instanceof String string && part instanceof String other
+                ? StringModels.contains(string, other)
+                : null;
+    }
+
+    @Model(
+            owners = {LANG, LANG3, SHADED},
+            use = Use.PARTIAL)
+    public static @Nullable String strip(@Nullable String string) {
+        return string == null ? null : StringModels.strip(string);
+    }
+
+    /** A withheld string is assumed to have none of {@code characters} at its ends. */
+    @Model(
+            owners = {LANG, LANG3, SHADED},
+            use = Use.PARTIAL)
+    public static @Nullable String strip(@Nullable String string, @Nullable String characters) {
+        if (characters == null) {
+            return strip(string);
+        }
+        return StringModels.findWithheldTerm(string) instanceof Term term
+                        && Guards.materialize(characters)
+                                .chars()
+                                .mapToObj(Character::toString)
+                                .noneMatch(end -> term.test(TextTest.STARTS_WITH, end, 0)
+                                        || term.test(TextTest.ENDS_WITH, end, 0))
+                ? string
+                : null;
+    }
+
+    @Model(
+            owners = {LANG, LANG3, SHADED},
+            use = Use.PARTIAL)
+    public static @Nullable String remove(@Nullable String string, char character) {
+        return string == null ? null : StringModels.replace(string, String.valueOf(character), "");
+    }
+
+    @Model(
+            owners = {LANG, LANG3, SHADED},
+            use = Use.PARTIAL)
+    public static @Nullable String left(@Nullable String string, int length) {
+        return string != null
+                        && length >= 0
+                        && StringModels.findWithheldTerm(string) instanceof Term term
+                        && term.test(TextTest.HAS_MINIMUM_LENGTH, "", length)
+                ? StringModels.substring(string, 0, length)
+                : null;
     }
 
     private static @Nullable String @Nullable [] splitLine(@Nullable String string, String separator, boolean merging) {

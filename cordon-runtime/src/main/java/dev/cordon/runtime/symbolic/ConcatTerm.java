@@ -2,6 +2,7 @@ package dev.cordon.runtime.symbolic;
 
 import dev.cordon.runtime.hadoop.OutputBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A concatenation of real strings and placeholders. */
@@ -88,5 +89,39 @@ final class ConcatTerm extends Term {
                 writer.writeLiteral(parts[index]);
             }
         }
+    }
+
+    @Override
+    boolean test(TextTest test, String text, int bound) {
+        if (withheld && findOnlyTerm() instanceof Term term) {
+            return term.test(test, text, bound);
+        }
+        if (withheld && test == TextTest.HAS_MINIMUM_LENGTH && bound <= 1) {
+            return bound < 1
+                    || IntStream.range(0, partCount).anyMatch(index -> terms[index] == null && !parts[index].isEmpty())
+                    || IntStream.range(0, partCount).anyMatch(index -> !StringModels.isEmpty(parts[index]));
+        }
+        return super.test(test, text, bound);
+    }
+
+    @Override
+    String transform(Transform transform) {
+        return withheld && findOnlyTerm() instanceof Term term && !(term instanceof LineTerm)
+                ? term.transform(transform)
+                : super.transform(transform);
+    }
+
+    /** Returns the term of which this one is a copy, if all other parts are empty. */
+    @Nullable
+    Term findOnlyTerm() {
+        Term only = null;
+        for (int index = 0; index < partCount; index++) {
+            if (terms[index] != null && only == null) {
+                only = terms[index];
+            } else if (terms[index] != null || !parts[index].isEmpty()) {
+                return null;
+            }
+        }
+        return only;
     }
 }

@@ -4,6 +4,7 @@ import dev.cordon.analysis.rewrite.Model;
 import dev.cordon.analysis.rewrite.Model.Use;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -94,5 +95,12 @@ public final class FormatModels {
             array[index] = Guards.materialize(array[index]);
         }
         return array;
+    }
+
+    /** Joins what {@code String.valueOf} gives for each of {@code elements}, which may be placeholders. */
+    static String joinObjects(String prefix, String separator, String suffix, Iterable<?> elements) {
+        StringJoiner joiner = new StringJoiner(separator, prefix, suffix);
+        elements.forEach(element -> ContainerModels.add(joiner, StringModels.valueOf(element)));
+        return ContainerModels.toString(joiner);
     }
 }

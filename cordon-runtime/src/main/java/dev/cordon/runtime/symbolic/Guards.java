@@ -3,7 +3,9 @@ package dev.cordon.runtime.symbolic;
 import dev.cordon.analysis.rewrite.Comparisons;
 import dev.cordon.analysis.rewrite.RuntimeClasses;
 import java.lang.reflect.Array;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.StringTokenizer;
 import org.apache.hadoop.io.LongWritable;
@@ -22,7 +24,8 @@ public final class Guards {
                     NumberModels.class,
                     FormatModels.class,
                     WritableModels.class,
-                    CommonsModels.class));
+                    CommonsModels.class,
+                    OpenCsvModels.class));
 
     private static final String WITHHELD_IN_LOG = "[withheld]";
 
@@ -43,6 +46,7 @@ public final class Guards {
         if (object instanceof OffsetKey key) {
             key.materialize();
         }
+        Containers.requireVisible(object);
         return object;
     }
 
@@ -64,7 +68,9 @@ public final class Guards {
         }
         boolean isWithheld = object instanceof OffsetKey key
                 ? key.isWithheld()
-                : findTerm(object) instanceof Term term && term.isWithheld();
+                : (findTerm(object) instanceof Term term && term.isWithheld())
+                        || ((object instanceof Collection || object instanceof Map)
+                                && Containers.mayHoldPlaceholder(object));
         return isWithheld ? WITHHELD_IN_LOG : materialize(object);
     }
 
@@ -183,6 +189,9 @@ public final class Guards {
         if (object instanceof SymbolicTokenizer tokenizer && tokenizer.findPieces() instanceof SplitResult pieces) {
             long total = (long) bound + tokenizer.getPosition();
             return compareLength(pieces, Math.clamp(total, -1, Integer.MAX_VALUE), relation);
+        }
+        if (object instanceof StringBuilder builder && Containers.mayHoldPlaceholder(builder)) {
+            return compareLength(buildString(builder), bound, relation);
         }
         if (bound == 0 && object instanceof SymbolicText text && text.findTerm() instanceof Term term) {
             return compareLength(term, bound, relation);

@@ -35,6 +35,10 @@ final class PendingAppends {
         }
     }
 
+    boolean hasTerms(StringBuilder builder) {
+        return findFirstIndex(builder) >= 0;
+    }
+
     /** Defers the row if the builder lacks a term. */
     void requireComplete(StringBuilder builder) {
         int index = findFirstIndex(builder);

@@ -36,6 +36,9 @@ public final class RowScope implements AutoCloseable {
     /** Characters of the current row's fields that were materialized. */
     int characterCount;
 
+    @Nullable
+    ContainerState containerState;
+
     private final TermPool[] pools = {new TermPool(this, 0), new TermPool(this, 1)};
     private TermPool pool = pools[0];
     private @Nullable Splitter lastSplitter;
@@ -114,6 +117,13 @@ public final class RowScope implements AutoCloseable {
             deferringColumnIndex = cause == null ? -1 : cause.getIndex();
         }
         return ABANDONED;
+    }
+
+    /** Defers the calling thread's row, or abandons its run if that is not a row of a sanitized block. */
+    static Error deferCurrentRow() {
+        return CURRENT.get() instanceof RowScope scope && scope.sanitized && scope.generation != NO_GENERATION
+                ? scope.deferRow(null)
+                : abandonRun();
     }
 
     public boolean isDeferred() {

@@ -4,6 +4,7 @@ import dev.cordon.analysis.rewrite.Model;
 import dev.cordon.text.TextCalls;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.StringTokenizer;
 import java.util.regex.Pattern;
 import org.apache.hadoop.util.StringUtils;
@@ -38,7 +39,8 @@ public final class SplitModels {
                         && SplitResult.trySplit(Placeholders.findTerm(text), pattern.pattern(), false, limit)
                                 instanceof SplitResult result
                 ? result.getMarker()
-                : TextCalls.split(pattern, text instanceof String string ? Guards.materialize(string) : text, limit);
+                : TextCalls.split(
+                        pattern, (CharSequence) Objects.requireNonNull(Guards.materialize((Object) text)), limit);
     }
 
     @Model(owners = "org/apache/hadoop/util/StringUtils")
@@ -85,6 +87,9 @@ public final class SplitModels {
                 }
                 return term.add("]").placeholder;
             }
+        }
+        if (result == null && array != null && Containers.mayHoldPlaceholder(array)) {
+            return FormatModels.joinObjects("[", ", ", "]", Arrays.asList(array));
         }
         return Arrays.toString(result == null ? array : result.materialize());
     }

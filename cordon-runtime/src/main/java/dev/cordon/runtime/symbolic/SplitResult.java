@@ -5,6 +5,7 @@ import dev.cordon.runtime.symbolic.Splitter.Mode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,8 @@ final class SplitResult extends Placeholders.Slot {
     private int markerFieldCount;
     private Splitter splitter;
     private int limit;
-    /** The case conversion of the whole line, which applies to each piece instead. */
-    private @Nullable Transform caseConversion;
+    /** Applies to each piece: the case conversion of the whole line, or the removal of quoting. */
+    private @Nullable Transform pieceTransform;
 
     private int nextColumnIndex;
     /** The array is at least this long. */
@@ -57,10 +58,13 @@ final class SplitResult extends Placeholders.Slot {
 
     /** Splits the current line if {@code term} is that line and the separator follows its columns. */
     static @Nullable SplitResult trySplit(@Nullable Term term, String separator, boolean merging, int limit) {
+        if (term instanceof ConcatTerm copy) {
+            return trySplit(copy.findOnlyTerm(), separator, merging, limit);
+        }
         if (term instanceof DerivedTerm derived && derived.findCaseConvertedLine() instanceof LineTerm line) {
             SplitResult result = trySplit(line, separator, merging, limit);
             if (result != null) {
-                result.caseConversion = derived.getTransform();
+                result.pieceTransform = derived.getTransform();
                 result.directLength = 0;
             }
             return result;
@@ -73,6 +77,16 @@ final class SplitResult extends Placeholders.Slot {
                 splitter.mode == Mode.UNRELATED ? null : line.scope.getPool().allocateSplitResult();
         if (result != null) {
             result.reset(splitter, merging ? -1 : limit);
+        }
+        return result;
+    }
+
+    /** Splits the line into its fields, and removes their quoting; returns null unless {@code separator} is the delimiter. */
+    static @Nullable SplitResult trySplitRecord(LineTerm line, char separator) {
+        SplitResult result = trySplit(line, "\\Q" + separator + "\\E" + Splitter.EVEN_QUOTES_FOLLOW, false, -1);
+        if (result != null) {
+            result.pieceTransform = Transform.UNQUOTE;
+            result.directLength = 0;
         }
         return result;
     }
@@ -105,12 +119,12 @@ final class SplitResult extends Placeholders.Slot {
             return replacement;
         }
         String piece = getPiece(index);
-        if (caseConversion == null) {
+        if (pieceTransform == null) {
             return piece;
         }
         return Placeholders.findTerm(piece) instanceof Term term
-                ? term.transform(caseConversion)
-                : caseConversion.apply(piece);
+                ? term.transform(pieceTransform)
+                : pieceTransform.apply(piece);
     }
 
     private String getPiece(int index) {
@@ -176,10 +190,22 @@ final class SplitResult extends Placeholders.Slot {
     /** Returns the real array, to which the marker forwards from now on; or defers the row. */
     @Nullable
     String[] materialize() {
+        @Nullable String[] array = createArray(Guards::materialize);
+        Containers.requireVisible(array);
+        return array;
+    }
+
+    /** As {@link #materialize}, but the array holds the placeholders of withheld elements. */
+    @Nullable
+    String[] expand() {
+        return createArray(element -> (String) Containers.storeInContainer(element));
+    }
+
+    private @Nullable String[] createArray(UnaryOperator<@Nullable String> guard) {
         if (materialized == null) {
             @Nullable String[] array = new String[getLength()];
             for (int index = 0; index < array.length; index++) {
-                array[index] = Guards.materialize(getElement(index));
+                array[index] = guard.apply(getElement(index));
             }
             materialized = array;
             directLength = 0;
@@ -197,7 +223,7 @@ final class SplitResult extends Placeholders.Slot {
             splitter = newSplitter;
         }
         limit = newLimit;
-        caseConversion = null;
+        pieceTransform = null;
         if (nextColumnIndex > 0 || hasReplacements) {
             nextColumnIndex = 0;
             hasReplacements = false;

@@ -9,11 +9,12 @@ import org.jspecify.annotations.Nullable;
 /** How one way of splitting a line relates to the columns of one block. */
 final class Splitter {
     static final int MAX_CACHED = 16;
+    static final String EVEN_QUOTES_FOLLOW = "(?=(?:[^\"]*\"[^\"]*\")*[^\"]*$)";
 
     private static final String METACHARACTERS = ".$|()[{^?*+\\";
     /** Spellings of "followed by an even number of quotes". */
     private static final Set<String> OUTSIDE_QUOTES = Set.of(
-            "(?=(?:[^\"]*\"[^\"]*\")*[^\"]*$)",
+            EVEN_QUOTES_FOLLOW,
             "(?=([^\"]*\"[^\"]*\")*[^\"]*$)",
             "(?=(?:[^\"]*\"[^\"]*\")*(?![^\"]*\"))",
             "(?=([^\"]*\"[^\"]*\")*(?![^\"]*\"))",

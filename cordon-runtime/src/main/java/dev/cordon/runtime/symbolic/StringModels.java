@@ -123,6 +123,10 @@ public final class StringModels {
         if (term != null && targetText.equals("\"") && term.lacksQuotes()) {
             return string;
         }
+        if (term instanceof LineTerm && (targetText.equals("\r") || targetText.equals("\n")) && term.isWithheld()) {
+            // Only rows without a line break are mapped as lines of placeholders.
+            return string;
+        }
         return term != null
                         && term.isWithheld()
                         && replacementText.length() <= targetText.length()
@@ -143,6 +147,13 @@ public final class StringModels {
         String realRegex = Guards.materialize(regex);
         String realReplacement = Guards.materialize(replacement);
         int literal = Placeholders.findTerm(string) == null ? -1 : Splitter.findLiteralCharacter(realRegex);
+        if (literal < 0
+                && findWithheldTerm(string) instanceof Term term
+                && Transform.isBoundedReplacement(realRegex, realReplacement)) {
+            // The call on an empty string throws what an invalid expression throws.
+            TextCalls.replaceAll("", realRegex, realReplacement);
+            return term.transform(new Transform(Kind.REPLACE_ALL, 0, 0, realRegex, realReplacement));
+        }
         return literal >= 0 && realReplacement.indexOf('$') < 0 && realReplacement.indexOf('\\') < 0
                 ? replace(string, String.valueOf((char) literal), realReplacement)
                 : TextCalls.replaceAll(Guards.materialize(string), realRegex, realReplacement);
@@ -167,6 +178,9 @@ public final class StringModels {
         if (object instanceof String string) {
             return string;
         }
+        if (object instanceof StringBuilder builder && Containers.mayHoldPlaceholder(builder)) {
+            return Guards.buildString(builder);
+        }
         return object instanceof SymbolicText text
                 ? text.toSymbolicString()
                 : Objects.requireNonNull(Guards.materialize(object)).toString();
@@ -190,7 +204,10 @@ public final class StringModels {
     @Model(use = Model.Use.EVERY_CALL)
     public static Class<?> getClass(Object object) {
         Class<?> type = object.getClass();
-        boolean isSubstitute = type == SymbolicText.class || type == OffsetKey.class || type == SymbolicTokenizer.class;
+        boolean isSubstitute = type == SymbolicText.class
+                || type == OffsetKey.class
+                || type == SymbolicTokenizer.class
+                || type == SymbolicReader.class;
         return isSubstitute ? type.getSuperclass() : type;
     }
 

@@ -2,12 +2,13 @@ package dev.cordon.runtime.symbolic;
 
 import dev.cordon.protocol.residue.FieldTransform;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /**
  * A string function that the trusted pool can apply to a withheld field.
  *
  * @param end of a substring, or -1 for the end of the string
- * @param text the language of a case conversion, or the target of a replacement
+ * @param text the language of a case conversion, or the target or regular expression of a replacement
  * @param replacement no longer than its target, so that a hostile sequence of transforms cannot inflate a field
  */
 public record Transform(Kind kind, int begin, int end, String text, String replacement) {
@@ -15,6 +16,7 @@ public record Transform(Kind kind, int begin, int end, String text, String repla
     static final Transform STRIP = new Transform(Kind.STRIP, 0, 0, "", "");
     static final Transform UNQUOTE = new Transform(Kind.UNQUOTE, 0, 0, "", "");
 
+    private static final int MAX_REGEX_LENGTH = 32;
     private static final Kind[] KINDS = Kind.values();
 
     /** The ordinals are part of the residue format. */
@@ -26,14 +28,18 @@ public record Transform(Kind kind, int begin, int end, String text, String repla
         SUBSTRING,
         REPLACE,
         /** Removes the RFC 4180 quoting of a well-formed field. */
-        UNQUOTE
+        UNQUOTE,
+        /** Replaces the matches of a regular expression that {@link #isBoundedReplacement} accepts. */
+        REPLACE_ALL
     }
 
     /** Throws {@link IllegalArgumentException} if the message is malformed. */
     public static Transform fromMessage(FieldTransform message) {
         if (message.getKind() < 0
                 || message.getKind() >= KINDS.length
-                || message.getReplacement().length() > message.getText().length()) {
+                || message.getReplacement().length() > message.getText().length()
+                || (KINDS[message.getKind()] == Kind.REPLACE_ALL
+                        && !isBoundedReplacement(message.getText(), message.getReplacement()))) {
             throw new IllegalArgumentException("Invalid transform");
         }
         return new Transform(
@@ -62,9 +68,23 @@ public record Transform(Kind kind, int begin, int end, String text, String repla
             case UPPER_CASE -> value.toUpperCase(Locale.of(text));
             case SUBSTRING -> value.substring(begin, end < 0 ? value.length() : end);
             case REPLACE -> value.replace(text, replacement);
+            case REPLACE_ALL ->
+                Pattern.compile(text).matcher(new MeteredText(value)).replaceAll(replacement);
             case UNQUOTE ->
                 value.startsWith("\"") ? value.substring(1, value.length() - 1).replace("\"\"", "\"") : value;
         };
+    }
+
+    /** Whether the regular expression can do little work without reading, and the result is at most about twice as long. */
+    static boolean isBoundedReplacement(String regex, String replacement) {
+        return !regex.isEmpty()
+                && regex.length() <= MAX_REGEX_LENGTH
+                && regex.indexOf('{') < 0
+                && regex.indexOf('(') < 0
+                && replacement.length() <= 1
+                && !replacement.equals("$")
+                && !replacement.equals("\\")
+                && isPortable(regex + replacement);
     }
 
     boolean convertsCase() {

@@ -28,6 +28,7 @@ import dev.cordon.protocol.task.SliceKind;
 import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.runtime.LoadedJob;
 import dev.cordon.runtime.hadoop.JobConfigurations;
+import dev.cordon.runtime.opencsv.OpenCsvStandIns;
 import dev.cordon.runtime.symbolic.Assumptions;
 import java.io.IOException;
 import java.util.HashMap;
@@ -109,7 +110,9 @@ public final class AnalyzingPlanner implements JobPlanner {
             this.inputs = inputs;
             wiring = new JobWiring(configuration);
             analyses = analysesByCode.get(
-                    code, _ -> new CodeAnalyses(new MapperAnalyzer(code), new ConcurrentHashMap<>()));
+                    code,
+                    _ -> new CodeAnalyses(
+                            new MapperAnalyzer(OpenCsvStandIns.replaceLibrary(code)), new ConcurrentHashMap<>()));
             mapper = analyses.analyzer().analyzeMapper(wiring.createSubject(wiring.getMapper()), configuration::get);
         }
 
@@ -120,7 +123,9 @@ public final class AnalyzingPlanner implements JobPlanner {
                             && mapper.isMappableByBlock();
             boolean rewritesMapper = mapsBlocks
                     && passes(analyses.rewriteObstacles()
-                            .computeIfAbsent(wiring.getMapper(), name -> RewriteCheck.findObstacle(code, name)));
+                            .computeIfAbsent(
+                                    wiring.getMapper(),
+                                    name -> RewriteCheck.findObstacle(OpenCsvStandIns.replaceLibrary(code), name)));
             if (wiring.hasReducer() && passes(findKeyState())) {
                 switch (ReducerAnalyzer.analyze(code, configuration)) {
                     case ReducerAnalysis.Decomposed decomposed -> combiner = decomposed;
@@ -181,7 +186,8 @@ public final class AnalyzingPlanner implements JobPlanner {
             if (traits.getDeterministic()
                     && code.findClassFile(name.replace('.', '/')) != null
                     && analyses.rewriteObstacles()
-                            .computeIfAbsent(name, _ -> RewriteCheck.findObstacle(code, name))
+                            .computeIfAbsent(
+                                    name, _ -> RewriteCheck.findObstacle(OpenCsvStandIns.replaceLibrary(code), name))
                             .isEmpty()) {
                 plan.putColumnarMappers(name, traits);
             }

@@ -23,14 +23,18 @@ import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.map.BlockMapperFactory;
 import dev.cordon.runtime.map.RowSettings;
 import dev.cordon.runtime.symbolic.Assumptions;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.WeakHashMap;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 
 /** Maps a table's blocks as the workers do, in the trusted pool alone or in both pools. */
 final class BlockRunner {
+    private static final Map<JobCode, JobCode> CONVERTED_CODES = Collections.synchronizedMap(new WeakHashMap<>());
+
     final LoadedJob job;
     final BlockMapper trusted;
     final BlockMapper untrusted;
@@ -72,7 +76,8 @@ final class BlockRunner {
         }
         job = new LoadedJob(
                 code, JobConfigurations.create(settings, JobClassLoaders.getSharedLoader(code)), mapper.getTraits());
-        BlockMapperFactory factory = new BlockMapperFactory(job);
+        BlockMapperFactory factory =
+                new BlockMapperFactory(new LoadedJob(convertCode(code), job.configuration(), job.mapperTraits()));
         trusted = factory.createMapper();
         untrusted = factory.createMapper();
         keyKind = EmissionCodec.forKeys(job.configuration()).getKind();
@@ -93,6 +98,11 @@ final class BlockRunner {
             assertThat(actual.counters()).as("%s", context).isEqualTo(expected.counters());
         }
         return expected;
+    }
+
+    /** The reference runs {@code code} as it was compiled. */
+    static JobCode convertCode(JobCode code) {
+        return CONVERTED_CODES.computeIfAbsent(code, JobCode::convertRunOverrides);
     }
 
     static BlockContext createContext(TestTable table, long offset, long length) {

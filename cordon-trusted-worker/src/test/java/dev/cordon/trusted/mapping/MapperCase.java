@@ -22,6 +22,7 @@ record MapperCase(String name, Map<String, String> options, String body, String 
             import java.util.function.*;
             import java.util.regex.*;
             import java.util.stream.*;
+            import org.apache.commons.csv.*;
             import org.apache.hadoop.io.*;
             import org.apache.hadoop.mapreduce.*;
             import org.apache.hadoop.shaded.org.apache.commons.lang3.StringUtils;

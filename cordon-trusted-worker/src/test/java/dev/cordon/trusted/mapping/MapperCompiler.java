@@ -2,6 +2,7 @@ package dev.cordon.trusted.mapping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.opencsv.CSVReader;
 import dev.cordon.analysis.JobCode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -9,9 +10,12 @@ import java.io.OutputStream;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
 import javax.tools.FileObject;
 import javax.tools.ForwardingJavaFileManager;
 import javax.tools.JavaCompiler;
@@ -22,6 +26,8 @@ import javax.tools.ToolProvider;
 
 /** Compiles the mappers of test cases in memory, for one Java release. */
 final class MapperCompiler {
+    private static final Map<String, byte[]> OPENCSV_CLASSES = readOpenCsv();
+
     private MapperCompiler() {}
 
     static JobCode compile(List<MapperCase> cases, int release) {
@@ -47,7 +53,28 @@ final class MapperCompiler {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return new JobCode(classFiles, List.of());
+        return new JobCode(classFiles, List.of()).replaceClasses(OPENCSV_CLASSES);
+    }
+
+    /** The library is job code, as it is in a job that bundles it. */
+    private static Map<String, byte[]> readOpenCsv() {
+        Map<String, byte[]> classFiles = new HashMap<>();
+        try (JarFile jar = new JarFile(CSVReader.class
+                .getProtectionDomain()
+                .getCodeSource()
+                .getLocation()
+                .getPath())) {
+            for (JarEntry entry : Collections.list(jar.entries())) {
+                if (entry.getName().matches("com/opencsv/(?!bean/).*\\.class")) {
+                    classFiles.put(
+                            entry.getName().replace(".class", ""),
+                            jar.getInputStream(entry).readAllBytes());
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return classFiles;
     }
 
     private static JavaFileObject createOutput(String internalName, Map<String, byte[]> classFiles) {

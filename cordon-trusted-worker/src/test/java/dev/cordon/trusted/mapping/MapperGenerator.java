@@ -76,7 +76,73 @@ final class MapperGenerator {
                             try { <T> <T> } catch (RuntimeException e) { emit("caught", e.getClass()); }
                             """));
 
+    /** These join {@link #RULES} for every second mapper of lines: containers, scans of the line and CSV libraries. */
+    private static final Map<String, List<String>> PARSER_RULES = Map.of(
+            "A", splitRules("""
+                    Arrays.stream(<A>).map(String::trim).toArray(String[]::new) ; <A>.clone() ; Arrays.copyOf(<A>, 9) ;
+                    new ArrayList<>(Arrays.asList(<A>)).toArray(new String[0]) ; scan(line, <D>, <D>, <N>) ;
+                    scan(line, ',', '"', 0) ; scan(line, ',', '"', <N>) ; search(line, <D>, <N>) ; search(line, ',', 1) ;
+                    parseOpenCsv(line, <D>) ; parseCommonsCsv(line, CSVFormat.DEFAULT) ;
+                    parseCommonsCsv(line, CSVFormat.RFC4180.withTrim().withEscape('x')) ;
+                    parseCommonsCsv(line, CSVFormat.DEFAULT.withIgnoreSurroundingSpaces().withCommentMarker('p'))
+                    """),
+            "D", splitRules("',' ; ',' ; ',' ; '\"' ; ' ' ; 'P' ; '-' ; '\\\\'"),
+            "S", splitRules("""
+                    Optional.of(<S>).map(String::trim).orElse(<L>) ; Stream.of(<S>, <S>).collect(Collectors.joining(<L>)) ;
+                    String.join("|", Arrays.asList(<S>, <S>)) ; new StringJoiner(<L>).add(<S>).toString() ;
+                    Arrays.toString(new String[] {<S>}) ; Collections.singletonList(<S>).toString() ;
+                    Stream.of(<S>, <S>).sorted().findFirst().get() ; <S>.replaceAll("[^A-Z1]", <L>) ;
+                    line.substring(line.indexOf(<D>) + <N>) ; line.substring(<N>, line.indexOf(<D>, <N>)) ;
+                    line.substring(line.indexOf(<L>) + 1, line.lastIndexOf(<D>) - <N>) ; StringUtils.strip(<S>, <L>)
+                    """),
+            "I", splitRules("line.indexOf(<D>) ; (line.lastIndexOf(<D>) - line.indexOf(<L>)) ; (int) line.charAt(<N>)"),
+            "B", splitRules("""
+                    Arrays.asList(f).contains(<L>) ; Stream.of(f).anyMatch(String::isEmpty) ; line.indexOf(<D>) > <N> ;
+                    line.indexOf(<L>) < line.lastIndexOf(<D>) ; line.charAt(line.indexOf(',') + <N>) == <D>
+                    """));
+
+    private static final String PARSERS = """
+            static String[] scan(String line, char delimiter, char quote, int margin) {
+                List<String> fields = new ArrayList<>();
+                StringBuilder field = new StringBuilder();
+                boolean quoted = false;
+                for (int i = 0; i < line.length() - margin; i++) {
+                    char c = line.charAt(i);
+                    if (c == quote) { quoted = !quoted; i += margin; }
+                    else if (c == delimiter && !quoted) { fields.add(field.toString()); field.setLength(0); }
+                    else field.append(c);
+                }
+                fields.add(field.toString());
+                return fields.toArray(new String[0]);
+            }
+            static String[] search(String line, char delimiter, int skipped) {
+                String[] fields = new String[8];
+                for (int n = 0, start = 0; n < fields.length; n++) {
+                    int end = line.indexOf(delimiter, start);
+                    fields[n] = line.substring(start, end < 0 ? line.length() : end);
+                    start = end + skipped;
+                }
+                return fields;
+            }
+            static String[] parseOpenCsv(String line, char escape) {
+                try {
+                    return new com.opencsv.CSVParserBuilder().withEscapeChar(escape).build().parseLine(line);
+                } catch (IOException | UnsupportedOperationException e) {
+                    return line.split(",");
+                }
+            }
+            static String[] parseCommonsCsv(String line, CSVFormat format) throws IOException {
+                try {
+                    CSVRecord row = CSVParser.parse(line, format).getRecords().get(0);
+                    return IntStream.range(0, row.size()).mapToObj(row::get).toArray(String[]::new);
+                } catch (UncheckedIOException e) {
+                    return new String[0];
+                }
+            }
+            """;
+
     private final Random random;
+    private boolean usesParsers;
     private final boolean readsRows;
 
     MapperGenerator(long seed, boolean readsRows) {
@@ -85,6 +151,7 @@ final class MapperGenerator {
     }
 
     MapperCase generateCase(String name) {
+        usesParsers = !readsRows && !usesParsers;
         String body = expand("""
                 try {
                     %s
@@ -94,17 +161,25 @@ final class MapperGenerator {
                     emit("failed", failure instanceof NumberFormatException ? failure.getMessage() : "index");
                 }
                 """.formatted(readsRows ? "" : "String line = <W>; String[] f = <A>;"), 0);
-        return new MapperCase(name, readsRows ? Map.of("rows", "") : Map.of(), body, "");
+        return new MapperCase(name, readsRows ? Map.of("rows", "") : Map.of(), body, usesParsers ? PARSERS : "");
     }
 
     private String expand(String template, int depth) {
         return NONTERMINAL.matcher(template).replaceAll(match -> {
-            List<String> rules =
-                    (readsRows && ROW_RULES.containsKey(match.group(1)) ? ROW_RULES : RULES).get(match.group(1));
-            boolean isTerminal = "NLC".contains(match.group(1));
+            List<String> rules = selectRules(match.group(1), depth).get(match.group(1));
+            boolean isTerminal = "NLCD".contains(match.group(1));
             String rule = rules.get(depth >= MAX_DEPTH && !isTerminal ? 0 : random.nextInt(rules.size()));
             return Matcher.quoteReplacement(expand(rule, depth + 1));
         });
+    }
+
+    private Map<String, List<String>> selectRules(String nonterminal, int depth) {
+        if (readsRows && ROW_RULES.containsKey(nonterminal)) {
+            return ROW_RULES;
+        }
+        int parserOdds = nonterminal.equals("A") ? 6 : 2;
+        boolean mayUseParsers = usesParsers && depth < MAX_DEPTH && PARSER_RULES.containsKey(nonterminal);
+        return nonterminal.equals("D") || (mayUseParsers && random.nextInt(8) < parserOdds) ? PARSER_RULES : RULES;
     }
 
     private static List<String> splitRules(String text) {

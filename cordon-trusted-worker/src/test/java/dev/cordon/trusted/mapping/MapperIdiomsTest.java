@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.rewrite.RewriteCheck;
+import dev.cordon.runtime.opencsv.OpenCsvStandIns;
 import dev.cordon.trusted.mapping.TestTable.Irregularity;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,6 +45,16 @@ class MapperIdiomsTest {
     }
 
     @TestFactory
+    Stream<DynamicTest> containersHoldWithheldFields() {
+        return createTests("containers.txt", 8, 25);
+    }
+
+    @TestFactory
+    Stream<DynamicTest> parsersReadWithheldLines() {
+        return createTests("parsers.txt", 8, 25);
+    }
+
+    @TestFactory
     Stream<DynamicTest> rowMappersEqualTheRecordReader() {
         return createTests("rows.txt", 25);
     }
@@ -60,7 +71,9 @@ class MapperIdiomsTest {
     }
 
     private static void checkCase(JobCode code, MapperCase mapper, int release) {
-        assertThat(RewriteCheck.findObstacle(code, mapper.name()).isPresent())
+        assertThat(RewriteCheck.findObstacle(
+                                OpenCsvStandIns.replaceLibrary(BlockRunner.convertCode(code)), mapper.name())
+                        .isPresent())
                 .as("%s has an obstacle", mapper)
                 .isEqualTo(mapper.has("obstacle"));
         if (mapper.has("obstacle")) {
