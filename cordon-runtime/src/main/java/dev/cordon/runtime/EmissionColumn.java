@@ -48,17 +48,41 @@ public final class EmissionColumn {
         return symbolCount++;
     }
 
+    /** Replaces the symbols with ones of these lengths, and returns {@link #getSymbolBytes} for the caller to fill. */
+    public byte[] allocateSymbols(long[] lengths) {
+        symbolCount = lengths.length;
+        if (symbolCount + 2 > symbolOffsets.length) {
+            symbolOffsets = new int[symbolCount + 2];
+        }
+        for (int symbol = 0; symbol < symbolCount; symbol++) {
+            symbolOffsets[symbol + 1] = Math.toIntExact(symbolOffsets[symbol] + lengths[symbol]);
+        }
+        if (symbolOffsets[symbolCount] > symbolBytes.length) {
+            symbolBytes = new byte[symbolOffsets[symbolCount]];
+        }
+        return symbolBytes;
+    }
+
     /** Copies all symbols of {@code other}, and returns the index of the first. */
     public int addSymbols(EmissionColumn other) {
         int base = symbolCount;
-        for (int symbol = 0; symbol < other.symbolCount; symbol++) {
-            int offset = other.symbolOffsets[symbol];
-            addSymbol(other.symbolBytes, offset, other.symbolOffsets[symbol + 1] - offset);
+        int start = symbolOffsets[base];
+        int length = other.symbolOffsets[other.symbolCount];
+        symbolCount += other.symbolCount;
+        if (Math.addExact(start, length) > symbolBytes.length) {
+            symbolBytes = Arrays.copyOf(symbolBytes, start + length);
+        }
+        if (symbolCount + 2 > symbolOffsets.length) {
+            symbolOffsets = Arrays.copyOf(symbolOffsets, symbolCount + 2);
+        }
+        System.arraycopy(other.symbolBytes, 0, symbolBytes, start, length);
+        for (int symbol = 1; symbol <= other.symbolCount; symbol++) {
+            symbolOffsets[base + symbol] = start + other.symbolOffsets[symbol];
         }
         return base;
     }
 
-    void grow(int capacity) {
+    public void grow(int capacity) {
         entries = Arrays.copyOf(entries, capacity);
     }
 

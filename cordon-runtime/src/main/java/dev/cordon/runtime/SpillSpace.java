@@ -1,12 +1,19 @@
 package dev.cordon.runtime;
 
+import dev.cordon.runtime.hadoop.JobExecution;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The memory budget that all buffers of a worker share, and the directory to which they spill. Thread-safe. */
 public final class SpillSpace {
+    private static final int RESERVE_SHARE_COUNT = Runtime.getRuntime().availableProcessors();
+    private static final int RESERVE_TIMEOUT_SECONDS = 30;
+
+    private final Semaphore reserveShares = new Semaphore(RESERVE_SHARE_COUNT, true);
     private final Path directory;
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
@@ -34,6 +41,31 @@ public final class SpillSpace {
     /** As {@link #shouldSpill} for bytes that are already sorted. They cost only a write, so they make room first. */
     public boolean shouldSpillSorted(long bufferBytes) {
         return (usedBytes.get() > limitBytes / 2 && bufferBytes > limitBytes / 2048) || shouldSpill(bufferBytes);
+    }
+
+    /** Whether a buffer of {@code bufferBytes} is large, and other buffers also need much of the budget. */
+    public boolean isContended(long bufferBytes) {
+        return bufferBytes > limitBytes / 32 && usedBytes.get() - bufferBytes > limitBytes / 3;
+    }
+
+    /**
+     * Waits for a share of the reserve, which is memory beyond the budget for short tasks that need much of it. The
+     * caller must release it. Returns the share's size, or zero after a timeout: its holder may be stuck in job code.
+     */
+    public long acquireReserve() throws InterruptedException {
+        for (int pollCount = 0; pollCount < RESERVE_TIMEOUT_SECONDS; pollCount++) {
+            JobExecution.reportProgress();
+            if (reserveShares.tryAcquire(1, TimeUnit.SECONDS)) {
+                return Math.max(1, limitBytes / 2 / RESERVE_SHARE_COUNT);
+            }
+        }
+        return 0;
+    }
+
+    public void releaseReserve(long shareBytes) {
+        if (shareBytes > 0) {
+            reserveShares.release();
+        }
     }
 
     public long getLimitBytes() {

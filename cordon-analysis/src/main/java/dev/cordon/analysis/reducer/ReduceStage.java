@@ -138,7 +138,7 @@ record ReduceStage(
         return referenced.stream().anyMatch(name -> createsAccessOrderedMap(classes, name, visited));
     }
 
-    private void checkPartitioner(ClassIndex classes) {
+    void checkPartitioner(ClassIndex classes) {
         if (partitionerClass.isEmpty()) {
             return;
         }

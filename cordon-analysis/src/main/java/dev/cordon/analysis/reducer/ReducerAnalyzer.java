@@ -29,6 +29,9 @@ public final class ReducerAnalyzer {
     private static final LoadingCache<JobCode, Map<ReduceStage, ReducerAnalysis>> ANALYSES =
             CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(() -> new ConcurrentHashMap<>()));
 
+    private static final LoadingCache<JobCode, Map<ReduceStage, Boolean>> KEY_PARTITIONERS =
+            CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(() -> new ConcurrentHashMap<>()));
+
     private final ReduceStage stage;
     private final ClassIndex classes;
     private final Exploration exploration;
@@ -56,6 +59,18 @@ public final class ReducerAnalyzer {
                 return createOrdered(
                         stage,
                         new UnprovenException("the analysis does not understand the reducer's bytecode: " + e, ""));
+            }
+        });
+    }
+
+    /** Whether the job's partitioner is proven to read only the key, and to keep no state. Never fails. */
+    public static boolean partitionsByKey(JobCode code, JobConf configuration) {
+        return KEY_PARTITIONERS.getUnchecked(code).computeIfAbsent(ReduceStage.read(configuration), stage -> {
+            try {
+                stage.checkPartitioner(new ClassIndex(code));
+                return true;
+            } catch (RuntimeException | StackOverflowError _) {
+                return false;
             }
         });
     }

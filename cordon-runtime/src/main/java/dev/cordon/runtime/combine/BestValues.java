@@ -28,8 +28,6 @@ final class BestValues {
     private final int stateWidth;
     private final int objectWidth;
     private final EntryRef candidate = new EntryRef();
-    /** The candidate's object ranks, packed, at their offsets in a state. */
-    private final long[] packedRanks;
 
     /** Receives the loads whose only purpose is to fill the cache. */
     private final long[] prefetched = new long[1];
@@ -66,7 +64,6 @@ final class BestValues {
             objectCount += isNumber ? 0 : 1;
         }
         stateWidth = 2 + numberCount + 2 * objectCount;
-        packedRanks = new long[stateWidth];
         objectWidth = objectCount;
     }
 
@@ -94,6 +91,12 @@ final class BestValues {
         int[] keyIds = rows.keyIds();
         long[] firstRanks =
                 ranks.length > 0 && ranks[0] == Rank.GREATEST_NUMBER ? evaluation.numbers[rankColumns[0]] : null;
+        long[][] packedRanks = new long[ranks.length][];
+        Arrays.setAll(
+                packedRanks,
+                rank -> ranks[rank] == Rank.GREATEST_NUMBER
+                        ? null
+                        : PackedStrings.packObjects(evaluation.objects[rankColumns[rank]]));
         for (int row = 0; row < rows.count(); row++) {
             if (row % GROUP_SIZE == 0) {
                 prefetchStates(keyIds, row, Math.min(rows.count(), row + GROUP_SIZE));
@@ -102,7 +105,7 @@ final class BestValues {
             int offset = keyIds[row] * stateWidth;
             boolean loses = firstRanks != null && firstRanks[index] < states[offset + 2] && states[offset] != ABSENT;
             if (!loses && guards[index] != 0) {
-                offer(rows, row, evaluation);
+                offer(rows, row, evaluation, packedRanks);
             }
         }
     }
@@ -115,23 +118,20 @@ final class BestValues {
         prefetched[0] = loaded;
     }
 
-    private void offer(Rows rows, int row, Evaluation evaluation) {
+    /** {@code packedRanks} holds, for each object rank, the evaluation's objects in the form of {@link PackedStrings}. */
+    private void offer(Rows rows, int row, Evaluation evaluation, long[][] packedRanks) {
         int keyId = rows.keyIds()[row];
         int index = evaluation.indexes[row];
         int offset = keyId * stateWidth;
         long position = keepsPositions ? rows.positionBase() + rows.positions()[row] : 0;
-        candidate.set(valueKind, rows.values().getEntries()[row], rows.values());
-        for (int rank = 0; rank < ranks.length; rank++) {
-            if (ranks[rank] != Rank.GREATEST_NUMBER) {
-                PackedStrings.packObject(evaluation.objects[rankColumns[rank]][index], packedRanks, rankOffsets[rank]);
-            }
-        }
         boolean isFirst = states[offset] == ABSENT;
-        if (!isFirst) {
-            int comparison = compareRanks(evaluation, index, keyId);
-            if (comparison < 0 || (comparison == 0 && !winsTie(keyId, position))) {
-                return;
-            }
+        int comparison = isFirst ? 1 : compareRanks(evaluation, packedRanks, index, keyId);
+        if (comparison < 0) {
+            return;
+        }
+        candidate.set(valueKind, rows.values().getEntries()[row], rows.values());
+        if (comparison == 0 && !winsTie(keyId, position)) {
+            return;
         }
         states[offset] = position;
         states[offset + 1] = valueKind.hasSymbols() ? storeSymbol(isFirst ? 0 : states[offset + 1]) : candidate.value;
@@ -140,9 +140,9 @@ final class BestValues {
             if (ranks[rank] == Rank.GREATEST_NUMBER) {
                 states[offset + rankOffset] = evaluation.numbers[rankColumns[rank]][index];
             } else {
-                states[offset + rankOffset] = packedRanks[rankOffset];
-                states[offset + rankOffset + 1] = packedRanks[rankOffset + 1];
-                if (!PackedStrings.isPacked(packedRanks, rankOffset)) {
+                states[offset + rankOffset] = packedRanks[rank][2 * index];
+                states[offset + rankOffset + 1] = packedRanks[rank][2 * index + 1];
+                if (!PackedStrings.isPacked(packedRanks[rank], 2 * index)) {
                     storeObject(keyId * ranks.length + rank, evaluation.objects[rankColumns[rank]][index]);
                 }
             }
@@ -168,7 +168,7 @@ final class BestValues {
     }
 
     @SuppressWarnings("unchecked")
-    private int compareRanks(Evaluation evaluation, int index, int keyId) {
+    private int compareRanks(Evaluation evaluation, long[][] packedRanks, int index, int keyId) {
         int comparison = 0;
         for (int rank = 0; rank < ranks.length && comparison == 0; rank++) {
             int offset = keyId * stateWidth + rankOffsets[rank];
@@ -178,8 +178,8 @@ final class BestValues {
             }
             boolean isBestPacked = PackedStrings.isPacked(states, offset);
             int sign = Integer.signum(
-                    isBestPacked && PackedStrings.isPacked(packedRanks, rankOffsets[rank])
-                            ? PackedStrings.compareStrings(packedRanks, rankOffsets[rank], states, offset)
+                    isBestPacked && PackedStrings.isPacked(packedRanks[rank], 2 * index)
+                            ? PackedStrings.compareStrings(packedRanks[rank], 2 * index, states, offset)
                             : ((Comparable<Object>) evaluation.objects[rankColumns[rank]][index])
                                     .compareTo(
                                             isBestPacked

@@ -97,6 +97,9 @@ final class CombinerTable {
     }
 
     void addSummary(Summary summary) {
+        if (summary.encoded().isEmpty()) {
+            return;
+        }
         int[] keyIds = new int[summary.keyCount()];
         keys.internColumn(summary.keys(), keyIds.length, keyIds, 0);
         int[] identity = new int[keyIds.length];

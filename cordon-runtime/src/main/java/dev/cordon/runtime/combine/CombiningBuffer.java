@@ -4,13 +4,16 @@ import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.LoadedJob;
 import dev.cordon.runtime.Shuffle;
 import dev.cordon.runtime.SpillSpace;
+import dev.cordon.runtime.StorageException;
 import dev.cordon.runtime.hadoop.EntryKind;
 import dev.cordon.runtime.hadoop.EntryRef;
+import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.hadoop.OutputBuffer;
 import dev.cordon.runtime.shuffle.GroupedRecords;
 import dev.cordon.runtime.shuffle.SortBuffer;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
@@ -19,11 +22,14 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Combines map output in hash tables, one for each concurrent add. A table that outgrows the memory budget, or is
  * read, becomes records of a {@link SortBuffer}, which partitions, sorts and spills them.
+ *
+ * <p>When the tables of many jobs compete for the budget, each would be flushed before its keys repeat. The buffer then
+ * keeps its adds as {@link PendingAdds} instead, and the jobs take turns to combine them in one large table.
  *
  * <pre>
  * partition = recordCount:int64 sortedRuns      the whole buffer's count in partition 0, and zero in any other
@@ -37,6 +43,9 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
 
     private static final int RECORDS_PER_BATCH = 8192;
 
+    /** Pending rows for each byte of the budget: enough to fill the reserve with keys that occur a few times each. */
+    private static final double MAX_PENDING_ROWS_PER_BYTE = 1.0 / 32;
+
     private final CombinerProgram program;
     private final SpillSpace spillSpace;
     private final SortBuffer sorted;
@@ -46,6 +55,13 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
     /** Adds share it; a reader excludes them, to see every earlier add. */
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
+    private volatile boolean postponesAdds;
+
+    /** Guarded by this object, as is {@code closed}. */
+    private @Nullable PendingAdds pending;
+
+    private boolean closed;
+
     CombiningBuffer(LoadedJob job, CombinerProgram program, SpillSpace spillSpace) {
         this.program = program;
         this.spillSpace = spillSpace;
@@ -54,34 +70,88 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
 
     @Override
     public void addBatch(int sliceIndex, EmissionBatch batch) throws IOException {
-        add(table -> table.addBatch(sliceIndex, batch));
+        addPartial(sliceIndex, Summary.createEmpty(Coverage.ofSlice(0), program.layout.getSumCount()), batch);
     }
 
     @Override
     public void addPartial(int sliceIndex, Shuffle.Partial partial, EmissionBatch remainder) throws IOException {
-        add(table -> {
-            table.addSummary((Summary) partial);
-            table.addBatch(sliceIndex, remainder);
-        });
-    }
-
-    private void add(Consumer<CombinerTable> addition) throws IOException {
         lock.readLock().lock();
         try {
-            CombinerTable idle = idleTables.pollFirst();
-            CombinerTable table = idle != null ? idle : new CombinerTable(program);
-            long oldBytes = idle != null ? idle.getRetainedBytes() : 0;
-            addition.accept(table);
-            long newBytes = table.getRetainedBytes();
-            account(newBytes - oldBytes);
-            // A table needs twice its size while it grows.
-            if (newBytes > MAX_TABLE_BYTES || spillSpace.shouldSpill(2 * newBytes)) {
-                flush(table);
+            if (postponesAdds) {
+                combinePending(postponeAdd(sliceIndex, (Summary) partial, remainder));
             } else {
-                idleTables.addFirst(table);
+                combineAdd(sliceIndex, (Summary) partial, remainder);
             }
         } finally {
             lock.readLock().unlock();
+        }
+    }
+
+    private void combineAdd(int sliceIndex, Summary partial, EmissionBatch remainder) throws IOException {
+        CombinerTable idle = idleTables.pollFirst();
+        CombinerTable table = idle != null ? idle : new CombinerTable(program);
+        long oldBytes = idle != null ? idle.getRetainedBytes() : 0;
+        table.addSummary(partial);
+        table.addBatch(sliceIndex, remainder);
+        long newBytes = table.getRetainedBytes();
+        account(newBytes - oldBytes);
+        idleTables.addFirst(table);
+        // A table needs twice its size while it grows.
+        if (newBytes > MAX_TABLE_BYTES || spillSpace.shouldSpill(2 * newBytes) || spillSpace.isContended(newBytes)) {
+            postponesAdds = true;
+            flushIdleTables();
+        }
+    }
+
+    /** Returns the pending adds when they are due to be combined. */
+    private synchronized @Nullable PendingAdds postponeAdd(int sliceIndex, Summary partial, EmissionBatch remainder)
+            throws IOException {
+        if (closed) {
+            throw new StorageException(new IOException("The buffer is closed"));
+        }
+        if (pending == null) {
+            pending = new PendingAdds(program, spillSpace);
+        }
+        pending.append(sliceIndex, partial, remainder);
+        return pending.getRowCount() > spillSpace.getLimitBytes() * MAX_PENDING_ROWS_PER_BYTE ? takePending() : null;
+    }
+
+    private synchronized @Nullable PendingAdds takePending() {
+        PendingAdds taken = pending;
+        pending = null;
+        return taken;
+    }
+
+    private void combinePending(@Nullable PendingAdds adds) throws IOException {
+        if (adds == null) {
+            return;
+        }
+        long reserveBytes = 0;
+        try (adds) {
+            reserveBytes = spillSpace.acquireReserve();
+            long maxBytes = Math.min(MAX_TABLE_BYTES, Math.max(reserveBytes, spillSpace.getLimitBytes() / 64));
+            EmissionBatch batch = new EmissionBatch();
+            for (int index = 0; index < adds.getAddCount(); ) {
+                CombinerTable table = new CombinerTable(program);
+                do {
+                    JobExecution.reportProgress();
+                    adds.replay(index++, table, batch);
+                } while (index < adds.getAddCount() && table.getRetainedBytes() < maxBytes);
+                flush(table);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new StorageException(new InterruptedIOException("Interrupted while waiting for memory"));
+        } finally {
+            spillSpace.releaseReserve(reserveBytes);
+        }
+    }
+
+    private void flushIdleTables() throws IOException {
+        for (CombinerTable table = idleTables.poll(); table != null; table = idleTables.poll()) {
+            // The table is about to be dropped, and must not make the sort buffer spill in small runs.
+            account(-table.getRetainedBytes());
+            flush(table);
         }
     }
 
@@ -91,8 +161,6 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
     }
 
     private void flush(CombinerTable table) throws IOException {
-        // The table is about to be dropped, and must not make the sort buffer spill in small runs.
-        account(-table.getRetainedBytes());
         RecordWriter writer = new RecordWriter(table);
         if (sorted.acceptsGroupedRecords() && !table.keepsDistinctValues()) {
             sorted.addGroupedRecords(table.keys, writer);
@@ -106,21 +174,28 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
     public void writePartition(int partition, OutputStream output) throws IOException {
         lock.writeLock().lock();
         try {
-            for (CombinerTable table = idleTables.poll(); table != null; table = idleTables.poll()) {
-                flush(table);
-            }
-            new DataOutputStream(output).writeLong(partition == 0 ? flushedRecordCount.get() : 0);
+            flushIdleTables();
+            combinePending(takePending());
+        } catch (IOException | RuntimeException | Error e) {
+            sorted.recordFailure(e);
+            throw e;
         } finally {
             lock.writeLock().unlock();
         }
+        new DataOutputStream(output).writeLong(partition == 0 ? flushedRecordCount.get() : 0);
         sorted.writePartition(partition, output);
     }
 
     @Override
     public void close() throws IOException {
+        synchronized (this) {
+            closed = true;
+        }
         idleTables.clear();
         spillSpace.addUsedBytes(-tableBytes.getAndSet(0));
-        sorted.close();
+        try (PendingAdds _ = takePending()) {
+            sorted.close();
+        }
     }
 
     private final class RecordWriter implements Rows.Consumer, GroupedRecords.Source {

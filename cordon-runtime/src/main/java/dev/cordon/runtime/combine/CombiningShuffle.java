@@ -121,8 +121,7 @@ public final class CombiningShuffle implements Shuffle {
      */
     public Partial decodePartial(Coverage expected, ByteString encoded) throws UnusableResultException {
         if (encoded.isEmpty()) {
-            long[][] sums = new long[program.layout.getSumCount()][0];
-            return new Summary(expected, 0, 0, Summary.NO_ROWS.getKeys(), sums, Summary.NO_ROWS, new long[0]);
+            return Summary.createEmpty(expected, program.layout.getSumCount());
         }
         Summary summary = codec.decode(encoded);
         if (!summary.coverage().equals(expected)) {

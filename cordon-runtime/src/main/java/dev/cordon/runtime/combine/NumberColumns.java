@@ -53,21 +53,31 @@ final class NumberColumns {
     /** Reads {@code count} values, and checks that each lies from {@code minimum} to {@code maximum}. */
     static long[] read(InputBuffer input, int count, long minimum, long maximum) throws IOException {
         long[] values = new long[count];
-        int mode = count == 0 ? DELTAS : PartialCodec.readCount(input, DELTAS);
-        long base = mode == DELTAS ? 0 : input.readSignedVarint();
-        if (mode == CONSTANT) {
-            Arrays.fill(values, base);
-        }
-        for (int index = 0; mode == OFFSETS && index < count; index++) {
-            values[index] = base + input.readVarint();
-        }
-        for (int index = 0; mode == DELTAS && index < count; index++) {
-            base += input.readSignedVarint();
-            values[index] = base;
-        }
+        read(input, count, values);
         for (long value : values) {
             PartialCodec.check(value >= minimum && value <= maximum, "number");
         }
         return values;
+    }
+
+    /** Reads {@code count} values into the start of {@code values}. */
+    static void read(InputBuffer input, int count, long[] values) throws IOException {
+        int mode = count == 0 ? DELTAS : PartialCodec.readCount(input, DELTAS);
+        long base = mode == DELTAS ? 0 : input.readSignedVarint();
+        if (mode == CONSTANT) {
+            Arrays.fill(values, 0, count, base);
+            return;
+        }
+        input.readVarints(values, count);
+        if (mode == OFFSETS) {
+            for (int index = 0; index < count; index++) {
+                values[index] += base;
+            }
+            return;
+        }
+        for (int index = 0; index < count; index++) {
+            base += InputBuffer.decodeZigzag(values[index]);
+            values[index] = base;
+        }
     }
 }

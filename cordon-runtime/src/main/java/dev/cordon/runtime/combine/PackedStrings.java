@@ -12,6 +12,15 @@ final class PackedStrings {
 
     private PackedStrings() {}
 
+    /** Returns two words for each object. */
+    static long[] packObjects(@Nullable Object[] objects) {
+        long[] words = new long[2 * objects.length];
+        for (int index = 0; index < objects.length; index++) {
+            packObject(objects[index], words, 2 * index);
+        }
+        return words;
+    }
+
     /** Fills {@code words[offset]} and the next word, with a marker if {@code object} is not such a string. */
     static void packObject(@Nullable Object object, long[] words, int offset) {
         words[offset + 1] = NOT_PACKED;

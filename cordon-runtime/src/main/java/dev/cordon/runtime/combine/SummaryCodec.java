@@ -162,6 +162,20 @@ record SummaryCodec(CombinerProgram program) {
     }
 
     Summary decode(ByteString encoded) throws UnusableResultException {
+        Summary summary = decodeStructure(encoded);
+        try {
+            if (!program.layout.selections().isEmpty()) {
+                // A value that the evaluator refuses must be found before anything is added to a buffer.
+                program.evaluate(summary.rows().getValues(), summary.rows().getSize());
+            }
+            return summary;
+        } catch (CombinerRejectedException e) {
+            throw new UnusableResultException("Malformed partial: " + e.getMessage());
+        }
+    }
+
+    /** As {@link #decode}, but does not check that the evaluator accepts the values. */
+    Summary decodeStructure(ByteString encoded) throws UnusableResultException {
         try {
             InputBuffer payload = PartialCodec.decompress(MAGIC, encoded.toByteArray());
             long[] slices = NumberColumns.read(payload, readCount(payload, MAX_COUNT), 0, MAX_SLICE_INDEX);
@@ -193,16 +207,15 @@ record SummaryCodec(CombinerProgram program) {
             }
             check(repeatTotal <= (coverage.rangeCount() == 1 ? recordCount : maximumRecordCount), "repeat count");
             check(payload.available() == 0, "payload length");
-            return new Summary(coverage, recordCount, keyCount, keys, sums, rows, repeatCounts);
-        } catch (IOException | ZstdException | IllegalArgumentException | CombinerRejectedException e) {
+            return new Summary(coverage, recordCount, keyCount, keys, sums, rows, repeatCounts, encoded);
+        } catch (IOException | ZstdException | IllegalArgumentException e) {
             throw new UnusableResultException("Malformed partial: " + e.getMessage());
         }
     }
 
     private EmissionColumn readKeys(InputBuffer payload, int count) throws IOException {
-        EmissionBatch holder = new EmissionBatch();
-        holder.resize(count);
-        EmissionColumn keys = holder.getKeys();
+        EmissionColumn keys = new EmissionColumn();
+        keys.grow(count);
         if (!program.keyKind.hasSymbols()) {
             readEntries(payload, program.keyKind, keys, count);
             return keys;
@@ -210,19 +223,22 @@ record SummaryCodec(CombinerProgram program) {
         long[] sharedLengths = NumberColumns.read(payload, count, 0, PartialCodec.MAX_BYTES);
         long[] lengths = NumberColumns.read(payload, count, 0, PartialCodec.MAX_BYTES);
         long totalLength = 0;
-        long maximumLength = 0;
         for (long length : lengths) {
             totalLength += length;
-            maximumLength = Math.max(maximumLength, length);
         }
         check(totalLength <= PartialCodec.MAX_BYTES, "expanded size");
-        byte[] key = new byte[(int) maximumLength];
+        byte[] bytes = keys.allocateSymbols(lengths);
+        int[] offsets = keys.getSymbolOffsets();
         EntryRef suffix = new EntryRef();
-        for (int index = 0; index < count; index++) {
-            check(sharedLengths[index] <= (index == 0 ? 0 : lengths[index - 1]), "prefix length");
-            payload.readBytes(lengths[index] - sharedLengths[index], suffix);
-            System.arraycopy(suffix.bytes, suffix.offset, key, (int) sharedLengths[index], suffix.length);
-            keys.getEntries()[index] = keys.addSymbol(key, 0, (int) lengths[index]);
+        for (int index = 0, previousStart = 0; index < count; index++) {
+            int start = offsets[index];
+            int sharedLength = (int) sharedLengths[index];
+            check(sharedLength <= start - previousStart, "prefix length");
+            payload.readBytes(lengths[index] - sharedLength, suffix);
+            System.arraycopy(bytes, previousStart, bytes, start, sharedLength);
+            System.arraycopy(suffix.bytes, suffix.offset, bytes, start + sharedLength, suffix.length);
+            keys.getEntries()[index] = index;
+            previousStart = start;
         }
         return keys;
     }
@@ -262,10 +278,6 @@ record SummaryCodec(CombinerProgram program) {
                         | rowIndexes[row] << ORDINAL_BITS
                         | ordinals[row];
             }
-        }
-        if (!program.layout.selections().isEmpty()) {
-            // A value that the evaluator refuses must be found before anything is added to a buffer.
-            program.evaluate(rows.getValues(), count);
         }
         return repeatCounts;
     }

@@ -3,9 +3,18 @@ package dev.cordon.runtime.hadoop;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /** Reads a range of a byte array without locking; the counterpart of {@link OutputBuffer}. */
 public final class InputBuffer extends InputStream {
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle SHORTS =
+            MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long CONTINUATION_BITS = 0x8080808080808080L;
+
     private byte[] bytes = new byte[0];
     private int position;
     private int limit;
@@ -33,7 +42,13 @@ public final class InputBuffer extends InputStream {
             return -1;
         }
         int count = Math.min(length, available());
-        System.arraycopy(bytes, position, target, offset, count);
+        // DataInputStream reads each number this way, and would have to wait for the masked store of a bulk copy.
+        switch (count) {
+            case Long.BYTES -> WORDS.set(target, offset, (long) WORDS.get(bytes, position));
+            case Integer.BYTES -> INTS.set(target, offset, (int) INTS.get(bytes, position));
+            case Short.BYTES -> SHORTS.set(target, offset, (short) SHORTS.get(bytes, position));
+            default -> System.arraycopy(bytes, position, target, offset, count);
+        }
         position += count;
         return count;
     }
@@ -50,8 +65,25 @@ public final class InputBuffer extends InputStream {
         throw new EOFException("Truncated or overlong varint");
     }
 
+    /** Reads {@code count} varints into the start of {@code values}, with no branch that depends on a short one. */
+    public void readVarints(long[] values, int count) throws IOException {
+        for (int index = 0; index < count; index++) {
+            long word = limit - position >= Long.BYTES ? (long) WORDS.get(bytes, position) : -1;
+            long lastBytes = ~word & CONTINUATION_BITS;
+            if (lastBytes == 0) {
+                values[index] = readVarint();
+            } else {
+                values[index] = Long.compress(word & (lastBytes ^ (lastBytes - 1)), ~CONTINUATION_BITS);
+                position += (Long.numberOfTrailingZeros(lastBytes) + 1) / Byte.SIZE;
+            }
+        }
+    }
+
     public long readSignedVarint() throws IOException {
-        long encoded = readVarint();
+        return decodeZigzag(readVarint());
+    }
+
+    public static long decodeZigzag(long encoded) {
         return (encoded >>> 1) ^ -(encoded & 1);
     }
 

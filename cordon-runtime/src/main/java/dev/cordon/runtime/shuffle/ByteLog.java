@@ -108,7 +108,7 @@ public final class ByteLog extends OutputStream {
         }
     }
 
-    synchronized void readFully(long offset, byte[] target, int count) {
+    public synchronized void readFully(long offset, byte[] target, int count) {
         checkOpen();
         int copied = Math.clamp(spilledLength - offset, 0, count);
         if (copied > 0) {

@@ -114,19 +114,29 @@ public final class OrderedShuffle implements Shuffle {
         merged.getValues().addSymbols(first.getValues());
         int keyBase = merged.getKeys().addSymbols(remainder.getKeys());
         int valueBase = merged.getValues().addSymbols(remainder.getValues());
-        long[] keys = merged.getKeys().getEntries();
-        long[] values = merged.getValues().getEntries();
-        for (int index = 0, left = 0, right = 0; index < merged.getSize(); index++) {
-            boolean takesFirst = right == remainder.getSize()
-                    || (left < first.getSize()
-                            && first.getPositions()[left] < remainder.getPositions()[right]);
-            EmissionBatch source = takesFirst ? first : remainder;
-            int sourceIndex = takesFirst ? left++ : right++;
-            merged.getPositions()[index] = source.getPositions()[sourceIndex];
-            keys[index] = source.getKeys().getEntries()[sourceIndex] + (takesFirst ? 0 : keyBase);
-            values[index] = source.getValues().getEntries()[sourceIndex] + (takesFirst ? 0 : valueBase);
+        int left = 0;
+        for (int right = 0; right < remainder.getSize(); right++) {
+            long position = remainder.getPositions()[right];
+            int end = left;
+            while (end < first.getSize() && first.getPositions()[end] < position) {
+                end++;
+            }
+            copyEmissions(first, left, merged, left + right, end - left);
+            left = end;
+            merged.getPositions()[left + right] = position;
+            merged.getKeys().getEntries()[left + right] = remainder.getKeys().getEntries()[right] + keyBase;
+            merged.getValues().getEntries()[left + right] =
+                    remainder.getValues().getEntries()[right] + valueBase;
         }
+        copyEmissions(first, left, merged, left + remainder.getSize(), first.getSize() - left);
         return merged;
+    }
+
+    private static void copyEmissions(EmissionBatch source, int from, EmissionBatch target, int to, int count) {
+        System.arraycopy(source.getPositions(), from, target.getPositions(), to, count);
+        System.arraycopy(source.getKeys().getEntries(), from, target.getKeys().getEntries(), to, count);
+        System.arraycopy(
+                source.getValues().getEntries(), from, target.getValues().getEntries(), to, count);
     }
 
     private static boolean hasSameEntries(EntryKind kind, EmissionColumn first, EmissionColumn second, int count) {

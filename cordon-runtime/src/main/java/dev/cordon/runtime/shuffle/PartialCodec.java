@@ -14,6 +14,7 @@ import dev.cordon.runtime.hadoop.EntryTable;
 import dev.cordon.runtime.hadoop.InputBuffer;
 import dev.cordon.runtime.hadoop.OutputBuffer;
 import java.io.IOException;
+import java.util.Arrays;
 
 /**
  * The link format of a batch. An empty batch is no bytes. Any other is:
@@ -131,27 +132,35 @@ public record PartialCodec(EntryKind keyKind, EntryKind valueKind) {
             throws IOException {
         long[] entries = column.getEntries();
         if (!kind.hasSymbols()) {
+            if (kind == EntryKind.NULL) {
+                Arrays.fill(entries, 0, count, 0);
+                return;
+            }
+            input.readVarints(entries, count);
             for (int index = 0; index < count; index++) {
-                entries[index] = kind == EntryKind.NULL ? 0 : input.readSignedVarint();
+                entries[index] = InputBuffer.decodeZigzag(entries[index]);
                 check(kind.isValidEntry(entries[index]), "entry");
             }
             return;
         }
-        int[] lengths = new int[readCount(input, count)];
-        for (int index = 0; index < lengths.length; index++) {
-            lengths[index] = readCount(input, MAX_BYTES);
+        long[] lengths = new long[readCount(input, count)];
+        input.readVarints(lengths, lengths.length);
+        long totalLength = 0;
+        for (long length : lengths) {
+            check(length >= 0 && length <= input.available() - totalLength, "symbol length");
+            totalLength += length;
         }
-        EntryRef symbol = new EntryRef();
-        for (int length : lengths) {
-            input.readBytes(length, symbol);
-            column.addSymbol(symbol.bytes, symbol.offset, length);
-        }
+        input.readNBytes(column.allocateSymbols(lengths), 0, (int) totalLength);
+        input.readVarints(entries, count);
         int usedCount = 0;
         long expandedBytes = 0;
         for (int index = 0; index < count; index++) {
-            int reference = readCount(input, usedCount);
-            int id = reference == 0 ? usedCount++ : reference - 1;
-            check(id < lengths.length, "symbol reference");
+            long reference = entries[index];
+            // Without a branch, since new and repeated symbols alternate at random.
+            int isNew = (int) ((reference - 1) >>> 63);
+            int id = (int) reference - 1 + isNew * (usedCount + 1);
+            check(reference >= 0 && reference <= usedCount && id < lengths.length, "symbol reference");
+            usedCount += isNew;
             entries[index] = id;
             expandedBytes += lengths[id];
         }

@@ -22,9 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class RecordStage {
     private static final int INITIAL_CAPACITY = 256;
 
+    /** Stands for the partition that the partitioner gives for the key. */
+    private static final int KEY_PARTITION = -1;
+
     private final EntryKind valueKind;
     private final EntryTable keys;
-    /** The distinct {@code partition << 32 | keyId}; empty when records arrive without partitions. */
+    /** The distinct {@code partition << 32 | keyId}; empty until a record arrives with its partition. */
     private final EntryTable partitionedKeys = new EntryTable(EntryKind.LONG);
 
     private final OutputBuffer valueBytes = new OutputBuffer();
@@ -59,7 +62,7 @@ final class RecordStage {
     }
 
     /**
-     * Adds a batch that is not empty. Every batch of a stage has {@code partitions}, or none has.
+     * Adds a batch that is not empty. Without {@code partitions}, the partitioner is called once for each key.
      *
      * @param batchPosition the job position of the whole batch, or -1 when the batch's positions are job positions
      */
@@ -70,10 +73,18 @@ final class RecordStage {
             recordIds = Arrays.copyOf(recordIds, capacity);
             values = Arrays.copyOf(values, capacity);
         }
+        if (partitions != null && partitionedKeys.getSize() == 0) {
+            // The earlier records keep their IDs.
+            IntStream.range(0, keys.getSize())
+                    .forEach(id -> partitionedKeys.internValue((long) KEY_PARTITION << 32 | id));
+        }
         keys.internColumn(batch.getKeys(), count, recordIds, recordCount);
-        if (partitions != null) {
+        if (partitions != null || partitionedKeys.getSize() > 0) {
             long[] pairs = new long[count];
-            Arrays.setAll(pairs, index -> (long) partitions[index] << 32 | recordIds[recordCount + index]);
+            Arrays.setAll(
+                    pairs,
+                    index -> (long) (partitions == null ? KEY_PARTITION : partitions[index]) << 32
+                            | recordIds[recordCount + index]);
             partitionedKeys.internValues(pairs, count, recordIds, recordCount);
         }
         addValues(batch.getValues(), count);
@@ -97,8 +108,10 @@ final class RecordStage {
         EntryRef entry = new EntryRef();
         for (int id = 0; id < idCount; id++) {
             keyIds[id] = partitioned ? (int) partitionedKeys.getEntry(id, entry).value : id;
-            partitions[id] =
-                    partitioned ? (int) (entry.value >>> 32) : partitioner.getPartition(keys.getEntry(id, entry), null);
+            int partition = partitioned ? (int) (entry.value >> 32) : KEY_PARTITION;
+            partitions[id] = partition == KEY_PARTITION
+                    ? partitioner.getPartition(keys.getEntry(keyIds[id], entry), null)
+                    : partition;
         }
         int[] buckets = partitioner.getPartitionCount() == 1 && !partitioned
                 ? ranks

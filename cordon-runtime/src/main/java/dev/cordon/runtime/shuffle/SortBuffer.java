@@ -1,8 +1,10 @@
 package dev.cordon.runtime.shuffle;
 
+import dev.cordon.analysis.reducer.ReducerAnalyzer;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.LoadedJob;
 import dev.cordon.runtime.SpillSpace;
+import dev.cordon.runtime.StorageException;
 import dev.cordon.runtime.hadoop.EntryKind;
 import dev.cordon.runtime.hadoop.EntryRef;
 import dev.cordon.runtime.hadoop.EntryTable;
@@ -52,7 +54,7 @@ public final class SortBuffer implements Closeable {
 
     private @Nullable RecordStage stage;
     private long stageBytes;
-    private boolean failed;
+    private @Nullable Throwable failure;
 
     /** The job code that one thread at a time may call. */
     private record KeyFunctions(JobConf configuration, KeyOrder order, KeyPartitioner partitioner) {}
@@ -71,7 +73,9 @@ public final class SortBuffer implements Closeable {
         keyKind = functions.order().getKind();
         hasNaturalOrder = functions.order().hasNaturalOrder();
         partitionCount = functions.partitioner().getPartitionCount();
-        partitionsEachRecord = !hasOpaqueValues && !functions.partitioner().dependsOnKeyEntryOnly();
+        partitionsEachRecord = !hasOpaqueValues
+                && !functions.partitioner().dependsOnKeyEntryOnly()
+                && !ReducerAnalyzer.partitionsByKey(job.code(), job.configuration());
         idleFunctions.add(functions);
     }
 
@@ -99,14 +103,23 @@ public final class SortBuffer implements Closeable {
         appendRuns(functions -> new GroupedRecords(keys, keyKind, valueKind, source, functions.partitioner()));
     }
 
+    /** Makes every later read fail, because {@code error} lost records: as the job's failure, unless it is the worker's. */
+    public void recordFailure(Throwable error) {
+        synchronized (log) {
+            failure = failure == null ? error : failure;
+        }
+    }
+
     public void writePartition(int partition, OutputStream output) throws IOException {
         List<ByteLog.Range> runs = new ArrayList<>();
         addLock.writeLock().lock();
         try {
             flushStage(takeStage());
             synchronized (log) {
-                if (failed) {
-                    throw new IllegalStateException("An earlier sort of the buffer failed");
+                if (failure instanceof OutOfMemoryError || failure instanceof StorageException) {
+                    throw StorageException.forCorruption("The buffer lost records to " + failure);
+                } else if (failure != null) {
+                    throw new IOException("An earlier sort of the buffer failed", failure);
                 }
                 for (long[] offsets : runOffsets) {
                     runs.add(new ByteLog.Range(log, offsets[partition], offsets[partition + 1] - offsets[partition]));
@@ -138,8 +151,7 @@ public final class SortBuffer implements Closeable {
         if (batch.getSize() == 0) {
             return;
         }
-        int[] partitions =
-                !partitionsEachRecord ? null : knownPartitions != null ? knownPartitions : computePartitions(batch);
+        int[] partitions = knownPartitions == null && partitionsEachRecord ? computePartitions(batch) : knownPartitions;
         addLock.readLock().lock();
         try {
             flushStage(addToStage(batch, batchPosition, partitions));
@@ -201,9 +213,7 @@ public final class SortBuffer implements Closeable {
                 runOffsets.add(offsets);
             }
         } catch (IOException | RuntimeException | Error e) {
-            synchronized (log) {
-                failed = true;
-            }
+            recordFailure(e);
             throw e;
         }
     }

@@ -9,6 +9,7 @@ import dev.cordon.analysis.reducer.ReducerAnalysis;
 import dev.cordon.analysis.reducer.ReducerAnalyzer;
 import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.protocol.untrusted.UntrustedCode;
+import dev.cordon.runtime.CombinerRejectedException;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.LoadedJob;
 import dev.cordon.runtime.Shuffle;
@@ -20,6 +21,7 @@ import dev.cordon.runtime.hadoop.OutputBuffer;
 import dev.cordon.runtime.shuffle.OrderedShuffle;
 import dev.cordon.runtime.shuffle.PartialCodec;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -69,13 +71,16 @@ class CombiningShuffleTest {
 
     private static EmissionBatch generateSlice(LoadedJob job, int sliceIndex, int rowCount, int keyCount)
             throws IOException {
+        return ShuffleDriver.encodeBatch(job, generateEmissions(sliceIndex, rowCount, keyCount), _ -> true);
+    }
+
+    private static List<Emission> generateEmissions(int sliceIndex, int rowCount, int keyCount) {
         Random random = new Random(sliceIndex);
-        List<Emission> emissions = Stream.generate(() -> new Emission(
+        return Stream.generate(() -> new Emission(
                         new Text("key" + random.nextInt(keyCount)),
                         new Text("n" + random.nextInt(9) + ":" + random.nextInt(5))))
                 .limit(rowCount)
                 .toList();
-        return ShuffleDriver.encodeBatch(job, emissions, _ -> true);
     }
 
     private static List<String> reduceInOrder(LoadedJob job, int rowCount, int keyCount) throws IOException {
@@ -114,6 +119,54 @@ class CombiningShuffleTest {
         try (Stream<Path> remaining = Files.list(spills)) {
             assertThat(remaining).isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ArraySums", "ArgmaxFirst", "LatestText", "Tokenizer"})
+    void combinesPendingPartialsAndRemainders(String name) throws Exception {
+        LoadedJob job = createJob(name);
+        SpillSpace spillSpace = createContendedSpace("pending-" + name);
+        Shuffle shuffle = CombiningShuffle.create(job);
+        try (Shuffle.MapOutputBuffer buffer = shuffle.createBuffer(spillSpace)) {
+            for (int slice = SLICE_COUNT - 1; slice >= 0; slice--) {
+                List<Emission> emissions = generateEmissions(slice, 2000, 3000);
+                int period = 1 + slice % 7;
+                EmissionBatch offloaded = ShuffleDriver.encodeBatch(job, emissions, row -> row % period != 0);
+                buffer.addPartial(
+                        slice,
+                        shuffle.decodePartial(slice, shuffle.encodePartial(slice, offloaded)),
+                        ShuffleDriver.encodeBatch(job, emissions, row -> row % period == 0));
+                if (slice == SLICE_COUNT / 2) {
+                    buffer.writePartition(0, OutputStream.nullOutputStream());
+                }
+            }
+            assertThat(ShuffleDriver.reduce(job, shuffle, List.of(buffer), spillSpace))
+                    .isEqualTo(reduceInOrder(job, 2000, 3000));
+        }
+    }
+
+    @Test
+    void failsEveryReadAfterAPendingValueIsRejected() throws Exception {
+        LoadedJob job = createJob("ArgmaxFirst");
+        try (Shuffle.MapOutputBuffer buffer =
+                CombiningShuffle.create(job).createBuffer(createContendedSpace("rejected"))) {
+            buffer.addBatch(0, generateSlice(job, 0, 5000, 10_000));
+            buffer.addBatch(
+                    1,
+                    ShuffleDriver.encodeBatch(job, List.of(new Emission(new Text("key"), new Text("n:x"))), _ -> true));
+
+            assertThatThrownBy(() -> buffer.writePartition(0, OutputStream.nullOutputStream()))
+                    .isInstanceOf(CombinerRejectedException.class);
+            assertThatThrownBy(() -> buffer.writePartition(1, OutputStream.nullOutputStream()))
+                    .hasCauseInstanceOf(CombinerRejectedException.class);
+        }
+    }
+
+    /** Other buffers hold half of its budget. */
+    private static SpillSpace createContendedSpace(String name) {
+        SpillSpace spillSpace = new SpillSpace(directory.resolve(name), 1 << 21);
+        spillSpace.addUsedBytes(spillSpace.getLimitBytes() / 2);
+        return spillSpace;
     }
 
     @ParameterizedTest

@@ -15,6 +15,7 @@ import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.hadoop.EmissionCodec;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.JobConfigurations;
+import dev.cordon.runtime.hadoop.KeyPartitioner;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -117,6 +118,11 @@ class OrderedShuffleTest {
             for (int slice : arrivals) {
                 EmissionBatch outside = new EmissionBatch();
                 EmissionBatch remainder = new EmissionBatch();
+                if (random.nextInt(4) == 0) {
+                    encode(job, slices.get(slice), _ -> remainder);
+                    buffers.getFirst().addPartitionedBatch(slice, remainder, computePartitions(job, slices.get(slice)));
+                    continue;
+                }
                 encode(job, slices.get(slice), _ -> random.nextInt(5) == 0 ? remainder : outside);
                 buffers.get(random.nextInt(2))
                         .addPartial(
@@ -205,6 +211,16 @@ class OrderedShuffleTest {
         assertThatThrownBy(() -> codec.encode(new LongWritable(), new EmissionBatch().getKeys()))
                 .hasMessage("Type mismatch in key from map: expected org.apache.hadoop.io.Text,"
                         + " received org.apache.hadoop.io.LongWritable");
+    }
+
+    private static int[] computePartitions(LoadedJob job, List<Emission> emissions) throws IOException {
+        KeyPartitioner partitioner = new KeyPartitioner(job.configuration());
+        int[] partitions = new int[emissions.size()];
+        for (int index = 0; index < partitions.length; index++) {
+            partitions[index] = partitioner.partitionObjects(
+                    emissions.get(index).key(), emissions.get(index).value());
+        }
+        return partitions;
     }
 
     private static String createWord(Random random, int maxLength) {

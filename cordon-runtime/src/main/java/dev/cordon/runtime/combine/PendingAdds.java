@@ -1,0 +1,134 @@
+package dev.cordon.runtime.combine;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.cordon.runtime.EmissionBatch;
+import dev.cordon.runtime.EmissionColumn;
+import dev.cordon.runtime.SpillSpace;
+import dev.cordon.runtime.StorageException;
+import dev.cordon.runtime.UnusableResultException;
+import dev.cordon.runtime.hadoop.EntryKind;
+import dev.cordon.runtime.hadoop.EntryRef;
+import dev.cordon.runtime.hadoop.InputBuffer;
+import dev.cordon.runtime.hadoop.OutputBuffer;
+import dev.cordon.runtime.shuffle.ByteLog;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * Map output that is not combined yet, in a log that spills. Not thread-safe, and never read by another process.
+ *
+ * <pre>
+ * add    = partialLength partial count POSITIONS? column(keys) column(values)    as in {@link SummaryCodec}
+ * column = ENTRIES | ENTRIES symbolCount LENGTHS byte*
+ * </pre>
+ */
+final class PendingAdds implements Closeable {
+    private final CombinerProgram program;
+    private final ByteLog log;
+    private final List<Add> adds = new ArrayList<>();
+    private long rowCount;
+
+    private record Add(int sliceIndex, long offset, int length, long checksum) {}
+
+    PendingAdds(CombinerProgram program, SpillSpace spillSpace) {
+        this.program = program;
+        log = new ByteLog(spillSpace);
+    }
+
+    int getAddCount() {
+        return adds.size();
+    }
+
+    /** The number of hash lookups that the adds will take. */
+    long getRowCount() {
+        return rowCount;
+    }
+
+    void append(int sliceIndex, Summary partial, EmissionBatch batch) throws IOException {
+        OutputBuffer encoded = new OutputBuffer();
+        encoded.writeVarint(partial.encoded().size());
+        partial.encoded().writeTo(encoded);
+        int count = batch.getSize();
+        encoded.writeVarint(count);
+        if (program.layout.keepsPositions()) {
+            NumberColumns.write(batch.getPositions(), count, encoded);
+        }
+        writeColumn(program.keyKind, batch.getKeys(), count, encoded);
+        writeColumn(program.valueKind, batch.getValues(), count, encoded);
+        int length = encoded.getLength();
+        adds.add(new Add(sliceIndex, log.getLength(), length, computeChecksum(encoded.getBytes(), length)));
+        log.write(encoded.getBytes(), 0, length);
+        rowCount += partial.keyCount() + partial.rows().getSize() + count;
+    }
+
+    /** Applies the add at {@code index} to {@code table}, and overwrites {@code batch}. */
+    void replay(int index, CombinerTable table, EmissionBatch batch) throws IOException {
+        Add add = adds.get(index);
+        byte[] bytes = new byte[add.length()];
+        log.readFully(add.offset(), bytes, bytes.length);
+        if (computeChecksum(bytes, bytes.length) != add.checksum()) {
+            throw StorageException.forCorruption("Pending map output fails its checksum");
+        }
+        InputBuffer input = new InputBuffer().reset(bytes, 0, bytes.length);
+        EntryRef partial = new EntryRef();
+        input.readBytes(input.readVarint(), partial);
+        if (partial.length > 0) {
+            table.addSummary(decodePartial(UnsafeByteOperations.unsafeWrap(bytes, partial.offset, partial.length)));
+        }
+        int count = (int) input.readVarint();
+        batch.clear();
+        batch.resize(count);
+        if (program.layout.keepsPositions()) {
+            NumberColumns.read(input, count, batch.getPositions());
+        }
+        readColumn(program.keyKind, input, count, batch.getKeys());
+        readColumn(program.valueKind, input, count, batch.getValues());
+        table.addBatch(add.sliceIndex(), batch);
+    }
+
+    @Override
+    public void close() throws IOException {
+        log.close();
+    }
+
+    private Summary decodePartial(ByteString encoded) {
+        try {
+            return new SummaryCodec(program).decodeStructure(encoded);
+        } catch (UnusableResultException e) {
+            throw new IllegalStateException("A partial that was checked on arrival cannot be decoded", e);
+        }
+    }
+
+    private static void writeColumn(EntryKind kind, EmissionColumn column, int count, OutputBuffer output) {
+        NumberColumns.write(column.getEntries(), count, output);
+        if (kind.hasSymbols() && count > 0) {
+            int[] offsets = column.getSymbolOffsets();
+            long[] lengths = new long[column.getSymbolCount()];
+            Arrays.setAll(lengths, symbol -> offsets[symbol + 1] - offsets[symbol]);
+            output.writeVarint(lengths.length);
+            NumberColumns.write(lengths, lengths.length, output);
+            output.write(column.getSymbolBytes(), 0, offsets[lengths.length]);
+        }
+    }
+
+    private static void readColumn(EntryKind kind, InputBuffer input, int count, EmissionColumn column)
+            throws IOException {
+        NumberColumns.read(input, count, column.getEntries());
+        if (kind.hasSymbols() && count > 0) {
+            long[] lengths = new long[(int) input.readVarint()];
+            NumberColumns.read(input, lengths.length, lengths);
+            input.readNBytes(column.allocateSymbols(lengths), 0, column.getSymbolOffsets()[lengths.length]);
+        }
+    }
+
+    private static long computeChecksum(byte[] bytes, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, 0, length);
+        return checksum.getValue();
+    }
+}
