@@ -35,7 +35,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "peers",
         description =
-                "Times the night's jobs, one at a time, on Cordon's trusted pool and on other engines, and compares the answers.",
+                "Times the night's jobs on Cordon's trusted pool and on other engines, and compares the answers.",
         showDefaultValues = true,
         mixinStandardHelpOptions = true)
 @SuppressWarnings("NullAway.Init")
@@ -50,7 +50,7 @@ final class PeersCommand implements Callable<Integer> {
     private Path directory;
 
     @Option(names = "--engines", split = ",", description = "The first one's answers are the expected ones.")
-    private List<String> engines = List.of("cordon", "spark", "duckdb", "hadoop");
+    private List<String> engines = List.of("cordon", "spark", "duckdb", "loop", "hadoop");
 
     @Option(names = "--threads", description = "Task threads of each engine.")
     private int threadCount = 2;
@@ -60,6 +60,15 @@ final class PeersCommand implements Callable<Integer> {
 
     @Option(names = "--jobs-per-class", description = "Runs at most this many jobs of each class, evenly spaced.")
     private int maxJobsPerClass = 180;
+
+    @Option(names = "--classes", split = ",", description = "Runs only the classes whose names start with one of these.")
+    private List<String> classPrefixes = List.of("cheap", "text");
+
+    @Option(names = "--night", description = "Submits the jobs of all classes at once, instead of one at a time.")
+    private boolean overlapsJobs;
+
+    @Option(names = "--warm", description = "Runs the jobs twice in each round, and reports the second pass apart.")
+    private boolean hasWarmPass;
 
     private final Map<String, Long> expectedChecksums = new HashMap<>();
     private boolean differs;
@@ -73,26 +82,38 @@ final class PeersCommand implements Callable<Integer> {
         if (!engines.equals(List.of("cordon"))) {
             PeerProcess.build(checkout);
         }
-        Map<String, List<JobRun>> runsByClass = NightJobs.listRuns().stream()
-                .collect(Collectors.groupingBy(PeersCommand::getJobClass, TreeMap::new, Collectors.toList()));
+        Map<String, List<JobRun>> runsByClass = selectRuns();
         Map<String, Map<String, List<Engine.Measurement>>> results = new TreeMap<>();
         for (int round = 0; round < repeatCount; round++) {
             for (String name : engines) {
                 try (Engine engine = name.equals("cordon")
-                        ? new CordonEngine(launcher, workspace, threadCount)
-                        : new PeerProcess(name, checkout, workspace.getDataset(), work, threadCount)) {
+                        ? new CordonEngine(launcher, workspace, threadCount, overlapsJobs)
+                        : new PeerProcess(name, checkout, workspace.getDataset(), work, threadCount, overlapsJobs)) {
                     // One job that is not timed loads the engine's own classes.
                     measure(name, engine, NightJobs.listRuns().subList(0, 1), work);
-                    for (Map.Entry<String, List<JobRun>> jobClass : runsByClass.entrySet()) {
-                        results.computeIfAbsent(jobClass.getKey(), _ -> new LinkedHashMap<>())
-                                .computeIfAbsent(name, _ -> new ArrayList<>())
-                                .add(measure(name, engine, sample(jobClass.getValue()), work));
+                    for (String pass : hasWarmPass ? List.of("cold", "warm") : List.of("cold")) {
+                        for (Map.Entry<String, List<JobRun>> jobClass : runsByClass.entrySet()) {
+                            results.computeIfAbsent(pass + " " + jobClass.getKey(), _ -> new LinkedHashMap<>())
+                                    .computeIfAbsent(name, _ -> new ArrayList<>())
+                                    .add(measure(name, engine, jobClass.getValue(), work));
+                        }
                     }
                 }
             }
         }
         print(results);
         return differs ? ExitCode.SOFTWARE : ExitCode.OK;
+    }
+
+    private Map<String, List<JobRun>> selectRuns() {
+        Map<String, List<JobRun>> runsByClass = NightJobs.listRuns().stream()
+                .filter(run -> classPrefixes.stream().anyMatch(getJobClass(run)::startsWith))
+                .collect(Collectors.groupingBy(PeersCommand::getJobClass, TreeMap::new, Collectors.toList()));
+        runsByClass.replaceAll((_, runs) -> sample(runs));
+        List<JobRun> night = NightJobs.listRuns().stream()
+                .filter(run -> runsByClass.getOrDefault(getJobClass(run), List.of()).contains(run))
+                .toList();
+        return overlapsJobs ? Map.of("night", night) : runsByClass;
     }
 
     private Engine.Measurement measure(String name, Engine engine, List<JobRun> runs, Path work) throws IOException {
@@ -115,18 +136,19 @@ final class PeersCommand implements Callable<Integer> {
         PrintWriter out = command.commandLine().getOut();
         double millionRows = dataOptions.toSpec().rowCount() / 1e6;
         out.printf(
-                "%-20s %-8s %5s  %-36s %s%n",
-                "Class", "Engine", "Jobs", "CPU-s per job and million rows", "Elapsed s, all jobs");
+                "%-24s %-8s %5s  %-32s %-32s %s%n",
+                "Pass and class", "Engine", "Jobs", "CPU-s per job and million rows", "CPU-s, all jobs", "Elapsed s, all jobs");
         results.forEach((jobClass, byEngine) -> byEngine.forEach((name, measurements) -> {
             int jobCount = measurements.getFirst().runs().size();
             if (jobCount > 0) {
                 out.printf(
-                        "%-20s %-8s %5d  %-36s %s%n",
+                        "%-24s %-8s %5d  %-32s %-32s %s%n",
                         jobClass,
                         name,
                         jobCount,
                         describe(measurements.stream()
                                 .map(measurement -> measurement.cpuSeconds() / jobCount / millionRows)),
+                        describe(measurements.stream().map(Engine.Measurement::cpuSeconds)),
                         describe(measurements.stream().map(Engine.Measurement::elapsedSeconds)));
             }
         }));

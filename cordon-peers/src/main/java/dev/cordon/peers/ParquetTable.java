@@ -50,7 +50,7 @@ final class ParquetTable {
         }
     }
 
-    private static String getType(int index) {
+    static String getType(int index) {
         if (index == Columns.COPAY) {
             return "DOUBLE";
         }

@@ -5,11 +5,13 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /**
- * Serves one engine to {@code cordon bench peers}. Arguments: engine, data directory, work directory, thread count.
- * It prints {@code ready}, then answers each tab-separated input line (output path, class, parameters) with
- * {@code done} or {@code unsupported}.
+ * Serves one engine to {@code cordon bench peers}. Arguments: engine, data directory, work directory, thread count,
+ * and whether jobs may overlap. It prints {@code ready}, then answers each tab-separated input line (output path, class,
+ * parameters) with the output path, or with {@code unsupported}, when the job ends.
  */
 public final class PeerMain {
     private PeerMain() {}
@@ -22,15 +24,28 @@ public final class PeerMain {
             case "hadoop" -> new HadoopPeer(data, work, threadCount);
             case "spark" -> new SparkPeer(data, work, threadCount);
             case "duckdb" -> new DuckDbPeer(data, work, threadCount);
+            case "loop" -> new LoopPeer(new ColumnFiles(data, work));
             default -> throw new IllegalArgumentException("unknown engine " + args[0]);
         };
+        // With two jobs for each thread, no core waits while a job is planned or committed.
+        boolean overlapsJobs = Boolean.parseBoolean(args[4]) && peer instanceof SparkPeer;
+        ExecutorService jobs = Executors.newFixedThreadPool(overlapsJobs ? 2 * threadCount : 1);
         System.out.println("ready");
         BufferedReader requests = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         for (String line = requests.readLine(); line != null; line = requests.readLine()) {
             List<String> fields = List.of(line.split("\t", -1));
-            boolean supported = peer.runJob(fields.get(1), fields.subList(2, fields.size()), Path.of(fields.get(0)));
-            System.out.println(supported ? "done" : "unsupported");
+            jobs.execute(() -> answerRequest(peer, fields));
         }
         System.exit(0);
+    }
+
+    private static void answerRequest(Peer peer, List<String> fields) {
+        try {
+            boolean supported = peer.runJob(fields.get(1), fields.subList(2, fields.size()), Path.of(fields.get(0)));
+            System.out.println(supported ? fields.get(0) : "unsupported");
+        } catch (Throwable e) {
+            e.printStackTrace(System.err);
+            Runtime.getRuntime().halt(1);
+        }
     }
 }

@@ -306,7 +306,7 @@ record SparkPorts(Dataset<Row> table, Path facilitiesDirectory) {
     }
 
     /** A parameter that is not a number is never used as one. */
-    private static int parseIndex(String parameter) {
+    static int parseIndex(String parameter) {
         return parameter.matches("\\d+") ? Integer.parseInt(parameter) : 0;
     }
 }

@@ -66,14 +66,14 @@ public final class NightWorkspace {
         return manifest;
     }
 
-    /** A manifest in which each job waits for the one before. */
-    public Path writeSerialManifest(List<JobRun> runs) throws IOException {
+    /** A manifest of some runs. Unless {@code overlapsJobs}, each waits for the one before. */
+    public Path writeManifest(List<JobRun> runs, boolean overlapsJobs) throws IOException {
         YAMLMapper yaml = new YAMLMapper();
         Path serialDirectory = Files.createDirectories(directory.resolve("serial"));
         NightJobs.writeJar(serialDirectory);
         Path file = NightJobs.writeManifest(runs, serialDirectory);
         JsonNode tree = yaml.readTree(file.toFile());
-        for (int index = 1; index < runs.size(); index++) {
+        for (int index = 1; !overlapsJobs && index < runs.size(); index++) {
             tree.path("jobs")
                     .get(index)
                     .withArrayProperty("after")

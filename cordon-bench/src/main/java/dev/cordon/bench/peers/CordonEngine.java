@@ -14,8 +14,10 @@ public final class CordonEngine implements Engine {
     private final Launcher launcher;
     private final NightWorkspace workspace;
     private final NightRunner runner;
+    private final boolean overlapsJobs;
 
-    public CordonEngine(Launcher launcher, NightWorkspace workspace, int threadCount) throws IOException {
+    public CordonEngine(Launcher launcher, NightWorkspace workspace, int threadCount, boolean overlapsJobs) throws IOException {
+        this.overlapsJobs = overlapsJobs;
         this.launcher = launcher;
         this.workspace = workspace;
         runner = new NightRunner(launcher, workspace, "/bench");
@@ -32,7 +34,7 @@ public final class CordonEngine implements Engine {
 
     @Override
     public Measurement runJobs(List<JobRun> runs, Path outputDirectory) throws IOException {
-        NightResult result = runner.runBatch("trusted", workspace.writeSerialManifest(runs), outputDirectory);
+        NightResult result = runner.runBatch("trusted", workspace.writeManifest(runs, overlapsJobs), outputDirectory);
         return new Measurement(result.trustedCpuSeconds(), result.makespanSeconds(), runs);
     }
 

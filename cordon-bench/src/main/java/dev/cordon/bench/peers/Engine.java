@@ -16,6 +16,6 @@ public interface Engine extends Closeable {
      */
     record Measurement(double cpuSeconds, double elapsedSeconds, List<JobRun> runs) {}
 
-    /** Runs the jobs one after another, and leaves each one's output under its name in {@code outputDirectory}. */
+    /** Runs the jobs, and leaves each one's output under its name in {@code outputDirectory}. */
     Measurement runJobs(List<JobRun> runs, Path outputDirectory) throws IOException;
 }

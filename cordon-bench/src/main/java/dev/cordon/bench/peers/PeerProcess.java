@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** An engine of the cordon-peers module, in a process of its own. */
 public final class PeerProcess implements Engine {
@@ -27,7 +29,7 @@ public final class PeerProcess implements Engine {
     private final BufferedWriter requests;
     private final BufferedReader answers;
 
-    public PeerProcess(String name, Path checkout, Dataset dataset, Path work, int threadCount) throws IOException {
+    public PeerProcess(String name, Path checkout, Dataset dataset, Path work, int threadCount, boolean overlapsJobs) throws IOException {
         this.dataset = dataset;
         Path target = checkout.resolve("cordon-peers/target");
         List<String> command = new ArrayList<>(List.of(
@@ -45,7 +47,8 @@ public final class PeerProcess implements Engine {
                 name,
                 dataset.directory().toString(),
                 work.toString(),
-                Integer.toString(threadCount)));
+                Integer.toString(threadCount),
+ Boolean.toString(overlapsJobs)));
         log = Files.createDirectories(work).resolve(name + ".log");
         ProcessBuilder builder =
                 new ProcessBuilder(command).directory(work.toFile()).redirectError(log.toFile());
@@ -72,18 +75,21 @@ public final class PeerProcess implements Engine {
     public Measurement runJobs(List<JobRun> runs, Path outputDirectory) throws IOException {
         double startCpuSeconds = getCpuSeconds();
         long startNanos = System.nanoTime();
-        List<JobRun> supported = new ArrayList<>();
         for (JobRun run : runs) {
             List<String> fields = new ArrayList<>(
                     run.resolveArguments("", dataset.getFacilitiesDirectory().toString(), outputDirectory.toString()));
             fields.removeFirst();
             fields.add(1, run.className().substring(run.className().lastIndexOf('.') + 1));
             requests.write(String.join("\t", fields) + "\n");
-            requests.flush();
-            if (readAnswer().equals("done")) {
-                supported.add(run);
-            }
         }
+        requests.flush();
+        Set<String> outputs = new HashSet<>();
+        for (int index = 0; index < runs.size(); index++) {
+            outputs.add(readAnswer());
+        }
+        List<JobRun> supported = runs.stream()
+                .filter(run -> outputs.contains(outputDirectory + "/" + run.name()))
+                .toList();
         return new Measurement(getCpuSeconds() - startCpuSeconds, (System.nanoTime() - startNanos) / 1e9, supported);
     }
 

@@ -1,4 +1,4 @@
-/** Times the night's jobs, one at a time, on Cordon's trusted pool and on other engines. */
+/** Times the night's jobs on Cordon's trusted pool and on other engines. */
 @NullMarked
 package dev.cordon.bench.peers;
 
