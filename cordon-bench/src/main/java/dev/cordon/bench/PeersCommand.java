@@ -34,8 +34,7 @@ import picocli.CommandLine.Spec;
 /** {@code cordon bench peers}. */
 @Command(
         name = "peers",
-        description =
-                "Times the night's jobs on Cordon's trusted pool and on other engines, and compares the answers.",
+        description = "Times the night's jobs on Cordon's trusted pool and on other engines, and compares the answers.",
         showDefaultValues = true,
         mixinStandardHelpOptions = true)
 @SuppressWarnings("NullAway.Init")
@@ -61,7 +60,10 @@ final class PeersCommand implements Callable<Integer> {
     @Option(names = "--jobs-per-class", description = "Runs at most this many jobs of each class, evenly spaced.")
     private int maxJobsPerClass = 180;
 
-    @Option(names = "--classes", split = ",", description = "Runs only the classes whose names start with one of these.")
+    @Option(
+            names = "--classes",
+            split = ",",
+            description = "Runs only the classes whose names start with one of these.")
     private List<String> classPrefixes = List.of("cheap", "text");
 
     @Option(names = "--night", description = "Submits the jobs of all classes at once, instead of one at a time.")
@@ -105,13 +107,14 @@ final class PeersCommand implements Callable<Integer> {
         return differs ? ExitCode.SOFTWARE : ExitCode.OK;
     }
 
-    private Map<String, List<JobRun>> selectRuns() {
+    private Map<String, List<JobRun>> selectRuns() throws IOException {
         Map<String, List<JobRun>> runsByClass = NightJobs.listRuns().stream()
                 .filter(run -> classPrefixes.stream().anyMatch(getJobClass(run)::startsWith))
                 .collect(Collectors.groupingBy(PeersCommand::getJobClass, TreeMap::new, Collectors.toList()));
         runsByClass.replaceAll((_, runs) -> sample(runs));
         List<JobRun> night = NightJobs.listRuns().stream()
-                .filter(run -> runsByClass.getOrDefault(getJobClass(run), List.of()).contains(run))
+                .filter(run ->
+                        runsByClass.getOrDefault(getJobClass(run), List.of()).contains(run))
                 .toList();
         return overlapsJobs ? Map.of("night", night) : runsByClass;
     }
@@ -137,7 +140,12 @@ final class PeersCommand implements Callable<Integer> {
         double millionRows = dataOptions.toSpec().rowCount() / 1e6;
         out.printf(
                 "%-24s %-8s %5s  %-32s %-32s %s%n",
-                "Pass and class", "Engine", "Jobs", "CPU-s per job and million rows", "CPU-s, all jobs", "Elapsed s, all jobs");
+                "Pass and class",
+                "Engine",
+                "Jobs",
+                "CPU-s per job and million rows",
+                "CPU-s, all jobs",
+                "Elapsed s, all jobs");
         results.forEach((jobClass, byEngine) -> byEngine.forEach((name, measurements) -> {
             int jobCount = measurements.getFirst().runs().size();
             if (jobCount > 0) {

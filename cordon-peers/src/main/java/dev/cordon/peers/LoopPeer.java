@@ -236,7 +236,8 @@ record LoopPeer(ColumnFiles columns) implements Peer {
         int[] monthCodes = dates.entries().stream()
                 .mapToInt(date -> months.indexOf(date.substring(0, MONTH_LENGTH)))
                 .toArray();
-        return new Column(IntStream.of(dates.codes()).map(code -> monthCodes[code]).toArray(), months);
+        return new Column(
+                IntStream.of(dates.codes()).map(code -> monthCodes[code]).toArray(), months);
     }
 
     private static Column combineKeys(Column left, String separator, Column right) {

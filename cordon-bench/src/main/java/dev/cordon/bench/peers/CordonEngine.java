@@ -16,7 +16,8 @@ public final class CordonEngine implements Engine {
     private final NightRunner runner;
     private final boolean overlapsJobs;
 
-    public CordonEngine(Launcher launcher, NightWorkspace workspace, int threadCount, boolean overlapsJobs) throws IOException {
+    public CordonEngine(Launcher launcher, NightWorkspace workspace, int threadCount, boolean overlapsJobs)
+            throws IOException {
         this.overlapsJobs = overlapsJobs;
         this.launcher = launcher;
         this.workspace = workspace;

@@ -29,7 +29,8 @@ public final class PeerProcess implements Engine {
     private final BufferedWriter requests;
     private final BufferedReader answers;
 
-    public PeerProcess(String name, Path checkout, Dataset dataset, Path work, int threadCount, boolean overlapsJobs) throws IOException {
+    public PeerProcess(String name, Path checkout, Dataset dataset, Path work, int threadCount, boolean overlapsJobs)
+            throws IOException {
         this.dataset = dataset;
         Path target = checkout.resolve("cordon-peers/target");
         List<String> command = new ArrayList<>(List.of(
@@ -48,7 +49,7 @@ public final class PeerProcess implements Engine {
                 dataset.directory().toString(),
                 work.toString(),
                 Integer.toString(threadCount),
- Boolean.toString(overlapsJobs)));
+                Boolean.toString(overlapsJobs)));
         log = Files.createDirectories(work).resolve(name + ".log");
         ProcessBuilder builder =
                 new ProcessBuilder(command).directory(work.toFile()).redirectError(log.toFile());

@@ -11,6 +11,7 @@ import dev.cordon.runtime.JobFailedException;
 import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.symbolic.RowScope;
+import dev.cordon.runtime.vector.VectorMapper;
 import java.lang.reflect.InvocationTargetException;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ final class ColumnarMapper implements BlockMapper {
     private final MapperSource withContainers;
 
     private final MapperSource unmodified;
+    private @Nullable VectorMapper vectorMapper;
     private BitSet columnsRead = new BitSet();
     private int deferredRowCount;
     private boolean rewriteFailed;
@@ -81,8 +83,7 @@ final class ColumnarMapper implements BlockMapper {
                     original,
                     false,
                     output,
-                    scope -> new OriginalRun(scope, context, rewritten, runsSplitMethods, output)
-                            .complete(Residues.decode(residue)));
+                    scope -> createRun(scope, context, output).complete(Residues.decode(residue)));
         } catch (JobFailedException e) {
             // Only the class of another failure is named, since its message may quote a field.
             Throwable cause = e.getCause();
@@ -101,7 +102,7 @@ final class ColumnarMapper implements BlockMapper {
                         original,
                         false,
                         output,
-                        scope -> new OriginalRun(scope, context, rewritten, runsSplitMethods, output).mapAllRows());
+                        scope -> createRun(scope, context, output).mapAllRows());
             } catch (JobFailedException e) {
                 failure = getClassName(e.getCause());
             }
@@ -127,6 +128,13 @@ final class ColumnarMapper implements BlockMapper {
     @Override
     public int getDeferredRowCount() {
         return deferredRowCount;
+    }
+
+    private OriginalRun createRun(RowScope scope, BlockContext context, EmissionBatch output) throws Throwable {
+        if (vectorMapper == null) {
+            vectorMapper = unmodified.createReadyMapper().traceMapMethod();
+        }
+        return new OriginalRun(scope, context, rewritten, runsSplitMethods, output).useVectorMapper(vectorMapper);
     }
 
     private <T> T execute(BlockView view, boolean sanitized, EmissionBatch output, Run<T> run) {

@@ -64,6 +64,10 @@ final class Emitter {
         }
     }
 
+    void emitEntries(long keyEntry, long valueEntry) {
+        output.add(nextPosition++, keyEntry, valueEntry);
+    }
+
     private void moveRowToResidue(LateEmissions target) {
         for (int index = rowStartIndex; index < output.getSize(); index++) {
             target.beginEmission();

@@ -4,6 +4,8 @@ import dev.cordon.runtime.hadoop.EmissionCodec;
 import dev.cordon.runtime.hadoop.MapperContext;
 import dev.cordon.runtime.hadoop.TaskCounters;
 import dev.cordon.runtime.symbolic.Assumptions;
+import dev.cordon.runtime.vector.OutputTypes;
+import dev.cordon.runtime.vector.VectorMapper;
 import java.io.IOException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -84,6 +86,11 @@ final class MapperInstance {
             ((org.apache.hadoop.mapred.Mapper<Object, Object, Object, Object>) mapper)
                     .map(key, value, context, context.getReporter());
         }
+    }
+
+    /** Call once the mapper is set up, and use this instance for nothing else. */
+    VectorMapper traceMapMethod() {
+        return new VectorMapper(mapper, usesNewApi, new OutputTypes(keyCodec, valueCodec, printsText));
     }
 
     void cleanUp() throws Throwable {

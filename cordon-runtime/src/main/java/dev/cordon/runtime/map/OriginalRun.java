@@ -19,6 +19,8 @@ import dev.cordon.runtime.symbolic.OffsetKey;
 import dev.cordon.runtime.symbolic.RowScope;
 import dev.cordon.runtime.symbolic.SymbolicRow;
 import dev.cordon.runtime.symbolic.SymbolicText;
+import dev.cordon.runtime.vector.VectorMapper;
+import dev.cordon.runtime.vector.VectorRun;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -56,6 +58,8 @@ final class OriginalRun {
 
     private long lastOffset = Long.MAX_VALUE;
     private @Nullable LateResolver late;
+    private @Nullable VectorMapper vectorMapper;
+    private @Nullable VectorRun vector;
     private int nextSplitIndex;
     private long recordCount;
 
@@ -85,6 +89,12 @@ final class OriginalRun {
                 && context.splits().get(nextSplitIndex).start() < context.offsetInFile()) {
             nextSplitIndex++;
         }
+    }
+
+    /** Leaves to the job's code only the rows that {@code traced} rejects. */
+    OriginalRun useVectorMapper(VectorMapper traced) {
+        vectorMapper = row != null || traced.rejectsAllRows() ? null : traced;
+        return this;
     }
 
     /** Maps the block's bytes record by record, which needs no rewritten classes. */
@@ -163,6 +173,10 @@ final class OriginalRun {
     private void mapRecords(@Nullable BitSet selectedRows) throws Throwable {
         List<ExcludedRecord> excluded = view.getExcludedRecords();
         int rowCount = view.getRowCount();
+        if (vectorMapper != null) {
+            vector = new VectorRun(
+                    vectorMapper, scope, context.offsetInFile(), selectPlainRows(selectedRows), output, totals);
+        }
         int excludedIndex = 0;
         int rowIndex = 0;
         while (true) {
@@ -207,17 +221,48 @@ final class OriginalRun {
                 resolveLateRows(rowIndex);
             }
             emitter.beginRow(rowIndex);
-            if ((checksLineBreaks && scope.getShape().mayHaveLineBreak(view, rowIndex))
-                    || (rowIndex == 0 && isFirstRowAtFileStart() && hasByteOrderMark())) {
-                mapRowAsLines(rowIndex);
-            } else {
-                scope.beginRow(rowIndex);
-                rowKey.setRow(scope, context.offsetInFile());
-                rowLine.setLine(scope);
+            int emissionCount = vector == null ? VectorRun.REJECTED : vector.takeRow(rowIndex);
+            if (vector != null && emissionCount != VectorRun.REJECTED) {
                 recordCount++;
-                mapper.map(rowKey, row == null ? rowLine : row);
+                for (int ordinal = 0; ordinal < emissionCount; ordinal++) {
+                    emitter.emitEntries(vector.getKeyEntry(ordinal), vector.getValueEntry(ordinal));
+                }
+            } else {
+                mapRow(rowIndex, checksLineBreaks);
             }
             emitter.beginGap(rowIndex + 1);
+        }
+    }
+
+    /** The selected rows that are one physical line each, and do not start the file. */
+    private BitSet selectPlainRows(@Nullable BitSet selectedRows) {
+        BitSet rows = new BitSet();
+        if (selectedRows == null) {
+            rows.set(0, view.getRowCount());
+        } else {
+            rows.or(selectedRows);
+        }
+        if (isFirstRowAtFileStart()) {
+            rows.clear(0);
+        }
+        if (scope.getShape().getLineBreakColumns().length > 0) {
+            for (int rowIndex = rows.nextSetBit(0); rowIndex >= 0; rowIndex = rows.nextSetBit(rowIndex + 1)) {
+                rows.set(rowIndex, !scope.getShape().mayHaveLineBreak(view, rowIndex));
+            }
+        }
+        return rows;
+    }
+
+    private void mapRow(int rowIndex, boolean checksLineBreaks) throws Throwable {
+        if ((checksLineBreaks && scope.getShape().mayHaveLineBreak(view, rowIndex))
+                || (rowIndex == 0 && isFirstRowAtFileStart() && hasByteOrderMark())) {
+            mapRowAsLines(rowIndex);
+        } else {
+            scope.beginRow(rowIndex);
+            rowKey.setRow(scope, context.offsetInFile());
+            rowLine.setLine(scope);
+            recordCount++;
+            mapper.map(rowKey, row == null ? rowLine : row);
         }
     }
 

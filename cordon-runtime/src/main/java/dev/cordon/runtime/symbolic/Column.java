@@ -95,7 +95,7 @@ public final class Column {
         }
     }
 
-    String getString(int rowIndex) {
+    public String getString(int rowIndex) {
         try {
             return getVector().getString(rowIndex);
         } catch (RuntimeException e) {
@@ -139,6 +139,11 @@ public final class Column {
             case EQUALS, EQUALS_IGNORE_CASE -> text.isEmpty() && !facts.hasEmpty();
             default -> false;
         };
+    }
+
+    /** Whether a visible field equals {@code text}, or starts with it. */
+    public boolean matchesText(int rowIndex, String text, boolean isPrefix) {
+        return test(rowIndex, isPrefix ? TextTest.STARTS_WITH : TextTest.EQUALS, text, 0);
     }
 
     /** Tests a visible field, where possible without decoding it or creating its string. */

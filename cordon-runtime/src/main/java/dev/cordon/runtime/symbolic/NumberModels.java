@@ -37,8 +37,8 @@ public final class NumberModels {
     public static double parseDouble(String string) {
         if (Placeholders.findTerm(string) instanceof FieldTerm field && getScale(field) >= 0) {
             long value = getUnscaledValue(field);
-            if (Math.abs(value) < EXACT_DOUBLE_LIMIT) {
-                return value / POWERS_OF_TEN[field.column.getDecimalScale()];
+            if (isExactDouble(value)) {
+                return toDouble(value, field.column.getDecimalScale());
             }
         }
         return Double.parseDouble(Guards.materialize(string));
@@ -69,6 +69,15 @@ public final class NumberModels {
     @Model(owners = "java/lang/Double", name = "valueOf")
     public static Double parseBoxedDouble(String string) {
         return parseDouble(string);
+    }
+
+    public static boolean isExactDouble(long unscaledValue) {
+        return Math.abs(unscaledValue) < EXACT_DOUBLE_LIMIT;
+    }
+
+    /** Returns what parsing the decimal gives, provided that {@link #isExactDouble} holds. */
+    public static double toDouble(long unscaledValue, int scale) {
+        return unscaledValue / POWERS_OF_TEN[scale];
     }
 
     private static int getScale(FieldTerm field) {

@@ -7,7 +7,7 @@ import java.util.StringTokenizer;
 import org.jspecify.annotations.Nullable;
 
 /** How one way of splitting a line relates to the columns of one block. */
-final class Splitter {
+public final class Splitter {
     static final int MAX_CACHED = 16;
     static final String EVEN_QUOTES_FOLLOW = "(?=(?:[^\"]*\"[^\"]*\")*[^\"]*$)";
 
@@ -71,7 +71,7 @@ final class Splitter {
     }
 
     /** Returns the one character that {@code regex} matches, if it is spelled plainly or escaped; otherwise -1. */
-    static int findLiteralCharacter(String regex) {
+    public static int findLiteralCharacter(String regex) {
         if (regex.length() == 1 && METACHARACTERS.indexOf(regex.charAt(0)) < 0 && regex.charAt(0) < 0x80) {
             return regex.charAt(0);
         }

@@ -20,15 +20,22 @@ import dev.cordon.runtime.hadoop.EmissionCodec;
 import dev.cordon.runtime.hadoop.EntryKind;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.JobConfigurations;
+import dev.cordon.runtime.hadoop.TaskCounters;
 import dev.cordon.runtime.map.BlockMapperFactory;
 import dev.cordon.runtime.map.RowSettings;
 import dev.cordon.runtime.symbolic.Assumptions;
+import dev.cordon.runtime.symbolic.RowScope;
+import dev.cordon.runtime.vector.OutputTypes;
+import dev.cordon.runtime.vector.VectorMapper;
+import dev.cordon.runtime.vector.VectorRun;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
+import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 
 /** Maps a table's blocks as the workers do, in the trusted pool alone or in both pools. */
@@ -103,6 +110,30 @@ final class BlockRunner {
     /** The reference runs {@code code} as it was compiled. */
     static JobCode convertCode(JobCode code) {
         return CONVERTED_CODES.computeIfAbsent(code, JobCode::convertRunOverrides);
+    }
+
+    /** The share of the first block's rows that column loops map. Call it only for a mapper without a setup. */
+    double measureTracedShare(TestTable table) throws ReflectiveOperationException {
+        JobConf settings = job.configuration();
+        boolean usesNewApi = settings.getUseNewMapper();
+        Class<?> type = usesNewApi ? settings.getClass(MRJobConfig.MAP_CLASS_ATTR, null) : settings.getMapperClass();
+        VectorMapper mapper = new VectorMapper(
+                type.getConstructor().newInstance(),
+                usesNewApi,
+                new OutputTypes(
+                        EmissionCodec.forKeys(settings),
+                        EmissionCodec.forValues(settings),
+                        settings.getNumReduceTasks() == 0));
+        OriginalBlock block = OriginalBlock.open(table.blocks().getFirst().originalBytes());
+        BitSet rows = new BitSet();
+        rows.set(0, block.getRowCount());
+        try (RowScope scope = RowScope.open(block, false)) {
+            VectorRun run = new VectorRun(mapper, scope, 0, rows, new EmissionBatch(), new TaskCounters());
+            return rows.stream()
+                    .map(rowIndex -> run.takeRow(rowIndex) == VectorRun.REJECTED ? 0 : 1)
+                    .average()
+                    .orElseThrow();
+        }
     }
 
     static BlockContext createContext(TestTable table, long offset, long length) {

@@ -10,19 +10,21 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Compares generated mappers on generated tables with their unmodified runs. Each round has 800 cases of each input format. */
+/** Compares generated mappers on generated tables with their unmodified runs. Each round has 800 cases of each grammar. */
 class DifferentialMappingTest {
     private static final int ROUND_COUNT = Integer.getInteger("cordon.test.rounds", 2);
     private static final int MAPPERS_PER_ROUND = 100;
     private static final int TABLES_PER_ROUND = 8;
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void generatedMappersAreExact(boolean readsRows, @TempDir Path directory) throws IOException {
+    @EnumSource
+    void generatedMappersAreExact(MapperGenerator.Grammar grammar, @TempDir Path directory)
+            throws IOException, ReflectiveOperationException {
+        TestTable regularTable = TestTable.createRegular(directory);
         for (int round = 0; round < ROUND_COUNT; round++) {
-            MapperGenerator generator = new MapperGenerator(round, readsRows);
+            MapperGenerator generator = new MapperGenerator(round, grammar);
             List<MapperCase> cases = IntStream.range(0, MAPPERS_PER_ROUND)
                     .mapToObj(index -> generator.generateCase("Generated" + index))
                     .toList();
@@ -32,12 +34,19 @@ class DifferentialMappingTest {
                 tables.add(TestTable.createIrregular(directory, 7919L * (round * TABLES_PER_ROUND + index)));
             }
             int offloadedCount = 0;
+            int tracedCount = 0;
             for (MapperCase mapper : cases) {
                 BlockRunner runner = new BlockRunner(code, mapper);
                 for (TestTable table : tables) {
                     runner.assertExact(table, "round " + round + ": " + mapper.body());
                 }
                 offloadedCount += runner.rowsMappedUntrusted > 0 ? 1 : 0;
+                if (grammar == MapperGenerator.Grammar.TRACEABLE) {
+                    tracedCount += runner.measureTracedShare(regularTable) > 0.5 ? 1 : 0;
+                }
+            }
+            if (grammar == MapperGenerator.Grammar.TRACEABLE) {
+                assertThat(tracedCount).isGreaterThan(MAPPERS_PER_ROUND / 2);
             }
             // About half of the generated mappers need a sensitive field in every row.
             assertThat(offloadedCount).isGreaterThan(MAPPERS_PER_ROUND / 4);

@@ -141,27 +141,90 @@ final class MapperGenerator {
             }
             """;
 
-    private final Random random;
-    private boolean usesParsers;
-    private final boolean readsRows;
+    /** Forms that run as column loops; {@code <I>}, {@code <J>}, {@code <F>} and {@code <R>} are the numeric types. */
+    private static final Map<String, List<String>> TRACEABLE_RULES = Map.of(
+            "W", splitRules("value.toString() ; value.toString() ; value.toString().trim()"),
+            "A", splitRules("line.split(\",\") ; line.split(\",\", -1)"),
+            "S", splitRules("""
+                            f[1] ; f[0] ; f[2] ; f[6] ; f[<N>] ; <L> ; <S>.trim() ; <S>.toUpperCase() ; <S>.substring(1) ;
+                            f[2].substring(0, <N>) ; (<S> + <S>) ; (<S> + '|' + <I>) ; (<S> + <J>) ; (<S> + <R>) ; (<S> + <F>) ;
+                            (<S> + (<B>)) ; new StringBuilder(<S>).append((char) <I>).toString() ; (<B> ? <S> : <S>) ;
+                            NAMES[<I> & 3] ; ("" + RATES.get(<S>)) ; <S>.replace(<L>, "")
+                            """),
+            "I", splitRules("""
+                            Integer.parseInt(f[4]) ; <N> ; <S>.length() ; f.length ; <S>.hashCode() ; (<I> + <I>) ; (<I> * <I>) ;
+                            (<I> / <I>) ; (<I> % 7 - <I>) ; (<I> << <I>) ; (<I> >>> <I>) ; (<I> >> 3 ^ <I>) ; (-<I>) ; ((int) <J>) ;
+                            ((int) <R>) ; ((int) <F>) ; ((int) (byte) <I>) ; ((int) (short) <I>) ; Math.min(<I>, <I>) ;
+                            ((int) RATES.getOrDefault(<S>, -1)) ; BOUNDS[<I> % 3] ; <S>.compareTo(<S>) ; scale(<I>, <J>)
+                            """),
+            "J", splitRules("""
+                            Long.parseLong(f[4]) ; key.get() ; ((long) <I>) ; (<J> * 6364136223846793005L) ; (<J> - <J> | 1) ;
+                            (<J> % <J>) ; (<J> / 3 + <J>) ; (<J> << <I>) ; (<J> >>> 5 & <J> >> 1) ; (-<J>) ; ((long) <R>) ;
+                            ((long) <F>) ; Math.max(<J>, 9L) ; Math.round(<R>)
+                            """),
+            "F", splitRules("""
+                            Float.parseFloat(f[5]) ; ((float) <J>) ; ((float) <R>) ; (<F> / <I>) ; (<F> * 2f - <F>) ; (-<F>) ;
+                            (<F> % <F> + 1f)
+                            """),
+            "R", splitRules("""
+                            Double.parseDouble(f[5]) ; Double.parseDouble(f[4]) ; ((double) <F>) ; (<R> / <I>) ; (<R> * <J>) ;
+                            (<R> - <R> + 1.0) ; (<R> % <R>) ; (-<R>) ; Math.sqrt(<R>)
+                            """),
+            "B", splitRules("""
+                            f[6].equals("open") ; f.length > <N> ; f.length == <N> ; <N> >= f.length ; <S>.equals(<L>) ;
+                            <L>.equals(<S>) ; <S>.isEmpty() ; <S>.startsWith(<L>) ; line.startsWith(<L>) ; line.isEmpty() ;
+                            key.get() == 0 ; <I> <= <I> ; <J> > <J> ; <R> < <R> ; <R> >= 50 ; <F> > <F> ; <F> != <F> ;
+                            RATES.containsKey(<S>) ; <S>.matches("F[12].*")
+                            """),
+            "T", splitRules("""
+                            emit(<S>, <S>); ; emit(<S>, <I>); ; emit(<S>, <J>); ; emit(<S>, <R>); ; if (<B>) return; ;
+                            if (<B>) { <T> } else { <T> } ; context.getCounter("group", "<N>").increment(<J>); ;
+                            switch (<I> & 3) { case 0: emit("zero", <F>); case 2: emit("two", 2); break; default: } ;
+                            switch (<S>) { case "open": emit("o", 1); break; case "F1": emit("f", <I>); } ;
+                            { int unused = <I>; } ; try { <T> <T> } catch (RuntimeException e) { emit("caught", e.getClass()); }
+                            """));
 
-    MapperGenerator(long seed, boolean readsRows) {
-        this.readsRows = readsRows;
+    private static final String TRACEABLE_MEMBERS = """
+            static final String[] NAMES = {"a", "b", null};
+            static final int[] BOUNDS = {5, -7, 11};
+            static final Map<String, Integer> RATES = new HashMap<>();
+            static { RATES.put("F1", 3); RATES.put("open", 1000); }
+            long product;
+            private int scale(int factor, long amount) { product = factor; return (int) (product *= amount) + factor++; }
+            """;
+
+    enum Grammar {
+        LINES,
+        ROWS,
+        TRACEABLE
+    }
+
+    private final Random random;
+    private final Grammar grammar;
+    private boolean usesParsers;
+
+    MapperGenerator(long seed, Grammar grammar) {
+        this.grammar = grammar;
         random = new Random(seed);
     }
 
     MapperCase generateCase(String name) {
-        usesParsers = !readsRows && !usesParsers;
+        usesParsers = grammar == Grammar.LINES && !usesParsers;
+        boolean readsRows = grammar == Grammar.ROWS;
         String body = expand("""
                 try {
                     %s
                     <T> <T>
                     emit(<S>, 1);
-                } catch (IndexOutOfBoundsException | NumberFormatException failure) {
+                } catch (IndexOutOfBoundsException | NumberFormatException | ArithmeticException failure) {
                     emit("failed", failure instanceof NumberFormatException ? failure.getMessage() : "index");
                 }
                 """.formatted(readsRows ? "" : "String line = <W>; String[] f = <A>;"), 0);
-        return new MapperCase(name, readsRows ? Map.of("rows", "") : Map.of(), body, usesParsers ? PARSERS : "");
+        return new MapperCase(
+                name,
+                readsRows ? Map.of("rows", "") : Map.of(),
+                body,
+                grammar == Grammar.TRACEABLE ? TRACEABLE_MEMBERS : usesParsers ? PARSERS : "");
     }
 
     private String expand(String template, int depth) {
@@ -174,7 +237,10 @@ final class MapperGenerator {
     }
 
     private Map<String, List<String>> selectRules(String nonterminal, int depth) {
-        if (readsRows && ROW_RULES.containsKey(nonterminal)) {
+        if (grammar == Grammar.TRACEABLE && TRACEABLE_RULES.containsKey(nonterminal)) {
+            return TRACEABLE_RULES;
+        }
+        if (grammar == Grammar.ROWS && ROW_RULES.containsKey(nonterminal)) {
             return ROW_RULES;
         }
         int parserOdds = nonterminal.equals("A") ? 6 : 2;

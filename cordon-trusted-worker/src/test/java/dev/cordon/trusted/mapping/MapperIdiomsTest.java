@@ -59,6 +59,27 @@ class MapperIdiomsTest {
         return createTests("rows.txt", 25);
     }
 
+    @TestFactory
+    Stream<DynamicTest> columnLoopsAreExact() {
+        List<MapperCase> cases = MapperCase.readCases("traced.txt");
+        return IntStream.of(8, 25).boxed().flatMap(release -> {
+            JobCode code = MapperCompiler.compile(cases, release);
+            return cases.stream()
+                    .map(mapper -> dynamicTest(mapper + " on Java " + release, () -> checkTracedCase(code, mapper)));
+        });
+    }
+
+    private static void checkTracedCase(JobCode code, MapperCase mapper) throws ReflectiveOperationException {
+        BlockRunner runner = new BlockRunner(code, mapper);
+        assertThat(runner.measureTracedShare(regularTable))
+                .isBetween(mapper.has("untraced") ? 0 : 0.9, mapper.has("untraced") ? 0 : 1.0);
+        assertThat(runner.assertExact(regularTable, mapper.name()).failure().isEmpty())
+                .isEqualTo(!mapper.has("fails"));
+        for (TestTable table : IRREGULAR_TABLES) {
+            new BlockRunner(code, mapper).assertExact(table, mapper.name());
+        }
+    }
+
     private static Stream<DynamicTest> createTests(String resourceName, int... releases) {
         return IntStream.of(releases).boxed().flatMap(release -> {
             List<MapperCase> cases = MapperCase.readCases(resourceName).stream()
