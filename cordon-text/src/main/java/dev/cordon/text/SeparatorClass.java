@@ -1,52 +1,106 @@
 package dev.cordon.text;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Splits ASCII text at a pattern such as {@code \W+} or {@code [,;]}, by a table that the JDK filled. */
-final class SeparatorClass {
-    private static final Pattern ONE_CLASS =
-            Pattern.compile("(\\\\[dDwWsS]|\\\\p\\{\\w+}| |\\[\\^?(?:[^\\[\\]\\\\^]|\\\\[^Qc]){1,200}])(\\+?)");
+/** Splits ASCII text at a set of characters, such as that of {@code \W+} or {@code [,;]}. */
+record SeparatorClass(CharacterSet set, EmptyPieces emptyPieces) {
+    private static final Pattern ONE_CLASS = Pattern.compile(
+            "(\\\\[dDwWsSt.|]|\\\\p\\{\\w+}|[ \\t,;:/_-]|\\[\\^?(?:[^\\[\\]\\\\^]|\\\\[^Qc]){1,200}])(\\+?)");
 
-    private final boolean[] separators = new boolean[CharacterSet.SIZE];
-    private final boolean mergesRuns;
-
-    private SeparatorClass(CharacterSet set, boolean mergesRuns) {
-        for (int character = 0; character < CharacterSet.SIZE; character++) {
-            separators[character] = set.contains(character);
-        }
-        this.mergesRuns = mergesRuns;
+    enum EmptyPieces {
+        ALL,
+        /** A run of separators counts as one, so only the first and the last piece can be empty. */
+        OUTER,
+        NONE
     }
 
+    /** The JDK decides which characters the pattern matches. */
     static @Nullable SeparatorClass recognize(Pattern pattern) {
         Matcher matcher = ONE_CLASS.matcher(pattern.pattern());
-        return matcher.matches()
+        return matcher.matches() && (pattern.flags() & (Pattern.LITERAL | Pattern.COMMENTS | Pattern.CANON_EQ)) == 0
                 ? new SeparatorClass(
-                        CharacterSet.evaluate(pattern), !matcher.group(2).isEmpty())
+                        CharacterSet.evaluate(pattern),
+                        matcher.group(2).isEmpty() ? EmptyPieces.ALL : EmptyPieces.OUTER)
                 : null;
     }
 
-    /** Returns the text between the matches, empty pieces included; null if {@code text} is not ASCII. */
+    /** Splits as a {@code StringTokenizer} with these {@code delimiters} does. */
+    static SeparatorClass fromDelimiters(String delimiters) {
+        CharacterSet set = CharacterSet.NONE;
+        for (int index = 0; index < delimiters.length(); index++) {
+            set = set.union(CharacterSet.of(delimiters.charAt(index)));
+        }
+        return new SeparatorClass(set, EmptyPieces.NONE);
+    }
+
+    /** Returns the text between the separators; null if {@code text} is not ASCII. */
     @Nullable
     List<String> cutPieces(String text) {
-        List<String> pieces = new ArrayList<>(text.length() / 6 + 1);
-        int pieceStart = 0;
-        for (int index = 0; index < text.length(); index++) {
-            char character = text.charAt(index);
-            if (character >= CharacterSet.SIZE) {
-                return null;
-            }
-            if (separators[character]) {
-                if (!mergesRuns || index > pieceStart || index == 0) {
-                    pieces.add(text.substring(pieceStart, index));
-                }
-                pieceStart = index + 1;
+        AsciiBuffer buffer = AsciiBuffer.loadText(text);
+        if (buffer == null) {
+            return null;
+        }
+        int endCount = findPieceEnds(buffer, text.length());
+        int[] ends = buffer.getIndexes();
+        List<String> pieces = new ArrayList<>(endCount);
+        for (int index = 0, start = 0; index < endCount; start = ends[index++] + 1) {
+            if (ends[index] > start || keepsEmptyPiece(index, endCount)) {
+                pieces.add(text.substring(start, ends[index]));
             }
         }
-        pieces.add(text.substring(pieceStart));
         return pieces;
+    }
+
+    /** As {@link #cutPieces} for a text that is not empty, with each piece as its code in {@code dictionary}. */
+    int @Nullable [] encodePieces(String text, TokenDictionary dictionary, boolean dropsTrailingEmpty) {
+        AsciiBuffer buffer = AsciiBuffer.loadText(text);
+        if (buffer == null) {
+            return null;
+        }
+        int endCount = findPieceEnds(buffer, text.length());
+        byte[] bytes = buffer.getBytes();
+        // The codes overwrite the ends that were read.
+        int[] indexes = buffer.getIndexes();
+        int codeCount = 0;
+        for (int index = 0, start = 0; index < endCount; index++) {
+            int end = indexes[index];
+            if (end > start) {
+                indexes[codeCount++] = dictionary.encodeToken(bytes, start, end - start);
+            } else if (keepsEmptyPiece(index, endCount)) {
+                indexes[codeCount++] = TokenDictionary.EMPTY_CODE;
+            }
+            start = end + 1;
+        }
+        while (dropsTrailingEmpty && codeCount > 0 && indexes[codeCount - 1] == TokenDictionary.EMPTY_CODE) {
+            codeCount--;
+        }
+        return Arrays.copyOf(indexes, codeCount);
+    }
+
+    private boolean keepsEmptyPiece(int index, int endCount) {
+        return emptyPieces == EmptyPieces.ALL
+                || (emptyPieces == EmptyPieces.OUTER && (index == 0 || index == endCount - 1));
+    }
+
+    /** Writes the index of each separator, then {@code length}, to the buffer's indexes, and returns their count. */
+    private int findPieceEnds(AsciiBuffer buffer, int length) {
+        byte[] bytes = buffer.getBytes();
+        int[] ends = buffer.getIndexes();
+        long low = set.low();
+        long high = set.high();
+        int count = 0;
+        // No branch depends on a character, since word lengths are unpredictable.
+        for (int index = 0; index < length; index++) {
+            int character = bytes[index];
+            ends[count] = index;
+            count += (int) ((low ^ ((low ^ high) & -(character >> 6))) >>> character) & 1;
+        }
+        ends[count] = length;
+        return count + 1;
     }
 }

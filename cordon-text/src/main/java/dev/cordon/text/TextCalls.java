@@ -1,11 +1,16 @@
 package dev.cordon.text;
 
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** Faster equivalents of the methods of {@link String} and {@link Pattern} that have the same names. */
 public final class TextCalls {
     private TextCalls() {}
+
+    private record Split(PatternProfile profile, boolean dropsTrailingEmpty) {}
+
+    private record Replacement(PatternProfile profile, String replacement) {}
 
     public static FilteredMatcher matcher(Pattern pattern, CharSequence text) {
         return new FilteredMatcher(pattern, PatternProfile.getProfile(pattern), text);
@@ -22,6 +27,11 @@ public final class TextCalls {
 
     public static String replaceAll(String text, String regex, String replacement) {
         PatternProfile profile = PatternProfile.compile(regex);
+        return SharedCalls.computeOnce(
+                new Replacement(profile, replacement), text, () -> replaceAll(text, profile, replacement));
+    }
+
+    private static String replaceAll(String text, PatternProfile profile, String replacement) {
         boolean isLiteral = replacement != null && replacement.indexOf('$') < 0 && replacement.indexOf('\\') < 0;
         if (isLiteral
                 && profile.getAnalysis(text).separators() instanceof SeparatorClass separators
@@ -46,34 +56,40 @@ public final class TextCalls {
 
     public static String[] split(String text, String regex, int limit) {
         // String.split handles one plain or escaped character without a pattern.
-        if (regex.length() == 1
-                || (regex.length() == 2 && regex.charAt(0) == '\\' && !Character.isLetterOrDigit(regex.charAt(1)))) {
+        boolean isOneCharacter = regex.length() == 1
+                || (regex.length() == 2 && regex.charAt(0) == '\\' && !Character.isLetterOrDigit(regex.charAt(1)));
+        if (isOneCharacter && (limit > 0 || text.length() < BlockCache.MIN_LONG_TEXT_LENGTH)) {
             return text.split(regex, limit);
         }
         PatternProfile profile = PatternProfile.compile(regex);
-        return split(profile.pattern, profile, text, limit);
+        Supplier<String[]> libraryCall =
+                isOneCharacter ? () -> text.split(regex, limit) : () -> profile.pattern.split(text, limit);
+        return split(profile, text, limit, libraryCall);
     }
 
     public static String[] split(Pattern pattern, CharSequence text, int limit) {
         return text instanceof String string
-                ? split(pattern, PatternProfile.getProfile(pattern), string, limit)
+                ? split(PatternProfile.getProfile(pattern), string, limit, () -> pattern.split(text, limit))
                 : pattern.split(text, limit);
     }
 
-    private static String[] split(Pattern pattern, PatternProfile profile, String text, int limit) {
-        if (limit <= 0
-                && profile.getAnalysis(text).separators() instanceof SeparatorClass separators
-                && separators.cutPieces(text) instanceof List<String> pieces) {
-            boolean hasMatch = pieces.size() > 1;
-            while (hasMatch
-                    && limit == 0
-                    && !pieces.isEmpty()
-                    && pieces.getLast().isEmpty()) {
-                pieces.removeLast();
-            }
-            return pieces.toArray(new String[0]);
+    private static String[] split(PatternProfile profile, String text, int limit, Supplier<String[]> libraryCall) {
+        if (limit > 0 || !(profile.getAnalysis(text).separators() instanceof SeparatorClass separators)) {
+            return libraryCall.get();
         }
-        return pattern.split(text, limit);
+        if (SharedCalls.findTable(new Split(profile, limit == 0), text) instanceof ResultTable table
+                && table.getTokens(text, separators, limit == 0) instanceof TokenSequence tokens) {
+            return tokens.toArray();
+        }
+        List<String> pieces = separators.cutPieces(text);
+        if (pieces == null) {
+            return SharedCalls.computeOnce(new Split(profile, limit == 0), text, libraryCall);
+        }
+        boolean hasMatch = pieces.size() > 1;
+        while (hasMatch && limit == 0 && !pieces.isEmpty() && pieces.getLast().isEmpty()) {
+            pieces.removeLast();
+        }
+        return pieces.toArray(new String[0]);
     }
 
     private static boolean mayMatch(PatternProfile profile, String text) {

@@ -2,6 +2,7 @@ package dev.cordon.analysis.rewrite;
 
 import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.rewrite.MethodRewriter.Caller;
+import dev.cordon.text.FunctionSharing;
 import dev.cordon.text.TextRewriter;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +36,11 @@ public final class SymbolicRewriter {
 
     private byte[] createClassFile(String internalName) {
         ClassNode node = Objects.requireNonNull(code.readClass(internalName));
+        FunctionSharing sharing =
+                new FunctionSharing(node, name -> code.findClassFile(name) == null ? null : code.readClass(name));
         guardClass(node);
+        sharing.wrapFunctions(
+                runtime.createGuardCall("findRealString", Bridges.getDescriptor(String.class, String.class)));
         // Regular expression calls are redirected after the guards, so their operands are real strings.
         ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
         node.accept(new TextRewriter(writer));

@@ -57,6 +57,15 @@ public final class Guards {
         return builder;
     }
 
+    /** Returns the real string of a visible field or of a real string; null for any other placeholder. */
+    public static @Nullable String findRealString(@Nullable String string) {
+        Term term = Placeholders.findTerm(string);
+        if (term == null) {
+            return string;
+        }
+        return term instanceof FieldTerm && !term.isWithheld() ? term.materialize() : null;
+    }
+
     /** A log is no part of a job's result, so withheld content is left out of it and defers nothing. */
     public static @Nullable Object materializeForLog(@Nullable Object object) {
         if (object instanceof Object[] array && SplitResult.find(array) == null) {
@@ -116,7 +125,7 @@ public final class Guards {
         return number instanceof OffsetKey key ? key.getSign() : Long.signum(number.get());
     }
 
-    /** The {@code ==} operator. Fields share their strings, so where identity is in doubt, the run is abandoned. */
+    /** The {@code ==} operator. Fields and tokens share their strings, so where identity is in doubt, the run is abandoned. */
     public static boolean isSameObject(@Nullable Object first, @Nullable Object second) {
         if (!(first instanceof String firstString && second instanceof String secondString)) {
             return getIdentity(first) == getIdentity(second);
@@ -124,7 +133,8 @@ public final class Guards {
         Term firstTerm = Placeholders.findTerm(firstString);
         Term secondTerm = Placeholders.findTerm(secondString);
         if (firstTerm == null && secondTerm == null) {
-            if (first != second || isInterned(firstString)) {
+            // Whether equal tokens are one object depends on the block's other jobs. A literal is never replaced.
+            if (!first.equals(second) || isInterned(firstString) || isInterned(secondString)) {
                 return first == second;
             }
         } else if ((firstTerm instanceof FieldTerm && secondTerm == null && isInterned(secondString))

@@ -3,6 +3,7 @@ package dev.cordon.runtime.symbolic;
 import dev.cordon.format.BlockView;
 import dev.cordon.format.ColumnVector;
 import dev.cordon.runtime.hadoop.OutputBuffer;
+import dev.cordon.text.BlockCache;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
@@ -71,12 +72,14 @@ public final class RowScope implements AutoCloseable {
             scope.columns.get(index).bind(scope.shape.facts[index], sanitized);
         }
         CURRENT.set(scope);
+        BlockCache.enterBlock(view);
         return scope;
     }
 
     @Override
     public void close() {
         CURRENT.set(null);
+        BlockCache.exitBlock();
         columnsInUse.forEach(Column::release);
         columnsInUse.clear();
         splitters.clear();

@@ -2,6 +2,7 @@ package dev.cordon.runtime.symbolic;
 
 import dev.cordon.analysis.rewrite.Model;
 import dev.cordon.runtime.symbolic.Transform.Kind;
+import dev.cordon.text.SharedCalls;
 import dev.cordon.text.TextCalls;
 import java.util.Locale;
 import java.util.Objects;
@@ -13,6 +14,9 @@ public final class StringModels {
 
     @Model
     public static boolean equals(String string, @Nullable Object other) {
+        if (Placeholders.findTerm(string) == null && Placeholders.findTerm(other) == null) {
+            return string.equals(other);
+        }
         Objects.requireNonNull(string);
         return other instanceof String otherString && testSymmetrically(string, otherString, TextTest.EQUALS);
     }
@@ -81,7 +85,7 @@ public final class StringModels {
     public static String toLowerCase(String string, Locale locale) {
         return findWithheldTerm(string) instanceof Term term
                 ? term.transform(new Transform(Kind.LOWER_CASE, 0, 0, locale.getLanguage(), ""))
-                : Guards.materialize(string).toLowerCase(locale);
+                : SharedCalls.toLowerCase(Guards.materialize(string), locale);
     }
 
     @Model
@@ -166,6 +170,12 @@ public final class StringModels {
         return Guards.beginConcatenation(Guards.beginConcatenation(null, string), suffix) instanceof ConcatTerm term
                 ? term.add(string).add(suffix).placeholder
                 : Guards.materialize(string).concat(Guards.materialize(suffix));
+    }
+
+    /** Interns a copy, so that a string that fields or tokens share never becomes the canonical one. */
+    @Model(use = Model.Use.EVERY_CALL)
+    public static String intern(String string) {
+        return new String(Guards.materialize(string)).intern();
     }
 
     @Model

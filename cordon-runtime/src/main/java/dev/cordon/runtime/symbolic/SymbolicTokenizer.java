@@ -1,5 +1,7 @@
 package dev.cordon.runtime.symbolic;
 
+import dev.cordon.text.SharedCalls;
+import dev.cordon.text.TokenSequence;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.StringTokenizer;
@@ -9,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public final class SymbolicTokenizer extends StringTokenizer {
     private final @Nullable SplitResult pieces;
     private final long rowSerial;
+    /** The tokens of a real string, if the jobs of the block share them. The superclass is then behind. */
+    private @Nullable TokenSequence tokens;
+
     private int position;
 
     public SymbolicTokenizer(String text) {
@@ -24,19 +29,24 @@ public final class SymbolicTokenizer extends StringTokenizer {
         SplitResult result = returnsDelimiters || realDelimiters == null
                 ? null
                 : SplitResult.trySplit(Placeholders.findTerm(text), realDelimiters, true, -1);
-        super(result == null ? Guards.materialize(text) : "", realDelimiters, returnsDelimiters);
+        String realText = result == null ? Guards.materialize(text) : "";
+        super(realText, realDelimiters, returnsDelimiters);
+        tokens = returnsDelimiters || realDelimiters == null ? null : SharedCalls.findTokens(realText, realDelimiters);
         pieces = result;
         rowSerial = result == null ? 0 : result.scope.rowSerial;
     }
 
     @Override
     public boolean hasMoreTokens() {
+        if (tokens != null) {
+            return position < tokens.getCount();
+        }
         return findPieces() instanceof SplitResult result ? result.hasLengthAbove(position) : super.hasMoreTokens();
     }
 
     @Override
     public String nextToken() {
-        return pieces == null ? super.nextToken() : Guards.materialize(nextSymbolicToken());
+        return pieces == null ? nextRealToken() : Guards.materialize(nextSymbolicToken());
     }
 
     @Override
@@ -44,23 +54,39 @@ public final class SymbolicTokenizer extends StringTokenizer {
         if (pieces != null) {
             throw RowScope.abandonRun();
         }
+        for (tokens = null; position > 0; position--) {
+            super.nextToken();
+        }
         return super.nextToken(delimiters);
     }
 
     @Override
     public int countTokens() {
+        if (tokens != null) {
+            return tokens.getCount() - position;
+        }
         return findPieces() instanceof SplitResult result ? result.getLength() - position : super.countTokens();
     }
 
     String nextSymbolicToken() {
         SplitResult result = findPieces();
         if (result == null) {
-            return super.nextToken();
+            return nextRealToken();
         }
         if (!result.hasLengthAbove(position)) {
             throw new NoSuchElementException();
         }
         return Objects.requireNonNull(result.getElement(position++));
+    }
+
+    private String nextRealToken() {
+        if (tokens == null) {
+            return super.nextToken();
+        }
+        if (position == tokens.getCount()) {
+            throw new NoSuchElementException();
+        }
+        return tokens.getToken(position++);
     }
 
     @Nullable

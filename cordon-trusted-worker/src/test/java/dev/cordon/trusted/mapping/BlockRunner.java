@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.api.RowInputFormat;
+import dev.cordon.format.BlockView;
 import dev.cordon.format.SanitizedBlock;
 import dev.cordon.ingest.block.EncodedBlock;
 import dev.cordon.ingest.block.OriginalBlock;
@@ -36,7 +37,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
 import org.apache.hadoop.mapred.JobConf;
+import java.util.function.Function;
 import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.jspecify.annotations.Nullable;
 
 /** Maps a table's blocks as the workers do, in the trusted pool alone or in both pools. */
 final class BlockRunner {
@@ -148,13 +151,27 @@ final class BlockRunner {
     }
 
     MapResult mapTable(TestTable table, boolean hybrid) {
+        return mapTable(
+                table,
+                hybrid,
+                block -> OriginalBlock.open(block.originalBytes()),
+                block -> SanitizedBlock.open(block.sanitizedBytes()));
+    }
+
+    /** Maps the views that the two functions return, which other jobs may have mapped before. */
+    MapResult mapTable(
+            TestTable table,
+            boolean hybrid,
+            Function<EncodedBlock, OriginalBlock> originals,
+            Function<EncodedBlock, BlockView> sanitizedViews) {
         MapResult result = MapResult.createEmpty();
         long offset = 0;
         for (EncodedBlock block : table.blocks()) {
             BlockContext context = createContext(table, offset, block.block().getLength());
             offset += block.block().getLength();
             try {
-                addBlock(result, context, mapBlock(block, context, hybrid));
+                BlockView sanitized = hybrid ? sanitizedViews.apply(block) : null;
+                addBlock(result, context, mapBlock(originals.apply(block), sanitized, context));
             } catch (JobFailedException e) {
                 return MapResult.createFailed(e.getCause());
             }
@@ -162,11 +179,10 @@ final class BlockRunner {
         return result;
     }
 
-    private MapSummary mapBlock(EncodedBlock block, BlockContext context, boolean hybrid) {
-        OriginalBlock original = OriginalBlock.open(block.originalBytes());
-        if (hybrid) {
+    private MapSummary mapBlock(OriginalBlock original, @Nullable BlockView sanitized, BlockContext context) {
+        if (sanitized != null) {
             try {
-                ByteString residue = untrusted.mapSanitized(SanitizedBlock.open(block.sanitizedBytes()), partial);
+                ByteString residue = untrusted.mapSanitized(sanitized, partial);
 
                 MapSummary summary = trusted.completeSanitized(original, context, residue, remainder);
                 rowsMappedUntrusted += summary.rowsMappedUntrusted();

@@ -1,0 +1,59 @@
+package dev.cordon.text;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetEncoder;
+import org.jspecify.annotations.Nullable;
+
+/** A thread's reused copy of one ASCII text as bytes, which can be read a word at a time. */
+final class AsciiBuffer {
+    /** This many bytes of arbitrary content follow the text. */
+    static final int PADDING_BYTES = 32;
+
+    private static final int MAX_LENGTH = 1 << 20;
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final ThreadLocal<AsciiBuffer> BUFFERS = ThreadLocal.withInitial(AsciiBuffer::new);
+
+    private final CharsetEncoder encoder = US_ASCII.newEncoder();
+    private char[] characters = new char[0];
+    private byte[] bytes = new byte[0];
+    private int[] indexes = new int[0];
+
+    /** Returns the thread's buffer with {@code text} in it; null if the text is not ASCII or is too long. */
+    static @Nullable AsciiBuffer loadText(String text) {
+        AsciiBuffer buffer = BUFFERS.get();
+        return text.length() <= MAX_LENGTH && buffer.copyText(text) ? buffer : null;
+    }
+
+    static long readWord(byte[] bytes, int offset) {
+        return (long) WORDS.get(bytes, offset);
+    }
+
+    byte[] getBytes() {
+        return bytes;
+    }
+
+    /** Scratch space with more entries than the text has characters. */
+    int[] getIndexes() {
+        return indexes;
+    }
+
+    private boolean copyText(String text) {
+        int length = text.length();
+        if (length >= characters.length) {
+            characters = new char[length + length / 2 + 1];
+            bytes = new byte[characters.length + PADDING_BYTES];
+            indexes = new int[characters.length];
+        }
+        // Both steps are vectorized by the JDK, and together they check every character.
+        text.getChars(0, length, characters, 0);
+        return encoder.reset()
+                .encode(CharBuffer.wrap(characters, 0, length), ByteBuffer.wrap(bytes), true)
+                .isUnderflow();
+    }
+}

@@ -1,0 +1,103 @@
+package dev.cordon.text;
+
+import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results of pure text operations that the jobs of one block share. It belongs to one thread, and ends with the
+ * block. Once its memory budget is spent, it accepts no more results, and later rows are computed by each job.
+ */
+public final class BlockCache {
+    /** From this length on, a library operation on a text costs more than a lookup. */
+    static final int MIN_LONG_TEXT_LENGTH = 48;
+
+    private static final long BUDGET_BYTES = Math.min(
+            256L << 20,
+            Runtime.getRuntime().maxMemory() / 4 / Runtime.getRuntime().availableProcessors());
+    private static final ThreadLocal<@Nullable BlockCache> ACTIVE = new ThreadLocal<>();
+    /** Between jobs, and after the block's last one, the collector may take the cache. */
+    private static final ThreadLocal<@Nullable SoftReference<BlockCache>> LATEST = new ThreadLocal<>();
+
+    private final WeakReference<Object> block;
+    private final Map<Object, ResultTable> tables = new HashMap<>();
+    private final Map<String, String> longTexts = new HashMap<>();
+    private @Nullable TokenDictionary dictionary;
+    private @Nullable ResultTable lastTable;
+    private long remainingBytes;
+
+    private BlockCache(Object block, long budgetBytes) {
+        this.block = new WeakReference<>(block);
+        remainingBytes = budgetBytes;
+    }
+
+    /** Starts a job's run on this thread. Consecutive runs share results if {@code block} is the same object. */
+    public static void enterBlock(Object block) {
+        enterBlock(block, BUDGET_BYTES);
+    }
+
+    static void enterBlock(Object block, long budgetBytes) {
+        SoftReference<BlockCache> latest = LATEST.get();
+        BlockCache cache = latest == null ? null : latest.get();
+        if (cache == null || !cache.block.refersTo(block)) {
+            cache = new BlockCache(block, budgetBytes);
+            LATEST.set(new SoftReference<>(cache));
+        }
+        ACTIVE.set(cache);
+    }
+
+    /** Ends the run that {@link #enterBlock} started. */
+    public static void exitBlock() {
+        ACTIVE.set(null);
+    }
+
+    /** Returns the table of {@code operation}, or null outside a run and where sharing does not pay. */
+    static @Nullable ResultTable findTable(Object operation) {
+        BlockCache cache = ACTIVE.get();
+        if (cache == null) {
+            return null;
+        }
+        ResultTable table = cache.lastTable;
+        if (table == null || table.operation != operation) {
+            table = cache.loadTable(operation);
+        }
+        return table == null || table.isDisabled() ? null : table;
+    }
+
+    private @Nullable ResultTable loadTable(Object operation) {
+        lastTable = tables.get(operation);
+        if (lastTable == null && hasBudget()) {
+            lastTable = new ResultTable(this, operation);
+            tables.put(operation, lastTable);
+            chargeBytes(ResultTable.EMPTY_TABLE_BYTES);
+        }
+        return lastTable;
+    }
+
+    TokenDictionary getDictionary() {
+        if (dictionary == null) {
+            dictionary = new TokenDictionary(this);
+        }
+        return dictionary;
+    }
+
+    boolean hasBudget() {
+        return remainingBytes > 0;
+    }
+
+    void chargeBytes(long byteCount) {
+        remainingBytes -= byteCount;
+    }
+
+    /** Returns an equal string for a table to keep. A long text is kept and charged once for all tables. */
+    String retainText(String text) {
+        String retained = text.length() < MIN_LONG_TEXT_LENGTH ? null : longTexts.putIfAbsent(text, text);
+        if (retained != null) {
+            return retained;
+        }
+        chargeBytes(ResultTable.ENTRY_BYTES + text.length());
+        return text;
+    }
+}

@@ -1,0 +1,145 @@
+package dev.cordon.text;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The results of one pure operation in one block, by argument. No mutable result is shared: a hit returns a copy. */
+@SuppressWarnings({"ReferenceEquality", "StringEquality"})
+final class ResultTable {
+    static final int EMPTY_TABLE_BYTES = 256;
+    static final int ENTRY_BYTES = 96;
+
+    /** After this many short arguments, the table is disabled unless they repeat. */
+    private static final int SAMPLE_ARGUMENT_COUNT = 512;
+
+    private static final int MAX_MISSES_PER_HIT = 8;
+    /** After this many tokens, the table is disabled if most of them were new to the dictionary. */
+    private static final int SAMPLE_TOKEN_COUNT = 16_384;
+
+    final Object operation;
+    private final BlockCache cache;
+    private final Map<String, Object> results = new HashMap<>();
+    private long hitCount;
+    private long shortMissCount;
+    private long tokenCount;
+    private long newTokenCount;
+    private boolean disabled;
+
+    private record TokenList(TokenSequence tokens) {}
+
+    /** A result that is the argument itself. It answers only for that object, since another may be a literal. */
+    private record Unchanged(String argument) {}
+
+    ResultTable(BlockCache cache, Object operation) {
+        this.cache = cache;
+        this.operation = operation;
+    }
+
+    boolean isDisabled() {
+        return disabled;
+    }
+
+    /** Returns null when no result is stored. */
+    @Nullable
+    Object findResult(String argument) {
+        Object stored = results.get(argument);
+        if (stored == null) {
+            return null;
+        }
+        hitCount++;
+        if (stored instanceof TokenSequence tokens) {
+            return tokens.toArray();
+        }
+        if (stored instanceof TokenList list) {
+            return list.tokens().toList();
+        }
+        if (stored instanceof Unchanged unchanged) {
+            return unchanged.argument() == argument ? argument : null;
+        }
+        return stored;
+    }
+
+    /** Stores {@code result} if it is immutable, or an array or {@code ArrayList} of strings. */
+    void addResult(String argument, Object result) {
+        if (!cache.hasBudget()) {
+            return;
+        }
+        Object stored = switch (result) {
+            case String string when string == argument -> new Unchanged(argument);
+            case String string -> {
+                // An equal text that is retained already is another object, so the result needs its own memory.
+                if (cache.retainText(string) != string) {
+                    cache.chargeBytes(string.length());
+                }
+                yield string;
+            }
+            case Integer _, Long _, Double _, Float _, Boolean _, Character _ -> result;
+            case String[] array -> encodeTokens(argument, Arrays.asList(array));
+            case ArrayList<?> list
+            when list.getClass() == ArrayList.class ->
+                encodeTokens(argument, list) instanceof TokenSequence tokens ? new TokenList(tokens) : null;
+            default -> null;
+        };
+        if (stored != null) {
+            putResult(argument, stored);
+        }
+    }
+
+    /** Returns the stored tokens of {@code text}, or cuts it; null if it is not ASCII, has one token, or the budget is spent. */
+    @Nullable
+    TokenSequence getTokens(String text, SeparatorClass separators, boolean dropsTrailingEmpty) {
+        if (results.get(text) instanceof TokenSequence tokens) {
+            return tokens;
+        }
+        if (!cache.hasBudget()) {
+            return null;
+        }
+        TokenDictionary dictionary = cache.getDictionary();
+        int previousSize = dictionary.getSize();
+        int[] codes = separators.encodePieces(text, dictionary, dropsTrailingEmpty);
+        // The JDK returns an uncut text itself, which may be a literal.
+        if (codes == null || codes.length == 1) {
+            return null;
+        }
+        TokenSequence tokens = createSequence(codes, previousSize);
+        putResult(text, tokens);
+        return tokens;
+    }
+
+    private @Nullable TokenSequence encodeTokens(String argument, List<?> elements) {
+        TokenDictionary dictionary = cache.getDictionary();
+        int previousSize = dictionary.getSize();
+        int[] codes = new int[elements.size()];
+        for (int index = 0; index < codes.length; index++) {
+            if (!(elements.get(index) instanceof String token) || token == argument) {
+                return null;
+            }
+            codes[index] = dictionary.encodeToken(token);
+            if (!dictionary.mayReplace(token, codes[index])) {
+                return null;
+            }
+        }
+        return createSequence(codes, previousSize);
+    }
+
+    private TokenSequence createSequence(int[] codes, int previousDictionarySize) {
+        TokenDictionary dictionary = cache.getDictionary();
+        tokenCount += codes.length;
+        newTokenCount += dictionary.getSize() - previousDictionarySize;
+        disabled |= tokenCount > SAMPLE_TOKEN_COUNT && 2 * newTokenCount > tokenCount;
+        cache.chargeBytes((long) Integer.BYTES * codes.length);
+        return new TokenSequence(dictionary, codes);
+    }
+
+    private void putResult(String argument, Object stored) {
+        results.put(cache.retainText(argument), stored);
+        cache.chargeBytes(ENTRY_BYTES);
+        if (argument.length() < BlockCache.MIN_LONG_TEXT_LENGTH) {
+            disabled |= ++shortMissCount > SAMPLE_ARGUMENT_COUNT && shortMissCount > MAX_MISSES_PER_HIT * hitCount;
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package dev.cordon.text;
+
+import java.util.Locale;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pure operations on a real string whose results the jobs of a block share through the {@link BlockCache}. A returned
+ * string may be the same object as an equal one from another call, so callers must not trust {@code ==} on equal strings.
+ */
+public final class SharedCalls {
+    private SharedCalls() {}
+
+    private record LowerCase(Locale locale) {}
+
+    private record Tokenization(String delimiters) {}
+
+    /** Returns what the job function with the hash {@code function} returned for {@code argument}, or null. */
+    public static @Nullable Object findResult(String function, @Nullable String argument) {
+        return argument != null && !argument.isEmpty() && BlockCache.findTable(function) instanceof ResultTable table
+                ? table.findResult(argument)
+                : null;
+    }
+
+    /** Returns {@code realArgument} if there is one, so that a shared result holds no placeholder. */
+    public static @Nullable String selectArgument(@Nullable String realArgument, @Nullable String argument) {
+        return realArgument != null ? realArgument : argument;
+    }
+
+    /** Offers {@code result} to later calls of {@link #findResult}, and returns it. */
+    public static @Nullable Object addResult(@Nullable Object result, String function, @Nullable String argument) {
+        if (argument != null && result != null && BlockCache.findTable(function) instanceof ResultTable table) {
+            table.addResult(argument, result);
+        }
+        return result;
+    }
+
+    public static String toLowerCase(String text, Locale locale) {
+        return text.length() < BlockCache.MIN_LONG_TEXT_LENGTH
+                ? text.toLowerCase(locale)
+                : computeOnce(new LowerCase(locale), text, () -> text.toLowerCase(locale));
+    }
+
+    /** Returns the tokens that a {@code StringTokenizer} gives, or null if they are not shared. */
+    public static @Nullable TokenSequence findTokens(String text, String delimiters) {
+        if (findTable(new Tokenization(delimiters), text) instanceof ResultTable table
+                && table.getTokens(text, SeparatorClass.fromDelimiters(delimiters), false)
+                        instanceof TokenSequence tokens) {
+            tokens.prefetchTokens();
+            return tokens;
+        }
+        return null;
+    }
+
+    /** Returns the result of {@code computation}, which depends only on {@code operation} and {@code text}. */
+    @SuppressWarnings("unchecked")
+    static <T> T computeOnce(Object operation, String text, Supplier<T> computation) {
+        ResultTable table = findTable(operation, text);
+        T result = table == null ? null : (T) table.findResult(text);
+        if (result == null) {
+            result = computation.get();
+            if (table != null) {
+                table.addResult(text, result);
+            }
+        }
+        return result;
+    }
+
+    static @Nullable ResultTable findTable(Object operation, String text) {
+        return text.length() < BlockCache.MIN_LONG_TEXT_LENGTH ? null : BlockCache.findTable(operation);
+    }
+}
