@@ -47,9 +47,11 @@ final class PureFunctions implements Opcodes {
             "java/util/Iterator\\.(hasNext|next)\\(.*",
             "java/util/Arrays\\.asList\\(.*",
             "java/util/StringTokenizer\\.(<init>|hasMoreTokens|nextToken|countTokens)\\(.*"));
+
     private static final Pattern CONSTANT_FIELD = Pattern.compile("java/util/Locale\\.(ROOT|US|ENGLISH)");
     private static final Pattern LIBRARY_TYPE = Pattern.compile("\\[*(L?java/.*|[ZBCSIJFD])");
-    private static final Set<Integer> IMPURE_OPCODES = Set.of(MONITORENTER, MONITOREXIT, IF_ACMPEQ, IF_ACMPNE, JSR, MULTIANEWARRAY);
+    private static final Set<Integer> IMPURE_OPCODES =
+            Set.of(MONITORENTER, MONITOREXIT, IF_ACMPEQ, IF_ACMPNE, JSR, MULTIANEWARRAY);
 
     private final Function<String, @Nullable ClassNode> jobClasses;
     private final ClassNode root;
@@ -93,7 +95,8 @@ final class PureFunctions implements Opcodes {
         }
         try {
             return hasLoop
-                    ? HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(writer.toByteArray()))
+                    ? HexFormat.of()
+                            .formatHex(MessageDigest.getInstance("SHA-256").digest(writer.toByteArray()))
                     : null;
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("The JDK lacks SHA-256", e);
@@ -150,7 +153,9 @@ final class PureFunctions implements Opcodes {
                         .matches();
             case FieldInsnNode field ->
                 field.getOpcode() == GETSTATIC
-                        && CONSTANT_FIELD.matcher(field.owner + "." + field.name).matches();
+                        && CONSTANT_FIELD
+                                .matcher(field.owner + "." + field.name)
+                                .matches();
             case InvokeDynamicInsnNode dynamic ->
                 dynamic.bsm.getOwner().equals("java/lang/invoke/StringConcatFactory")
                         && dynamic.desc.matches("\\(([ZBCSIJFD]|Ljava/lang/String;)*\\).*");

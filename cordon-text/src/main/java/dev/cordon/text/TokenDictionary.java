@@ -23,8 +23,10 @@ final class TokenDictionary {
     /** At index {@code 3 * length + word}: the bytes of that word which belong to a token of that length. */
     private static final long[] WORD_MASKS = new long[(MAX_PACKED_LENGTH + 1) * WORD_COUNT];
     /** Random, so that no input can be written to collide. */
-    private static final long[] MULTIPLIERS =
-            ThreadLocalRandom.current().longs(WORD_COUNT).map(value -> value | 1).toArray();
+    private static final long[] MULTIPLIERS = ThreadLocalRandom.current()
+            .longs(WORD_COUNT)
+            .map(value -> value | 1)
+            .toArray();
 
     static {
         for (int index = 0; index < WORD_MASKS.length; index++) {

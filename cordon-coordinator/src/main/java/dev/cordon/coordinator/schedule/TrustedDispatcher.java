@@ -156,7 +156,7 @@ final class TrustedDispatcher {
                                     job.offloaded
                                             ? job.scan.getLocalAbsentSlices(session.workerId)
                                             : job.scan.getLocalSlices(session.workerId)),
-                            taskNanos);
+                            new TaskSize(taskNanos, taskNanos));
                 }
             }
         }
@@ -204,7 +204,10 @@ final class TrustedDispatcher {
         untrusted.remove(task);
         OffloadTask.Part verified = sampler.choosePart(result.reference().getUntrustedWorkerId(), parts);
         MapTaskBuilder builder = new MapTaskBuilder(session, task.scan, task.slice);
-        for (OffloadTask.Part part : parts) {
+        // The compared job runs first, so that the worker can compare the next one if it fails earlier.
+        for (OffloadTask.Part part : parts.stream()
+                .sorted(Comparator.comparing(candidate -> candidate != verified))
+                .toList()) {
             part.close();
             builder.addJob(part.job, part.resultIndex, part == verified);
         }
@@ -212,6 +215,8 @@ final class TrustedDispatcher {
     }
 
     private boolean sendMap(WorkerSession session, long nowNanos, double taskNanos, PlacementPolicy.Decision decision) {
+        TaskSize size = new TaskSize(taskNanos, MAX_TASK_NANOS);
+        TaskSize takeBackSize = new TaskSize(TAKE_BACK_TASK_NANOS, TAKE_BACK_TASK_NANOS);
         String workerId = session.workerId;
         List<ScheduledJob> order = jobs.getOrder();
         Predicate<ScheduledJob> runnable = job -> job.isRunnable(nowNanos);
@@ -219,26 +224,26 @@ final class TrustedDispatcher {
                 job -> !job.offloaded || (job.costs.needsTrustedProbe() && !PlacementPolicy.isForced(job)));
         ToIntFunction<ScheduledJob> local = job -> job.ledger.findPending(job.scan.getLocalSlices(workerId));
         ToIntFunction<ScheduledJob> anywhere = job -> job.ledger.findPending(job.scan.getAllSlices());
-        if (sendWhole(session, order, runnable, job -> job.ledger.findPendingTrustedOnly(), taskNanos)
-                || sendWhole(session, order, placedHere, local, taskNanos)
+        if (sendWhole(session, order, runnable, job -> job.ledger.findPendingTrustedOnly(), size)
+                || sendWhole(session, order, placedHere, local, size)
                 || sendWhole(
                         session,
                         order,
                         runnable,
                         job -> job.ledger.findPending(job.scan.getLocalAbsentSlices(workerId)),
-                        taskNanos)
-                || sendWhole(session, decision.takeBackOrder(), runnable, local, TAKE_BACK_TASK_NANOS)) {
+                        size)
+                || sendWhole(session, decision.takeBackOrder(), runnable, local, takeBackSize)) {
             return true;
         }
         return session.hasIdleThread()
-                && (sendWhole(session, order, placedHere, anywhere, taskNanos)
+                && (sendWhole(session, order, placedHere, anywhere, size)
                         || sendWhole(
                                 session,
                                 order,
                                 runnable,
                                 job -> job.ledger.findPending(job.scan.getAbsentSlices()),
-                                taskNanos)
-                        || sendWhole(session, decision.takeBackOrder(), runnable, anywhere, TAKE_BACK_TASK_NANOS)
+                                size)
+                        || sendWhole(session, decision.takeBackOrder(), runnable, anywhere, takeBackSize)
                         || takeOver(session, nowNanos));
     }
 
@@ -248,7 +253,7 @@ final class TrustedDispatcher {
             List<ScheduledJob> candidates,
             Predicate<ScheduledJob> eligible,
             ToIntFunction<ScheduledJob> findSlice,
-            double taskNanos) {
+            TaskSize size) {
         MapTaskBuilder builder = null;
         boolean trustedOnly = false;
         for (ScheduledJob job : candidates) {
@@ -270,7 +275,8 @@ final class TrustedDispatcher {
                 continue;
             }
             job.ledger.take(builder.slice);
-            if (builder.addWholeJob(job) >= taskNanos) {
+            size.addJob(builder.addWholeJob(job));
+            if (size.isFull()) {
                 break;
             }
         }
@@ -290,11 +296,13 @@ final class TrustedDispatcher {
         for (OffloadTask task :
                 overdue ? List.of(oldest) : untrusted.getRunningTasks().reversed()) {
             MapTaskBuilder builder = new MapTaskBuilder(session, task.scan, task.slice);
+            TaskSize size = new TaskSize(MIN_TASK_NANOS, MIN_TASK_NANOS);
             for (OffloadTask.Part part : task.parts.reversed()) {
                 if (part.isOpen() && (overdue || !PlacementPolicy.isForced(part.job))) {
                     part.close();
                     part.job.addSpeculativeAttempts(1);
-                    if (builder.addWholeJob(part.job) >= MIN_TASK_NANOS) {
+                    size.addJob(builder.addWholeJob(part.job));
+                    if (size.isFull()) {
                         break;
                     }
                 }
@@ -320,7 +328,6 @@ final class TrustedDispatcher {
         private final int slice;
         private final MapTask.Builder message = MapTask.newBuilder();
         private final List<Task.Assignment> assignments = new ArrayList<>();
-        private double cpuNanos;
 
         MapTaskBuilder(WorkerSession session, Scan scan, int slice) {
             this.session = session;
@@ -328,14 +335,13 @@ final class TrustedDispatcher {
             this.slice = slice;
         }
 
-        /** Returns the task's estimated CPU time so far. */
+        /** Returns the job's estimated CPU time. */
         double addWholeJob(ScheduledJob job) {
             double jobNanos = job.costs.getTrustedNanos(scan.getSlice(slice).length());
             job.costs.recordDispatch(false);
             jobs.addService(job, jobNanos);
             addJob(job, 0, false);
-            cpuNanos += jobNanos;
-            return cpuNanos;
+            return jobNanos;
         }
 
         void addJob(ScheduledJob job, int resultIndex, boolean verify) {

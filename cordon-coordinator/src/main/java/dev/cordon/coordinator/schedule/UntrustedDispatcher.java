@@ -379,20 +379,20 @@ final class UntrustedDispatcher {
 
     private final class TaskBuilder {
         private final int group;
-        private final double taskNanos;
+        private final TaskSize size;
         private final long nowNanos;
         private @Nullable OffloadTask task;
 
         TaskBuilder(int group, double taskNanos, long nowNanos) {
             this.group = group;
-            this.taskNanos = taskNanos;
+            size = new TaskSize(taskNanos, MAX_TASK_NANOS);
             this.nowNanos = nowNanos;
         }
 
         /** The first job chooses the block, and later ones join if they still need it. */
         void addJobs(Predicate<ScheduledJob> filter, double maxBytes) {
             for (ScheduledJob job : jobs.getOrder()) {
-                if (task != null && (task.cpuNanos >= taskNanos || task.linkBytes >= maxBytes)) {
+                if (task != null && (size.isFull() || task.linkBytes >= maxBytes)) {
                     return;
                 }
                 if (!isEligible(job, nowNanos) || !filter.test(job)) {
@@ -413,7 +413,9 @@ final class UntrustedDispatcher {
             job.ledger.take(target.slice);
             job.costs.recordDispatch(true);
             target.addPart(job, expectedBytes);
-            jobs.addService(job, job.costs.getUntrustedNanos(target.getLength()));
+            double jobNanos = job.costs.getUntrustedNanos(target.getLength());
+            size.addJob(jobNanos);
+            jobs.addService(job, jobNanos);
             if (!job.offloaded && expectedBytes > 0) {
                 nextProbeNanos =
                         nowNanos + (long) (expectedBytes / linkRate.getBytesPerSecond() / PROBE_LINK_SHARE * 1e9);

@@ -299,7 +299,9 @@ final class SimulatedWorker {
         boolean offloaded = task.hasUntrustedResult();
         String untrustedWorkerId = task.getUntrustedResult().getUntrustedWorkerId();
         boolean wrong = offloaded && simulation.pool.returnsWrongResults(untrustedWorkerId);
+        boolean isVerificationDue = false;
         for (JobSlice slice : task.getJobsList()) {
+            isVerificationDue |= slice.getVerify();
             JobModel model = simulation.getModel(slice.getJobId());
             Store store = stores.get(slice.getJobId());
             HeldPartial held = findHeldPartial(task, slice);
@@ -325,7 +327,8 @@ final class SimulatedWorker {
                     rejectingJobIds.add(slice.getJobId());
                 }
                 outcome.setFailure(createFailure(FailureKind.FAILURE_KIND_RESULT_UNUSABLE));
-            } else if (wrong && slice.getVerify()) {
+            } else if (wrong && isVerificationDue) {
+                isVerificationDue = false;
                 outcome.setFailure(createFailure(FailureKind.FAILURE_KIND_MISMATCH));
             } else if (model.kind() == JobModel.Kind.REJECTS_COMBINER
                     && plans.get(slice.getJobId()).getReducerDecomposed()

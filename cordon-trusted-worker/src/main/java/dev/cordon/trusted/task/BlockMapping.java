@@ -30,6 +30,8 @@ final class BlockMapping extends Task {
     private final List<SliceWriter> writers;
     private @Nullable UntrustedTaskResult untrustedResult;
     private long verificationCpuNanos;
+    /** Stays set for the next job when the chosen one fails before its comparison. */
+    private boolean isVerificationDue;
 
     /** The block of a running task, and its bytes, which are rebuilt only for an unmodified mapper. */
     private record OpenBlock(OriginalView view, Supplier<byte[]> bytes) {}
@@ -68,6 +70,7 @@ final class BlockMapping extends Task {
         OpenBlock block = new OpenBlock(view, Suppliers.memoize(view::readBytes));
         long sharedNanos = (readThreadCpuNanos() - startNanos) / writers.size();
         for (SliceWriter writer : writers) {
+            isVerificationDue |= writer.getSlice().getVerify();
             try {
                 if (writer.begin()) {
                     runSlice(writer, block, sharedNanos);
@@ -136,7 +139,7 @@ final class BlockMapping extends Task {
             BlockMapper mapper = runtime.acquireMapper();
             summary = mapper.completeSanitized(block.view(), location, result.getResidue(), batch);
             runtime.releaseMapper(mapper);
-            if (writer.getSlice().getVerify()) {
+            if (isVerificationDue) {
                 long startNanos = readThreadCpuNanos();
                 Shuffle.Partial claimed = held != null ? held.reproducePartial(block.view()) : partial;
                 verifySlice(job, block, location, sliceIndex, claimed, summary);
@@ -175,6 +178,7 @@ final class BlockMapping extends Task {
         EmissionBatch expected = new EmissionBatch();
         MapSummary expectedSummary =
                 job.mapUnmodified(block.bytes().get(), block.view()::getColumnNames, location, expected);
+        isVerificationDue = false;
         if (partial == null
                 || !expectedSummary.counters().hasSameValues(summary.counters())
                 || !job.getRuntime().getShuffle().matches(sliceIndex, partial, BATCH.get(), expected)) {

@@ -1,0 +1,28 @@
+package dev.cordon.coordinator.schedule;
+
+/**
+ * Decides when a map task has enough jobs. The first job that decodes or tokenizes a column pays for the others, and
+ * another task on the block would pay again. So a task grows until its most expensive job is a small part of it.
+ */
+final class TaskSize {
+    private static final double MIN_MULTIPLE_OF_LARGEST_JOB = 12;
+
+    private final double targetNanos;
+    private final double maxNanos;
+    private double totalNanos;
+    private double largestJobNanos;
+
+    TaskSize(double targetNanos, double maxNanos) {
+        this.targetNanos = targetNanos;
+        this.maxNanos = maxNanos;
+    }
+
+    void addJob(double jobNanos) {
+        totalNanos += jobNanos;
+        largestJobNanos = Math.max(largestJobNanos, jobNanos);
+    }
+
+    boolean isFull() {
+        return totalNanos >= Math.max(targetNanos, Math.min(maxNanos, MIN_MULTIPLE_OF_LARGEST_JOB * largestJobNanos));
+    }
+}
