@@ -26,6 +26,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>${cordon.forkCount}</forkCount>
+          <!-- PowerLossTest observes syncs through an agent. -->
+          <argLine>${argLine} -Djdk.attach.allowAttachSelf=true -XX:+EnableDynamicAgentLoading</argLine>
         </configuration>
       </plugin>
       <!-- Published jobs for the tests, kept off the class path as a user's jar is. -->

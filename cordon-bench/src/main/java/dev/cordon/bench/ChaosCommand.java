@@ -8,11 +8,11 @@ import dev.cordon.bench.chaos.Event;
 import dev.cordon.bench.chaos.Fault;
 import dev.cordon.bench.chaos.History;
 import dev.cordon.bench.chaos.HistoryChecker;
-import dev.cordon.protocol.job.Placement;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -42,7 +42,7 @@ final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--nights", description = "The number of nights.")
     private int nightCount = 1;
 
-    @Option(names = "--faults", description = "The number of faults in each night.")
+    @Option(names = "--faults", description = "The number of faults in each night, besides four full disks.")
     private int faultCount = 35;
 
     @Option(names = "--rows", description = "The number of rows.")
@@ -50,9 +50,6 @@ final class ChaosCommand implements Callable<Integer> {
 
     @Option(names = "--jobs", description = "How many of the night's 180 jobs are used.")
     private int runCount = 60;
-
-    @Option(names = "--costs", description = "Instead times a batch without a fault, and with each of three kills.")
-    private boolean measuresCosts;
 
     private int violationCount;
 
@@ -62,11 +59,7 @@ final class ChaosCommand implements Callable<Integer> {
         try (ChaosCluster cluster =
                 new ChaosCluster(root, ChaosData.generate(root.resolve("data"), seed, rowCount, runCount))) {
             cluster.start();
-            if (measuresCosts) {
-                measureCosts(cluster);
-            } else {
-                runNights(cluster);
-            }
+            runNights(cluster);
         }
         command.commandLine().getOut().printf("%d violations%n", violationCount);
         return violationCount == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
@@ -77,33 +70,14 @@ final class ChaosCommand implements Callable<Integer> {
             History history = new History();
             long startNanos = System.nanoTime();
             try {
-                cluster.runNight(nightSeed, Fault.drawSchedule(nightSeed, faultCount), history);
+                List<Fault> faults = new ArrayList<>(Fault.drawSchedule(nightSeed, faultCount));
+                faults.addAll(Fault.drawFullDisks(nightSeed));
+                cluster.runNight(nightSeed, faults, history);
             } finally {
                 history.writeEvents(directory.resolve("night-" + nightSeed + ".jsonl"));
             }
             checkHistory("Night " + nightSeed, (System.nanoTime() - startNanos) / 1e9, history.getEvents());
         }
-    }
-
-    /** Restarted nodes are cold, so a batch without a fault precedes each kill. */
-    private void measureCosts(ChaosCluster cluster) throws IOException, InterruptedException {
-        runBatch("Warm-up", history -> cluster.runBatch(Placement.PLACEMENT_UNTRUSTED, history));
-        runBatch("Trusted only", history -> cluster.runBatch(Placement.PLACEMENT_TRUSTED, history));
-        for (Fault.Target target :
-                List.of(Fault.Target.GATEWAY, Fault.Target.COORDINATOR_LEADER, Fault.Target.UNTRUSTED_POOL)) {
-            runBatch("No fault", history -> cluster.runBatch(Placement.PLACEMENT_UNTRUSTED, history));
-            runBatch("Kill of " + target, history -> cluster.runOffloadedBatch(target, history));
-        }
-    }
-
-    private interface TimedBatch {
-        double measureSeconds(History history) throws IOException, InterruptedException;
-    }
-
-    private void runBatch(String name, TimedBatch batch) throws IOException, InterruptedException {
-        History history = new History();
-        double seconds = batch.measureSeconds(history);
-        checkHistory(name, seconds, history.getEvents());
     }
 
     private void checkHistory(String name, double seconds, List<Event> events) {
@@ -115,7 +89,7 @@ final class ChaosCommand implements Callable<Integer> {
         List<Event.Read> reads = selectEvents(events, Event.Read.class);
         output.printf(
                 "%s: %.1f s, %d faults, %d jobs (%d offloaded), %d ingests (%d failed), %d reads (%d failed),"
-                        + " %d of %d link bytes reported%n",
+                        + " %d of %d link bytes reported (%d delivered)%n",
                 name,
                 seconds,
                 selectEvents(events, Event.FaultInjected.class).size(),
@@ -126,7 +100,8 @@ final class ChaosCommand implements Callable<Integer> {
                 reads.size(),
                 reads.stream().filter(read -> !read.failure().isEmpty()).count(),
                 HistoryChecker.sumReportedBytes(events),
-                selectEvents(events, Event.LinkMetered.class).getFirst().emulatorBytes());
+                selectEvents(events, Event.LinkMetered.class).getFirst().emulatorBytes(),
+                selectEvents(events, Event.LinkMetered.class).getFirst().deliveredBytes());
         for (HistoryChecker.Violation violation : HistoryChecker.findViolations(events)) {
             output.printf("  %s: %s%n", violation.rule(), violation.description());
             violationCount++;

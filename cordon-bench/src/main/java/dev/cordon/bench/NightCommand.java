@@ -2,6 +2,8 @@ package dev.cordon.bench;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.cordon.bench.chaos.Fault;
+import dev.cordon.bench.chaos.KillCosts;
 import dev.cordon.bench.night.Launcher;
 import dev.cordon.bench.night.NightReport;
 import dev.cordon.bench.night.NightResult;
@@ -95,6 +97,17 @@ final class NightCommand implements Callable<Integer> {
             description = "Also writes each run's figures and job reports to FILE.")
     private @Nullable Path jsonFile;
 
+    @Option(
+            names = "--kill",
+            split = ",",
+            paramLabel = "TARGET",
+            description = "Afterwards times a night with and without the kill of each target, such as UNTRUSTED_TENTH,"
+                    + " COORDINATOR_LEADER, ACTIVE_GATEWAY or UNTRUSTED_POOL. The cluster must be local.")
+    private List<Fault.Target> killTargets = List.of();
+
+    @Option(names = "--kill-at", description = "The time of each kill, as a share of the makespan.")
+    private double killShare = 0.4;
+
     @Override
     public Integer call() throws IOException {
         if (residentDigests != null && (runningCluster == null || hasNewRows)) {
@@ -164,6 +177,17 @@ final class NightCommand implements Callable<Integer> {
             }
         }
         report.printComparison(nights);
+        NightResult trustedOnly = nights.stream()
+                .filter(night -> night.placement().equals("trusted"))
+                .findFirst()
+                .orElse(null);
+        for (Fault.Target target : killTargets) {
+            try (KillCosts costs = new KillCosts(
+                    launcher.clusterDirectory(), command.commandLine().getOut())) {
+                nights.addAll(
+                        costs.measureKill(target, killShare, () -> runner.runNight("auto", expected), trustedOnly));
+            }
+        }
         return nights.stream().allMatch(night -> night.wrongFiles().isEmpty()) ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 }

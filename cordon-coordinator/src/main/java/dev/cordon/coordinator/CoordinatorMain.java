@@ -37,7 +37,7 @@ public final class CoordinatorMain {
     public static CoordinatorContext startCoordinator(Transport transport, InstantSource clock, Runnable onFailure)
             throws IOException {
         RaftMember member = new RaftMember(transport);
-        ReplicatedCatalog catalog = new ReplicatedCatalog(member, clock);
+        ReplicatedCatalog catalog = new ReplicatedCatalog(member, transport, clock);
         CoordinatorContext context = new CoordinatorContext(transport, catalog);
         context.addService(member.createStateService());
         context.addService(MembershipEndpoint.createService(transport, member));

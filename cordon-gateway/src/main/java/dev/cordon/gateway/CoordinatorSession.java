@@ -33,18 +33,15 @@ final class CoordinatorSession {
 
     private final GatewayResources resources;
     private final Map<Integer, WorkerGroup> groups;
-    private final long incarnation;
     private final BlockingQueue<GatewayCommand> commands = new LinkedBlockingQueue<>();
     private final ClientCallStreamObserver<GatewayEvent> events;
     private final Map<Long, GroupAttachment> attachmentsByEpoch = new ConcurrentHashMap<>();
     private final Map<Long, Outbound.Code> codeByJob = new HashMap<>();
     private boolean closed;
 
-    CoordinatorSession(
-            GatewayResources resources, Map<Integer, WorkerGroup> groups, long incarnation, Channel channel) {
+    CoordinatorSession(GatewayResources resources, Map<Integer, WorkerGroup> groups, Channel channel) {
         this.resources = resources;
         this.groups = groups;
-        this.incarnation = incarnation;
         this.events = (ClientCallStreamObserver<GatewayEvent>) PoolServiceGrpc.newStub(channel)
                 .openGatewaySession(new StreamReceiver<>(commands::add, _ -> commands.add(END_OF_STREAM)));
     }
@@ -60,7 +57,7 @@ final class CoordinatorSession {
                     nextHeartbeatNanos = System.nanoTime() + HEARTBEAT_INTERVAL.toNanos();
                     sendEvent(GatewayEvent.newBuilder()
                             .setHeartbeat(GatewayHeartbeat.newBuilder()
-                                    .setIncarnation(incarnation)
+                                    .setIncarnation(resources.meter().getIncarnation())
                                     .setUsage(resources.meter().getUsage())));
                 }
                 GatewayCommand command = commands.poll(nextHeartbeatNanos - System.nanoTime(), TimeUnit.NANOSECONDS);

@@ -10,7 +10,6 @@ import dev.cordon.protocol.transport.GuardedService;
 import dev.cordon.protocol.transport.Transport;
 import io.grpc.Channel;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +28,6 @@ public final class Gateway implements AutoCloseable {
 
     private final GatewayResources resources;
     private final Map<Integer, WorkerGroup> groups;
-    private final long incarnation = new SecureRandom().nextLong();
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().daemon().name("gateway-", 0).factory());
 
@@ -67,7 +65,7 @@ public final class Gateway implements AutoCloseable {
         CoordinatorCaller coordinator = resources.transport().getCoordinator();
         Channel channel = coordinator.getLeaderChannel();
         try {
-            new CoordinatorSession(resources, groups, incarnation, channel).run();
+            new CoordinatorSession(resources, groups, channel).run();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } catch (RuntimeException | Error e) {

@@ -3,7 +3,6 @@ package dev.cordon.gateway;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.Objects.requireNonNull;
 
 import dev.cordon.protocol.pool.LinkBytes;
 import dev.cordon.protocol.pool.LinkUsage;
@@ -20,12 +19,12 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * Counts the bytes on a gateway's link sockets, below TLS. Uploads have sockets of their own. On the other sockets,
@@ -38,12 +37,17 @@ final class LinkMeter {
     /** The largest payload of both an HTTP/2 frame and a TLS record. */
     private static final int FRAME_PAYLOAD_BYTES = 16 * 1024;
 
-    private static final int MAX_REMEMBERED_JOBS = 10_000;
+    /** Job IDs are consecutive, and a job's slot is its ID modulo this count. */
+    private static final int JOB_SLOT_COUNT = 8_192;
 
-    private static final long MAGIC_AND_VERSION = 0x434f_5244_4d45_5401L;
+    private static final long MAGIC_AND_VERSION = 0x434f_5244_4d45_5402L;
     private static final VarHandle LONG = ValueLayout.JAVA_LONG.varHandle();
     private static final long COUNTER_BYTES = 2 * Long.BYTES;
-    private static final long FILE_BYTES = Long.BYTES + 3 * COUNTER_BYTES;
+    private static final long INCARNATION_OFFSET = Long.BYTES;
+    private static final long TOTALS_OFFSET = 2 * Long.BYTES;
+    private static final long JOB_SLOTS_OFFSET = TOTALS_OFFSET + 3 * COUNTER_BYTES;
+    private static final long JOB_SLOT_BYTES = Long.BYTES + COUNTER_BYTES;
+    private static final long FILE_BYTES = JOB_SLOTS_OFFSET + JOB_SLOT_COUNT * JOB_SLOT_BYTES;
 
     /** Two longs: the bytes to the untrusted pool, and those to the trusted pool. */
     private record Counter(MemorySegment memory) {
@@ -60,29 +64,36 @@ final class LinkMeter {
     private final Counter uploadSockets;
     private final Counter otherSockets;
     private final Counter allJobs;
-    private final SequencedMap<Long, Counter> countersByJob = new LinkedHashMap<>(16, 0.75f, true);
+    private final MemorySegment memory;
     private final Set<Long> changedJobIds = new HashSet<>();
 
     /**
      * Continues the totals in {@code link-totals}, which is mapped so that a killed process loses none. It holds a magic
-     * number with the version, and three counters, in native order. They change in place, so there is no checksum.
+     * number with the version, the incarnation, three counters, and an ID and a counter in each job slot, in native
+     * order. They change in place, so there is no checksum.
      */
     LinkMeter(Path nodeDirectory) throws IOException {
         Path file = nodeDirectory.resolve("link-totals");
         try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
             if (channel.size() == 0) {
-                // Allocates the disk block now, since a mapped write cannot report a full disk.
+                // Allocates the disk blocks now, since a mapped write cannot report a full disk.
                 channel.write(ByteBuffer.allocate((int) FILE_BYTES));
             }
-            MemorySegment memory = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES, Arena.ofAuto());
+            memory = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES, Arena.ofAuto());
             long magic = (long) LONG.compareAndExchange(memory, 0L, 0L, MAGIC_AND_VERSION);
             if (magic != 0 && magic != MAGIC_AND_VERSION) {
                 throw new IOException(file + " holds no link totals of this version; delete it to count from zero");
             }
-            uploadSockets = new Counter(memory.asSlice(Long.BYTES, COUNTER_BYTES));
-            otherSockets = new Counter(memory.asSlice(Long.BYTES + COUNTER_BYTES, COUNTER_BYTES));
-            allJobs = new Counter(memory.asSlice(Long.BYTES + 2 * COUNTER_BYTES, COUNTER_BYTES));
+            LONG.compareAndSet(memory, INCARNATION_OFFSET, 0L, new SecureRandom().nextLong());
+            uploadSockets = new Counter(memory.asSlice(TOTALS_OFFSET, COUNTER_BYTES));
+            otherSockets = new Counter(memory.asSlice(TOTALS_OFFSET + COUNTER_BYTES, COUNTER_BYTES));
+            allJobs = new Counter(memory.asSlice(TOTALS_OFFSET + 2 * COUNTER_BYTES, COUNTER_BYTES));
         }
+    }
+
+    /** Identifies this series of totals, which only grow. */
+    long getIncarnation() {
+        return (long) LONG.getVolatile(memory, INCARNATION_OFFSET);
     }
 
     /** The bytes that a message of {@code messageBytes} takes on a socket. */
@@ -117,25 +128,41 @@ final class LinkMeter {
 
     synchronized void chargeJob(long jobId, long bytesToUntrusted, long bytesToTrusted) {
         allJobs.add(bytesToUntrusted, bytesToTrusted);
-        countersByJob
-                .computeIfAbsent(jobId, _ -> new Counter(MemorySegment.ofArray(new long[2])))
-                .add(bytesToUntrusted, bytesToTrusted);
-        changedJobIds.add(jobId);
-        if (countersByJob.size() > MAX_REMEMBERED_JOBS) {
-            changedJobIds.remove(countersByJob.pollFirstEntry().getKey());
+        MemorySegment slot = getJobSlot(jobId);
+        if (getJobId(slot) != jobId) {
+            changedJobIds.remove(getJobId(slot));
+            slot.fill((byte) 0);
+            LONG.setVolatile(slot, 0L, jobId);
         }
+        getJobCounter(slot).add(bytesToUntrusted, bytesToTrusted);
+        changedJobIds.add(jobId);
     }
 
-    /** Makes the next {@link #takeChangedJobs} return every remembered job. */
+    /** Makes the next {@link #takeChangedJobs} return every remembered job, those of earlier processes included. */
     synchronized void markAllJobsChanged() {
-        changedJobIds.addAll(countersByJob.keySet());
+        LongStream.range(0, JOB_SLOT_COUNT)
+                .map(index -> getJobId(getJobSlot(index)))
+                .filter(jobId -> jobId != 0)
+                .forEach(changedJobIds::add);
+    }
+
+    private MemorySegment getJobSlot(long jobId) {
+        return memory.asSlice(JOB_SLOTS_OFFSET + Math.floorMod(jobId, JOB_SLOT_COUNT) * JOB_SLOT_BYTES, JOB_SLOT_BYTES);
+    }
+
+    private static long getJobId(MemorySegment slot) {
+        return (long) LONG.getVolatile(slot, 0L);
+    }
+
+    private static Counter getJobCounter(MemorySegment slot) {
+        return new Counter(slot.asSlice(Long.BYTES));
     }
 
     /** Returns the totals of the jobs that were charged since the last call. */
     synchronized Map<Long, LinkBytes> takeChangedJobs() {
         Map<Long, LinkBytes> totals = new HashMap<>();
         for (long jobId : changedJobIds) {
-            totals.put(jobId, requireNonNull(countersByJob.get(jobId)).get());
+            totals.put(jobId, getJobCounter(getJobSlot(jobId)).get());
         }
         changedJobIds.clear();
         return totals;

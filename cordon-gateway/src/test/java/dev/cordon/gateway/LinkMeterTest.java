@@ -11,7 +11,9 @@ import org.junit.jupiter.api.io.TempDir;
 class LinkMeterTest {
     @Test
     void keepsItsTotalsWithoutBeingClosed(@TempDir Path directory) throws IOException {
-        new LinkMeter(directory).chargeJob(1, 10, 200);
+        LinkMeter killed = new LinkMeter(directory);
+        killed.chargeJob(1, 10, 200);
+        killed.chargeJob(2, 0, 0);
         LinkMeter restarted = new LinkMeter(directory);
         restarted.chargeJob(1, 1, 2);
         assertThat(restarted.getUsage().getJobs())
@@ -19,5 +21,10 @@ class LinkMeterTest {
                         .setToUntrusted(11)
                         .setToTrusted(202)
                         .build());
+        assertThat(restarted.getIncarnation()).isEqualTo(killed.getIncarnation());
+        restarted.markAllJobsChanged();
+        assertThat(restarted.takeChangedJobs())
+                .containsOnlyKeys(1L, 2L)
+                .containsEntry(1L, restarted.getUsage().getJobs());
     }
 }

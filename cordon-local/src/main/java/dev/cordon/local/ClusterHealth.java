@@ -1,5 +1,7 @@
 package dev.cordon.local;
 
+import dev.cordon.protocol.blob.BlobServiceGrpc;
+import dev.cordon.protocol.blob.GetWorkerStatusRequest;
 import dev.cordon.protocol.catalog.CatalogServiceGrpc;
 import dev.cordon.protocol.catalog.CoordinatorState;
 import dev.cordon.protocol.catalog.CoordinatorStateServiceGrpc;
@@ -22,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,13 +59,12 @@ public record ClusterHealth(
         if (leaderId == null) {
             return new ClusterHealth(states, Map.of(), null, null);
         }
-        Map<String, WorkerStatus> workers = new LinkedHashMap<>();
         Channel leader = transport.getChannel(leaderId);
-        tryCall(() -> CatalogServiceGrpc.newBlockingStub(leader)
+        Map<String, WorkerStatus> workers = tryCall(() -> CatalogServiceGrpc.newBlockingStub(leader)
                         .withDeadlineAfter(PROBE_TIMEOUT)
                         .listWorkers(ListWorkersRequest.getDefaultInstance()))
-                .ifPresent(
-                        answer -> answer.getWorkersList().forEach(worker -> workers.put(worker.getWorkerId(), worker)));
+                .map(answer -> confirmWorkers(transport, answer.getWorkersList()))
+                .orElse(Map.of());
         workers.forEach((id, worker) -> states.put(id, worker.getState()));
         Optional<PoolStatus> pool = tryCall(() -> PoolServiceGrpc.newBlockingStub(leader)
                 .withDeadlineAfter(PROBE_TIMEOUT)
@@ -96,12 +98,29 @@ public record ClusterHealth(
                 .build();
     }
 
-    /** As {@link #getState(String)}, but a trusted worker's report counts only when {@code processId} sent it. */
-    public NodeState getState(String nodeId, long processId) {
-        WorkerStatus worker = trustedWorkers.get(nodeId);
-        return worker != null && worker.getProcessId() != processId
-                ? NodeState.NODE_STATE_RECOVERING
-                : getState(nodeId);
+    /** Asks the workers themselves, since the leader repeats a stopped worker's last state for some seconds. */
+    private static Map<String, WorkerStatus> confirmWorkers(Transport transport, List<WorkerStatus> reported) {
+        List<CompletableFuture<WorkerStatus>> answers = reported.stream()
+                .map(worker -> CompletableFuture.supplyAsync(
+                        () -> confirmWorker(transport, worker), Thread::startVirtualThread))
+                .toList();
+        Map<String, WorkerStatus> workers = new LinkedHashMap<>();
+        answers.stream().map(CompletableFuture::join).forEach(worker -> workers.put(worker.getWorkerId(), worker));
+        return workers;
+    }
+
+    private static WorkerStatus confirmWorker(Transport transport, WorkerStatus reported) {
+        if (reported.getState() == NodeState.NODE_STATE_DOWN) {
+            return reported;
+        }
+        WorkerStatus own = tryCall(() -> BlobServiceGrpc.newBlockingStub(transport.getChannel(reported.getWorkerId()))
+                        .withDeadlineAfter(PROBE_TIMEOUT)
+                        .getWorkerStatus(GetWorkerStatusRequest.getDefaultInstance()))
+                .orElse(WorkerStatus.getDefaultInstance());
+        return reported.toBuilder()
+                .setState(own.getState())
+                .setMissingBlockCount(own.getMissingBlockCount())
+                .build();
     }
 
     private static <T> Optional<T> tryCall(Supplier<T> call) {

@@ -177,8 +177,7 @@ public final class LocalCluster {
             Long processId = files.findProcess().map(ProcessHandle::pid).orElse(null);
             boolean isUp = processId != null
                     && files.isReady()
-                    && (!canObserve(member, pool)
-                            || health.getState(member.id(), processId) == NodeState.NODE_STATE_UP);
+                    && (!canObserve(member, pool) || health.getState(member.id()) == NodeState.NODE_STATE_UP);
             State state = processId == null ? State.DOWN : isUp ? State.UP : State.RECOVERING;
             nodes.add(new ClusterStatus.Node(member, processId, files.directory(), state));
         }

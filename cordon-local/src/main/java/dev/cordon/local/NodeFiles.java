@@ -7,6 +7,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.Optional;
 
 /** What the files of a local node, or of the link emulator, say about its process. */
@@ -17,6 +19,19 @@ record NodeFiles(String id, Path directory, Path processIdFile) {
 
     void writeProcessId(long processId) throws IOException {
         Files.writeString(processIdFile, Long.toString(processId));
+    }
+
+    /** A process that a signal kills logs nothing itself. Its status is then 128 plus the signal's number. */
+    void recordExit(Process process) {
+        try {
+            Files.writeString(
+                    processIdFile.resolveSibling(id + ".exits"),
+                    Instant.now() + " process " + process.pid() + " exited with status " + process.exitValue() + "\n",
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.APPEND);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** A process counts only when its last argument is this directory, since IDs are reused and zombies have none. */

@@ -111,6 +111,7 @@ final class NodeLauncher {
         Files.deleteIfExists(directory.resolve(NodeProcess.READY_FILE));
         Process process = builder.start();
         files.writeProcessId(process.pid());
+        var unused = process.onExit().thenAccept(files::recordExit);
         return process;
     }
 }

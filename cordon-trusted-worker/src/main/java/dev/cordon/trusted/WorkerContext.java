@@ -21,6 +21,7 @@ public final class WorkerContext implements AutoCloseable {
     private final StorageClient storage;
     private final List<GuardedService> services = new ArrayList<>();
     private final List<Runnable> startActions = new ArrayList<>();
+    private final List<Runnable> recoveryActions = new ArrayList<>();
     private final List<Runnable> stopActions = new ArrayList<>();
     private final List<PurgeAction> purgeActions = new ArrayList<>();
     private volatile @Nullable BlockDecoder decoder;
@@ -60,6 +61,15 @@ public final class WorkerContext implements AutoCloseable {
     /** Runs {@code action} once the server listens. It must not wait for a coordinator. */
     public void addStartAction(Runnable action) {
         startActions.add(action);
+    }
+
+    /** Runs {@code action} once, when the worker has reconciled its disk with the catalog. */
+    public void addRecoveryAction(Runnable action) {
+        recoveryActions.add(action);
+    }
+
+    public void runRecoveryActions() {
+        recoveryActions.forEach(Runnable::run);
     }
 
     /** Runs {@code action} when an embedded worker is closed. A worker process is killed instead. */

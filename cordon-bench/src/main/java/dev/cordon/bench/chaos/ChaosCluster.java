@@ -1,7 +1,5 @@
 package dev.cordon.bench.chaos;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.cordon.bench.jobs.JobRun;
 import dev.cordon.client.JobClient;
 import dev.cordon.client.driver.JobJar;
@@ -16,7 +14,6 @@ import dev.cordon.local.LocalCluster;
 import dev.cordon.local.link.LinkState;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.Placement;
-import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.pool.LinkBytes;
 import dev.cordon.protocol.pool.LinkUsage;
@@ -41,10 +38,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** A local cluster that holds the data, and runs one night after another. */
 public final class ChaosCluster implements AutoCloseable {
+    public static final String WORKER_HEAP = "768m";
+
     private static final int WORKERS_PER_POOL = 3;
     private static final int JOB_CLIENT_COUNT = 8;
     private static final long LINK_BITS_PER_SECOND = 58_000_000;
@@ -56,7 +54,7 @@ public final class ChaosCluster implements AutoCloseable {
     private static final Duration METERING_DELAY = Duration.ofSeconds(1);
     /** Nodes restart every few seconds, so optimizing compilation would cost more than it saves. */
     private static final LaunchOptions LAUNCH_OPTIONS =
-            new LaunchOptions("768m", "", List.of("-XX:TieredStopAtLevel=1"));
+            new LaunchOptions(WORKER_HEAP, "", List.of("-XX:TieredStopAtLevel=1"));
 
     private final LocalCluster cluster;
     private final ChaosData data;
@@ -91,7 +89,12 @@ public final class ChaosCluster implements AutoCloseable {
                 data.dataset().getFacilitiesDirectory(),
                 data.dataset().getFacilitiesPolicy(),
                 RecordingClient.FACILITIES_PATH);
-        waitForRecovery();
+        injector.waitForRecovery();
+    }
+
+    /** Applies to workers that start from now on. A worker spills at a fixed share of its heap. */
+    public void setWorkerHeap(String workerHeap) throws IOException {
+        cluster.setLaunchOptions(new LaunchOptions(workerHeap, "", LAUNCH_OPTIONS.javaOptions()));
     }
 
     /** Runs jobs, ingests and reads until the last of {@code faults} is undone, and then reads everything again. */
@@ -151,20 +154,10 @@ public final class ChaosCluster implements AutoCloseable {
         night.finish();
     }
 
-    /** Submits every run at once, and returns the seconds until the last has ended. */
-    public double runBatch(Placement placement, History history) throws IOException, InterruptedException {
-        return runBatch(placement, null, history);
-    }
-
-    /** As {@link #runBatch}. Once a quarter of the runs is mapped, {@code target} is killed for the rest of the batch. */
-    public double runOffloadedBatch(Fault.Target target, History history) throws IOException, InterruptedException {
-        return runBatch(Placement.PLACEMENT_UNTRUSTED, target, history);
-    }
-
-    private double runBatch(Placement placement, Fault.@Nullable Target target, History history)
-            throws IOException, InterruptedException {
+    /** Submits every run at once. When a quarter is mapped, {@code target} is killed for the rest of the batch. */
+    public void runOffloadedBatch(Fault.Target target, History history) throws IOException, InterruptedException {
         Night night = new Night(history);
-        ClusterRunner runner = night.createRunner(placement, false);
+        ClusterRunner runner = night.createRunner(Placement.PLACEMENT_UNTRUSTED, false);
         List<Callable<Boolean>> tasks = new ArrayList<>();
         for (JobRun run : data.runs()) {
             tasks.add(() -> {
@@ -172,19 +165,14 @@ public final class ChaosCluster implements AutoCloseable {
                 return true;
             });
         }
-        if (target != null) {
-            tasks.add(() -> {
-                night.waitForMapProgress(data.runs().size() / 4.0);
-                injector.killTarget(target, history);
-                return true;
-            });
-        }
-        long startMillis = history.getMillis();
+        tasks.add(() -> {
+            night.waitForMapProgress(data.runs().size() / 4.0);
+            injector.killTarget(target, history);
+            return true;
+        });
         runConcurrently(tasks);
-        double seconds = (history.getMillis() - startMillis) / 1e3;
         cluster.start();
         night.finish();
-        return seconds;
     }
 
     @Override
@@ -252,7 +240,7 @@ public final class ChaosCluster implements AutoCloseable {
         }
 
         void finish() throws IOException, InterruptedException {
-            waitForRecovery();
+            injector.waitForRecovery();
             allPaths.forEach(path -> client.readDirectory(path, true));
             for (String nodeId : injector.listNodes(Role.UNTRUSTED_WORKER)) {
                 history.addEvent(CanarySearch.inspectNode(nodeId, cluster.getNodeDirectory(nodeId), false));
@@ -260,6 +248,7 @@ public final class ChaosCluster implements AutoCloseable {
             Event.LinkMetered usage = readLinkUsage();
             history.addEvent(new Event.LinkMetered(
                     usage.emulatorBytes() - usageBefore.emulatorBytes(),
+                    usage.deliveredBytes() - usageBefore.deliveredBytes(),
                     usage.jobBytes() - usageBefore.jobBytes(),
                     usage.uploadBytes() - usageBefore.uploadBytes(),
                     usage.controlBytes() - usageBefore.controlBytes()));
@@ -317,20 +306,11 @@ public final class ChaosCluster implements AutoCloseable {
         }
     }
 
-    private PoolStatus waitForRecovery() throws IOException, InterruptedException {
-        List<String> nodeIds =
-                cluster.getConfig().members().stream().map(Member::id).toList();
-        return requireNonNull(injector.waitUntil(
-                        "every node and upload",
-                        health -> injector.areRecovered(health, nodeIds)
-                                && requireNonNull(health.poolStatus()).getBlocksPendingUpload() == 0)
-                .poolStatus());
-    }
-
     private Event.LinkMetered readLinkUsage() throws IOException, InterruptedException {
         Thread.sleep(METERING_DELAY);
-        PoolStatus status = waitForRecovery();
+        PoolStatus status = injector.waitForRecovery();
         return new Event.LinkMetered(
+                cluster.getLink().getTrustedEndByteCount(),
                 cluster.getLink().getByteCount(LinkState.Direction.TO_UNTRUSTED)
                         + cluster.getLink().getByteCount(LinkState.Direction.TO_TRUSTED),
                 sumBytes(status, LinkUsage::getJobs),

@@ -47,6 +47,12 @@ public sealed interface Event {
     record JobMetered(long jobId, long untrustedRowCount, long bytesToUntrusted, long bytesToTrusted)
             implements Event {}
 
-    /** The night's bytes in both directions, as the emulator and the gateways counted them. */
-    record LinkMetered(long emulatorBytes, long jobBytes, long uploadBytes, long controlBytes) implements Event {}
+    /**
+     * The night's bytes in both directions, as the emulator and the gateways counted them.
+     *
+     * @param emulatorBytes at the link's trusted end
+     * @param deliveredBytes without those that the link lost
+     */
+    record LinkMetered(long emulatorBytes, long deliveredBytes, long jobBytes, long uploadBytes, long controlBytes)
+            implements Event {}
 }

@@ -3,6 +3,7 @@ package dev.cordon.bench.chaos;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * One scheduled fault. Faults of one {@link Domain} follow each other, and the domains fail concurrently.
@@ -25,7 +26,7 @@ public record Fault(Target target, Action action, int nodeIndex, long delayMilli
         LINK
     }
 
-    /** The nodes that fail together. */
+    /** The nodes that fail together. A schedule draws them by weight. */
     public enum Target {
         COORDINATOR(Domain.COORDINATORS, 2),
         COORDINATOR_LEADER(Domain.COORDINATORS, 4),
@@ -33,8 +34,11 @@ public record Fault(Target target, Action action, int nodeIndex, long delayMilli
         TRUSTED_WORKER(Domain.TRUSTED_WORKERS, 7),
         ALL_TRUSTED_WORKERS(Domain.TRUSTED_WORKERS, 1),
         GATEWAY(Domain.GATEWAYS, 5),
+        /** The one that carries the untrusted pool. */
+        ACTIVE_GATEWAY(Domain.GATEWAYS, 0),
         ALL_GATEWAYS(Domain.GATEWAYS, 1),
         UNTRUSTED_WORKER(Domain.UNTRUSTED_WORKERS, 7),
+        UNTRUSTED_TENTH(Domain.UNTRUSTED_WORKERS, 0),
         UNTRUSTED_POOL(Domain.UNTRUSTED_WORKERS, 2),
         LINK(Domain.LINK, 5);
 
@@ -55,8 +59,9 @@ public record Fault(Target target, Action action, int nodeIndex, long delayMilli
             return switch (this) {
                 case COORDINATOR, COORDINATOR_LEADER, TRUSTED_WORKER, UNTRUSTED_WORKER ->
                     List.of(Action.KILL, Action.KILL, Action.PAUSE, Action.PAUSE, Action.OLD_DISK, Action.EMPTY_DISK);
-                case UNTRUSTED_POOL -> List.of(Action.KILL, Action.PAUSE, Action.EMPTY_DISK);
-                case ALL_COORDINATORS, ALL_TRUSTED_WORKERS, GATEWAY, ALL_GATEWAYS -> List.of(Action.KILL, Action.PAUSE);
+                case UNTRUSTED_TENTH, UNTRUSTED_POOL -> List.of(Action.KILL, Action.PAUSE, Action.EMPTY_DISK);
+                case ALL_COORDINATORS, ALL_TRUSTED_WORKERS, GATEWAY, ACTIVE_GATEWAY, ALL_GATEWAYS ->
+                    List.of(Action.KILL, Action.PAUSE);
                 case LINK -> List.of(Action.CUT, Action.CUT_TO_UNTRUSTED, Action.CUT_TO_TRUSTED, Action.KILL);
             };
         }
@@ -68,6 +73,7 @@ public record Fault(Target target, Action action, int nodeIndex, long delayMilli
         PAUSE,
         OLD_DISK,
         EMPTY_DISK,
+        FULL_DISK,
         CUT,
         CUT_TO_UNTRUSTED,
         CUT_TO_TRUSTED;
@@ -75,6 +81,23 @@ public record Fault(Target target, Action action, int nodeIndex, long delayMilli
         boolean losesDisk() {
             return this == OLD_DISK || this == EMPTY_DISK;
         }
+    }
+
+    /** One full disk in each part of the cluster: on the leader, on one or all trusted workers, and on whole pools. */
+    public static List<Fault> drawFullDisks(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        return Stream.of(
+                        Target.COORDINATOR_LEADER,
+                        random.nextBoolean() ? Target.TRUSTED_WORKER : Target.ALL_TRUSTED_WORKERS,
+                        Target.ALL_GATEWAYS,
+                        Target.UNTRUSTED_POOL)
+                .map(target -> new Fault(
+                        target,
+                        Action.FULL_DISK,
+                        random.nextInt(Integer.MAX_VALUE),
+                        random.nextLong(MAX_DELAY_MILLIS),
+                        random.nextLong(MAX_DOWNTIME_MILLIS, MAX_STALL_MILLIS)))
+                .toList();
     }
 
     public static List<Fault> drawSchedule(long seed, int faultCount) {

@@ -10,6 +10,7 @@ import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.catalog.WorkerStatus;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.pool.PoolStatus;
 import dev.cordon.protocol.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 /** Applies faults to a local cluster, and undoes them. A node's disk is the subdirectories of its directory. */
 final class FaultInjector {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration COORDINATOR_EXIT_DELAY = Duration.ofSeconds(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     private final LocalCluster cluster;
@@ -56,6 +58,7 @@ final class FaultInjector {
         switch (fault.action()) {
             case KILL, OLD_DISK, EMPTY_DISK -> killNodes(nodeIds, fault.action(), history);
             case PAUSE -> sendSignal("-STOP", nodeIds);
+            case FULL_DISK -> limitFileSize("0", nodeIds);
             case CUT -> cluster.getLink().setDown(true);
             case CUT_TO_UNTRUSTED -> cluster.getLink().cutDirection(LinkState.Direction.TO_UNTRUSTED);
             case CUT_TO_TRUSTED -> cluster.getLink().cutDirection(LinkState.Direction.TO_TRUSTED);
@@ -64,6 +67,7 @@ final class FaultInjector {
         switch (fault.action()) {
             case KILL, OLD_DISK, EMPTY_DISK -> startNodes(nodeIds);
             case PAUSE -> sendSignal("-CONT", nodeIds);
+            case FULL_DISK -> freeDisks(nodeIds);
             case CUT, CUT_TO_UNTRUSTED, CUT_TO_TRUSTED -> cluster.getLink().setDown(false);
         }
         Fault.Domain domain = fault.target().getDomain();
@@ -74,21 +78,41 @@ final class FaultInjector {
         history.addEvent(new Event.FaultInjected(history.endInterval(startMillis), fault, nodeIds));
     }
 
-    /** Leaves the nodes down. Of the gateways, it kills the one that carries the untrusted pool. */
+    /** Leaves the nodes down. */
     void killTarget(Fault.Target target, History history) throws IOException, InterruptedException {
         Fault fault = new Fault(target, Fault.Action.KILL, 0, 0, 0);
-        List<String> nodeIds = target == Fault.Target.GATEWAY
-                ? List.of(requireNonNull(waitUntil("a leader", _ -> true).poolStatus())
-                        .getWorkers(0)
-                        .getGatewayId())
-                : selectNodes(fault);
+        List<String> nodeIds = selectNodes(fault);
         long startMillis = history.getMillis();
         killNodes(nodeIds, fault.action(), history);
         history.addEvent(new Event.FaultInjected(history.endInterval(startMillis), fault, nodeIds));
     }
 
+    List<String> selectNodes(Fault.Target target) throws IOException, InterruptedException {
+        return selectNodes(new Fault(target, Fault.Action.KILL, 0, 0, 0));
+    }
+
+    void killProcesses(List<String> nodeIds) throws IOException {
+        for (String nodeId : nodeIds) {
+            getProcess(nodeId).destroyForcibly();
+        }
+        for (String nodeId : nodeIds) {
+            cluster.killNode(nodeId);
+        }
+    }
+
+    /** Waits for every node and every upload. */
+    PoolStatus waitForRecovery() throws IOException, InterruptedException {
+        List<String> nodeIds =
+                cluster.getConfig().members().stream().map(Member::id).toList();
+        return requireNonNull(waitUntil(
+                        "every node and upload",
+                        health -> areRecovered(health, nodeIds)
+                                && requireNonNull(health.poolStatus()).getBlocksPendingUpload() == 0)
+                .poolStatus());
+    }
+
     /** Returns the first health that meets {@code condition} while there is a leader. */
-    ClusterHealth waitUntil(String description, Predicate<ClusterHealth> condition)
+    private ClusterHealth waitUntil(String description, Predicate<ClusterHealth> condition)
             throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
         while (true) {
@@ -104,12 +128,11 @@ final class FaultInjector {
         }
     }
 
-    /** Whether the current process of each node is up, and lacks no block. */
-    boolean areRecovered(ClusterHealth health, List<String> nodeIds) {
+    /** Whether each node is up, and lacks no block. */
+    private boolean areRecovered(ClusterHealth health, List<String> nodeIds) {
         return nodeIds.stream()
-                .allMatch(nodeId -> cluster.findProcess(nodeId)
-                                .filter(process -> health.getState(nodeId, process.pid()) == NodeState.NODE_STATE_UP)
-                                .isPresent()
+                .allMatch(nodeId -> cluster.findProcess(nodeId).isPresent()
+                        && health.getState(nodeId) == NodeState.NODE_STATE_UP
                         && health.trustedWorkers()
                                         .getOrDefault(nodeId, WorkerStatus.getDefaultInstance())
                                         .getMissingBlockCount()
@@ -133,6 +156,11 @@ final class FaultInjector {
                 List.of(String.valueOf(waitUntil("a leader", _ -> true).leaderId()));
             case COORDINATOR, TRUSTED_WORKER, GATEWAY, UNTRUSTED_WORKER ->
                 List.of(nodeIds.get(fault.nodeIndex() % nodeIds.size()));
+            case ACTIVE_GATEWAY ->
+                List.of(requireNonNull(waitUntil("a leader", _ -> true).poolStatus())
+                        .getWorkers(0)
+                        .getGatewayId());
+            case UNTRUSTED_TENTH -> nodeIds.reversed().subList(0, Math.ceilDiv(nodeIds.size(), 10));
             case ALL_COORDINATORS, ALL_TRUSTED_WORKERS, ALL_GATEWAYS, UNTRUSTED_POOL, LINK -> nodeIds;
         };
     }
@@ -144,11 +172,8 @@ final class FaultInjector {
     }
 
     private void killNodes(List<String> nodeIds, Fault.Action action, History history) throws IOException {
+        killProcesses(nodeIds);
         for (String nodeId : nodeIds) {
-            getProcess(nodeId).destroyForcibly();
-        }
-        for (String nodeId : nodeIds) {
-            cluster.killNode(nodeId);
             Path directory = cluster.getNodeDirectory(nodeId);
             if (listNodes(Role.UNTRUSTED_WORKER).contains(nodeId)) {
                 history.addEvent(CanarySearch.inspectNode(nodeId, directory, true));
@@ -163,7 +188,8 @@ final class FaultInjector {
 
     private ProcessHandle getProcess(String nodeId) throws IOException {
         return cluster.findProcess(nodeId)
-                .orElseThrow(() -> new IOException("Node " + nodeId + " exited without an injected fault"));
+                .orElseThrow(() -> new IOException("Node " + nodeId
+                        + " exited without an injected fault; see its log and run/" + nodeId + ".exits"));
     }
 
     private void sendSignal(String signal, List<String> nodeIds) throws IOException, InterruptedException {
@@ -171,8 +197,37 @@ final class FaultInjector {
         for (String nodeId : nodeIds) {
             command.add(Long.toString(getProcess(nodeId).pid()));
         }
+        runCommand(command);
+    }
+
+    /** Under a limit of zero, every write to a file fails. That is harsher than a full disk, which allows overwrites. */
+    private void limitFileSize(String limit, List<String> nodeIds) throws IOException, InterruptedException {
+        for (String nodeId : nodeIds) {
+            runCommand(List.of("prlimit", "--pid=" + getProcess(nodeId).pid(), "--fsize=" + limit + ":"));
+        }
+    }
+
+    /** A coordinator exits when it cannot write its log, and is started again as systemd would. Other nodes stay. */
+    private void freeDisks(List<String> nodeIds) throws IOException, InterruptedException {
+        if (!listNodes(Role.COORDINATOR).containsAll(nodeIds)) {
+            limitFileSize("unlimited", nodeIds);
+            return;
+        }
+        for (String nodeId : nodeIds) {
+            try {
+                limitFileSize("unlimited", List.of(nodeId));
+                Thread.sleep(COORDINATOR_EXIT_DELAY);
+                getProcess(nodeId);
+            } catch (IOException exited) {
+                cluster.killNode(nodeId);
+                cluster.startNode(nodeId);
+            }
+        }
+    }
+
+    private static void runCommand(List<String> command) throws IOException, InterruptedException {
         if (new ProcessBuilder(command).inheritIO().start().waitFor() != 0) {
-            throw new IOException("kill " + signal + " failed for " + nodeIds);
+            throw new IOException("The command failed: " + command);
         }
     }
 

@@ -46,7 +46,11 @@ public record NightResult(
 
     /** The stage's output path below the night's output directory, which identifies it between runs. */
     static String getStageName(JsonNode job) {
-        return job.path("output_path").asText().replaceFirst("^.*?/out/[^/]+/", "");
+        return getStageName(job.path("output_path").asText());
+    }
+
+    public static String getStageName(String outputPath) {
+        return outputPath.replaceFirst("^.*?/out/[^/]+/", "");
     }
 
     /**

@@ -49,7 +49,7 @@ class HistoryCheckerTest {
             FINAL_VERSION,
             INSPECTION,
             JOB_BYTES,
-            new LinkMetered(1_020, 600, 300, 100)));
+            new LinkMetered(1_020, 1_000, 600, 300, 100)));
 
     @Test
     void acceptsCorrectHistory() {

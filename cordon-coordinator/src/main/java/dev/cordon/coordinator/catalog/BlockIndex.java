@@ -62,6 +62,13 @@ final class BlockIndex {
             }
             return;
         }
+        if (isOrphan(blobId)) {
+            throw reject(
+                    Status.FAILED_PRECONDITION,
+                    "%s: blob %s was purged, or its writer's lease expired before publication; write it again",
+                    path,
+                    blobId);
+        }
         int replicaCount = Set.copyOf(block.getReplicasList()).size();
         if (replicaCount < Replication.MINIMUM_REPLICA_COUNT) {
             throw reject(
@@ -71,13 +78,6 @@ final class BlockIndex {
                     blobId,
                     replicaCount,
                     Replication.MINIMUM_REPLICA_COUNT);
-        }
-        if (isOrphan(blobId)) {
-            throw reject(
-                    Status.FAILED_PRECONDITION,
-                    "%s: blob %s was purged, or its writer's lease expired before publication; write it again",
-                    path,
-                    blobId);
         }
     }
 

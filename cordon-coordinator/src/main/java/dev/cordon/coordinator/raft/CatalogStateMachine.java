@@ -56,6 +56,7 @@ final class CatalogStateMachine extends BaseStateMachine {
     private volatile @Nullable DivisionInfo division;
     private volatile long leadingTerm = NOT_LEADING;
     private volatile boolean snapshotDue;
+    private volatile @Nullable Throwable logFailure;
     private long bytesSinceSnapshot;
     private long snapshotBytes;
     private volatile long snapshotPurgeCount;
@@ -116,6 +117,21 @@ final class CatalogStateMachine extends BaseStateMachine {
                     catalog.startLeading(term, jobListeners, blockListeners);
                 }
             }
+        }
+    }
+
+    /** After one failed write, as on a full disk, Ratis keeps running but fails every later one. */
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+        if (logFailure == null) {
+            logFailure = cause;
+        }
+    }
+
+    void checkLog() {
+        Throwable failure = logFailure;
+        if (failure != null) {
+            throw new IllegalStateException("The Raft log cannot be written: " + failure.getMessage(), failure);
         }
     }
 
@@ -214,7 +230,7 @@ final class CatalogStateMachine extends BaseStateMachine {
                 output.write(frames.next());
             }
             output.flush();
-            fileOutput.getFD().sync();
+            fileOutput.getChannel().force(true);
             DurableFiles.moveFile(temporaryFile, file);
         } finally {
             Files.deleteIfExists(temporaryFile);

@@ -83,7 +83,7 @@ public final class RaftMember {
         }
     }
 
-    /** @param onFailure runs when Ratis has closed itself, as it does when its log cannot be written */
+    /** @param onFailure runs when Ratis has closed itself, or cannot write its log */
     public void start(Runnable onFailure) {
         stateMachine.setDivision(division.getInfo());
         // A crash between a snapshot and the deletion of the log leaves purged records behind.
@@ -92,6 +92,7 @@ public final class RaftMember {
         }
         schedule(POLL_PERIOD_MILLIS, onFailure, () -> {
             stateMachine.refreshLeadership();
+            stateMachine.checkLog();
             if (!division.getInfo().isAlive()) {
                 throw new IllegalStateException("The Raft server has closed, after a failure or its retirement");
             }

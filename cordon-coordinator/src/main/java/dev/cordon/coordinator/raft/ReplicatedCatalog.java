@@ -17,6 +17,7 @@ import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
+import dev.cordon.protocol.transport.Transport;
 import io.grpc.Status;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
@@ -35,8 +36,10 @@ public final class ReplicatedCatalog implements ClusterCatalog {
     private final RaftMember member;
     private final CatalogStateMachine stateMachine;
     private final InstantSource clock;
+    private final ReplicaCheck replicaCheck;
 
-    public ReplicatedCatalog(RaftMember member, InstantSource clock) {
+    public ReplicatedCatalog(RaftMember member, Transport transport, InstantSource clock) {
+        replicaCheck = new ReplicaCheck(transport);
         this.member = member;
         this.clock = clock;
         stateMachine = member.getStateMachine();
@@ -55,6 +58,26 @@ public final class ReplicatedCatalog implements ClusterCatalog {
         return member.submitRequest(
                         RaftClientRequest.writeRequestType(), Message.valueOf(UnsafeByteOperations.unsafeWrap(encoded)))
                 .thenApply(ReplicatedCatalog::parseResult);
+    }
+
+    /** As {@link #appendRecord}. A publication lists only the replicas that their workers still hold. */
+    public CompletableFuture<LogResult> applyChange(String user, Change change) {
+        return replicaCheck.publishChecked(change.getPublish().getFilesList(), this::isPublished, files -> {
+            Change.Builder checked = change.toBuilder();
+            if (change.hasPublish()) {
+                checked.getPublishBuilder().clearFiles().addAllFiles(files);
+            }
+            return appendRecord(LogRecord.newBuilder().setUser(user).setChange(checked));
+        });
+    }
+
+    /** Grows after each publication whose replicas could not all be confirmed. */
+    public long getUnconfirmedPublicationCount() {
+        return replicaCheck.getUnconfirmedCount();
+    }
+
+    private boolean isPublished(Block block) {
+        return findBlock(block.getBlobId()).isPresent();
     }
 
     private static LogResult parseResult(Message reply) {
@@ -134,8 +157,12 @@ public final class ReplicatedCatalog implements ClusterCatalog {
 
     @Override
     public CompletableFuture<JobReport> endJob(JobReport report, List<FileEntry> outputFiles) {
-        return appendRecord(LogRecord.newBuilder()
-                        .setEndJob(EndJob.newBuilder().setReport(report).addAllOutputFiles(outputFiles)))
+        return replicaCheck
+                .publishChecked(
+                        outputFiles,
+                        this::isPublished,
+                        files -> appendRecord(LogRecord.newBuilder()
+                                .setEndJob(EndJob.newBuilder().setReport(report).addAllOutputFiles(files))))
                 .thenApply(LogResult::getJobReport);
     }
 

@@ -30,7 +30,6 @@ import dev.cordon.protocol.catalog.PurgeState;
 import dev.cordon.protocol.catalog.RenewLeaseRequest;
 import dev.cordon.protocol.catalog.RenewLeaseResponse;
 import dev.cordon.protocol.catalog.WorkerStatuses;
-import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.GuardedService;
@@ -119,10 +118,8 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
                                 "Role analyst may not ingest, hold, release or purge files, or change settings")
                         .asRuntimeException();
             }
-            ChangeResult result = catalog.appendRecord(
-                            LogRecord.newBuilder().setUser(caller.id()).setChange(change))
-                    .join()
-                    .getChangeResult();
+            ChangeResult result =
+                    catalog.applyChange(caller.id(), change).join().getChangeResult();
             accessLog.recordChange(caller, change, result);
             return result;
         });

@@ -55,7 +55,7 @@ final class ReplicaEndpoint extends ReplicaServiceGrpc.ReplicaServiceImplBase {
         });
     }
 
-    private static WorkerHeartbeatResponse createHeartbeatResponse(Catalog state, long term, WorkerView workers) {
+    private WorkerHeartbeatResponse createHeartbeatResponse(Catalog state, long term, WorkerView workers) {
         if (state.getCatalogId().isEmpty()) {
             throw Status.UNAVAILABLE
                     .withDescription("The catalog is not initialized yet")
@@ -70,6 +70,7 @@ final class ReplicaEndpoint extends ReplicaServiceGrpc.ReplicaServiceImplBase {
                         liveWorkerIds,
                         workers.lostWorkerIds(),
                         state.getPurgeCount(),
+                        catalog.getUnconfirmedPublicationCount(),
                         repairable ? state.getUnderReplicatedAdditionCount() : 0))
                 .build();
     }

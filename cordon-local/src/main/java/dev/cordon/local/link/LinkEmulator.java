@@ -67,9 +67,11 @@ public final class LinkEmulator implements Closeable {
                 Socket worker = new Socket()) {
             gateway.setSoTimeout(TIMEOUT_MILLIS);
             gateway.setTcpNoDelay(true);
-            String status = connectWorker(readRequest(gateway.getInputStream()), worker);
+            String request = readRequest(gateway.getInputStream());
+            byte[] response = ("HTTP/1.1 " + connectWorker(request, worker) + "\r\n\r\n").getBytes(US_ASCII);
             Thread.sleep(state.getRoundTripTime());
-            gateway.getOutputStream().write(("HTTP/1.1 " + status + "\r\n\r\n").getBytes(US_ASCII));
+            gateway.getOutputStream().write(response);
+            state.addTrustedEndBytes((long) request.length() + response.length);
             if (worker.isConnected()) {
                 gateway.setSoTimeout(0);
                 Relay inbound = new Relay(state, Direction.TO_TRUSTED, inboundBucket);

@@ -15,22 +15,24 @@ import java.time.Duration;
 
 /**
  * The emulated link's controls and byte counts, in a file that the emulator and its controllers all map. A change
- * therefore applies at once, and the counts outlive the emulator. The file holds six native-order longs: magic number
- * with version, rate, round-trip time, a down bit for each direction, and the two counts. They change in place, so there is no checksum.
+ * therefore applies at once, and the counts outlive the emulator. The file holds seven native-order longs: magic number
+ * with version, rate, round-trip time, a down bit for each direction, each direction's count and the
+ * count at the trusted end. They change in place, so there is no checksum.
  */
 public final class LinkState {
     /** The rate of a link without a limit. */
     public static final long UNLIMITED_RATE = 0;
 
     private static final String FILE_NAME = "link.state";
-    private static final long MAGIC_AND_VERSION = 0x434f_5244_4c4e_4b01L;
+    private static final long MAGIC_AND_VERSION = 0x434f_5244_4c4e_4b02L;
     private static final VarHandle LONG = ValueLayout.JAVA_LONG.varHandle();
     private static final long MAGIC_OFFSET = 0;
     private static final long RATE_OFFSET = 8;
     private static final long ROUND_TRIP_OFFSET = 16;
     private static final long DOWN_OFFSET = 24;
     private static final long COUNTS_OFFSET = 32;
-    private static final long FILE_BYTES = 48;
+    private static final long TRUSTED_END_OFFSET = 48;
+    private static final long FILE_BYTES = 56;
 
     /** Each direction has the whole rate. */
     public enum Direction {
@@ -94,6 +96,18 @@ public final class LinkState {
     /** Returns the TCP payload bytes delivered so far, TLS framing included. */
     public long getByteCount(Direction direction) {
         return (long) LONG.getVolatile(memory, getCountOffset(direction));
+    }
+
+    /**
+     * Returns the bytes of both directions that have passed the gateways' sockets. Unlike {@link #getByteCount}, that
+     * includes what the link accepted and then lost in a cut, and the proxy's handshakes.
+     */
+    public long getTrustedEndByteCount() {
+        return (long) LONG.getVolatile(memory, TRUSTED_END_OFFSET);
+    }
+
+    void addTrustedEndBytes(long byteCount) {
+        LONG.getAndAdd(memory, TRUSTED_END_OFFSET, byteCount);
     }
 
     void addBytes(Direction direction, long byteCount) {

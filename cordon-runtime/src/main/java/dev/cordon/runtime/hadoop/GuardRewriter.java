@@ -12,9 +12,11 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
-/** Redirects exits to {@link JobGuard}, and polls it at backward jumps, recursive calls and lambda entries. */
+/** Passes exits and subprocesses to {@link JobGuard}, and polls it at backward jumps, recursion and lambda entries. */
 public final class GuardRewriter {
     private static final String GUARD = Type.getInternalName(JobGuard.class);
+    private static final Set<String> PROCESS_STARTERS = Set.of(
+            "java/lang/ProcessBuilder.start", "java/lang/ProcessBuilder.startPipeline", "java/lang/Runtime.exec");
 
     private GuardRewriter() {}
 
@@ -92,6 +94,10 @@ public final class GuardRewriter {
                 insertPoll();
             }
             super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
+            if (PROCESS_STARTERS.contains(owner + "." + name)) {
+                String result = Type.getReturnType(descriptor).getDescriptor();
+                super.visitMethodInsn(Opcodes.INVOKESTATIC, GUARD, "addSubprocess", "(" + result + ")" + result, false);
+            }
         }
 
         @Override

@@ -5,9 +5,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,7 @@ public final class JobExecution {
 
     private final ClassLoader classLoader;
     private final OutputStream log;
+    private final Queue<Process> subprocesses = new ConcurrentLinkedQueue<>();
     private volatile boolean cancelled;
     private volatile @Nullable Error exit;
     private volatile @Nullable Thread thread;
@@ -101,11 +105,39 @@ public final class JobExecution {
         }
     }
 
-    /** Returns at once. A thread that is blocked, or loops in job code, is stopped after a short grace period. */
+    /** Returns at once. A blocked or looping thread is stopped after a short grace period, as is each subprocess. */
     public void cancel() {
         cancelled = true;
         CompletableFuture.delayedExecutor(CANCELLATION_GRACE_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
-                .execute(this::interruptUntilDetached);
+                .execute(() -> {
+                    killSubprocesses();
+                    interruptUntilDetached();
+                });
+    }
+
+    public boolean hasSubprocesses() {
+        return subprocesses.stream().anyMatch(Process::isAlive);
+    }
+
+    static void addSubprocess(Process process) {
+        JobExecution execution = CURRENT.get();
+        if (execution != null) {
+            execution.subprocesses.removeIf(earlier -> !earlier.isAlive());
+            execution.subprocesses.add(process);
+            if (execution.cancelled) {
+                execution.killSubprocesses();
+            }
+        }
+    }
+
+    private void killSubprocesses() {
+        for (Process process; (process = subprocesses.poll()) != null; ) {
+            // Process.destroyForcibly also closes the pipes, which waits for a thread that is blocked on one.
+            List<ProcessHandle> descendants =
+                    process.isAlive() ? process.descendants().toList() : List.of();
+            process.toHandle().destroyForcibly();
+            descendants.forEach(ProcessHandle::destroyForcibly);
+        }
     }
 
     static Error recordExit(int status) {

@@ -3,6 +3,7 @@ package dev.cordon.runtime.hadoop;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MutableCallSite;
+import java.util.List;
 
 /** The methods that {@link GuardRewriter} makes job code call. */
 public final class JobGuard {
@@ -29,6 +30,16 @@ public final class JobGuard {
 
     public static void exit(Runtime unused, int status) {
         exit(status);
+    }
+
+    public static Process addSubprocess(Process process) {
+        JobExecution.addSubprocess(process);
+        return process;
+    }
+
+    public static List<Process> addSubprocess(List<Process> pipeline) {
+        pipeline.forEach(JobExecution::addSubprocess);
+        return pipeline;
     }
 
     static synchronized void addPollingRequests(int delta) {

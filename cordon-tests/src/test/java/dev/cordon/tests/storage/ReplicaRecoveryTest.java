@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cordon.coordinator.raft.CatalogDirectory;
+import dev.cordon.local.ClusterHealth;
 import dev.cordon.protocol.blob.BlobServiceGrpc;
 import dev.cordon.protocol.blob.CollectOrphansRequest;
 import dev.cordon.protocol.catalog.ExistingFileRule;
@@ -78,6 +79,34 @@ class ReplicaRecoveryTest {
             cluster.startNode(holders.get(2));
             waitUntil("the surplus replica is deleted", () -> cluster.countReplicas(blobId) == 3);
         }
+    }
+
+    /** A worker cannot repair a blob that is not published yet, so it is UP again without it. */
+    @Test
+    void publishesOnlyReplicasThatSurvivedSinceTheWrite() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root, 1, 3)) {
+            FileEntry repairable = cluster.writeBlobs("/repairable", CONTENT);
+            FileEntry lost = cluster.writeBlobs("/lost", CONTENT);
+            replaceDisk(cluster, "trusted-1");
+            cluster.catalog.publishFiles(List.of(repairable), ExistingFileRule.EXISTING_FILE_RULE_FAIL);
+            String blobId = repairable.getBlocks(0).getBlobId();
+            waitUntil("the replica is copied again", () -> cluster.countReplicas(blobId) == 3);
+
+            replaceDisk(cluster, "trusted-2");
+            assertThatThrownBy(
+                            () -> cluster.catalog.publishFiles(List.of(lost), ExistingFileRule.EXISTING_FILE_RULE_FAIL))
+                    .hasMessageContaining("has 1 replicas; at least 2 are required");
+        }
+    }
+
+    private static void replaceDisk(EmbeddedCluster cluster, String workerId) throws Exception {
+        cluster.stopNode(workerId);
+        assertThat(ClusterHealth.probe(cluster.transport).getState(workerId)).isEqualTo(NodeState.NODE_STATE_DOWN);
+        deleteTree(cluster.getPath(workerId, "blobs"));
+        cluster.startNode(workerId);
+        waitUntil(
+                workerId + " is UP",
+                () -> ClusterHealth.probe(cluster.transport).getState(workerId) == NodeState.NODE_STATE_UP);
     }
 
     @Test

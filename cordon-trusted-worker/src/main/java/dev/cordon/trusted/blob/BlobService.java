@@ -5,8 +5,11 @@ import dev.cordon.protocol.blob.BlobChunk;
 import dev.cordon.protocol.blob.BlobServiceGrpc;
 import dev.cordon.protocol.blob.CollectOrphansRequest;
 import dev.cordon.protocol.blob.CollectOrphansResponse;
+import dev.cordon.protocol.blob.GetWorkerStatusRequest;
 import dev.cordon.protocol.blob.WriteBlobRequest;
 import dev.cordon.protocol.blob.WriteBlobResponse;
+import dev.cordon.protocol.catalog.BlobIds;
+import dev.cordon.protocol.catalog.WorkerStatus;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.GuardedService;
@@ -31,8 +34,10 @@ public final class BlobService extends BlobServiceGrpc.BlobServiceImplBase {
     private final WorkerContext context;
     private final LocalBlobStore store;
     private final ReplicaReconciler reconciler;
+    private final ReplicaMaintenance maintenance;
 
-    private BlobService(WorkerContext context, ReplicaReconciler reconciler) {
+    private BlobService(WorkerContext context, ReplicaReconciler reconciler, ReplicaMaintenance maintenance) {
+        this.maintenance = maintenance;
         this.context = context;
         this.reconciler = reconciler;
         store = context.getBlobStore();
@@ -42,8 +47,14 @@ public final class BlobService extends BlobServiceGrpc.BlobServiceImplBase {
         ReplicaReconciler reconciler = new ReplicaReconciler(context);
         ReplicaMaintenance maintenance = new ReplicaMaintenance(context, reconciler);
         context.addService(GuardedService.allow(
-                        new BlobService(context, reconciler), Role.TRUSTED_WORKER, Role.ADMINISTRATOR, Role.ANALYST)
-                .withMethodRoles(BlobServiceGrpc.getCollectOrphansMethod(), Role.ADMINISTRATOR));
+                        new BlobService(context, reconciler, maintenance),
+                        Role.TRUSTED_WORKER,
+                        Role.ADMINISTRATOR,
+                        Role.ANALYST)
+                .withMethodRoles(BlobServiceGrpc.getCollectOrphansMethod(), Role.ADMINISTRATOR)
+                .withMethodRoles(BlobServiceGrpc.getFindMissingBlobsMethod(), Role.COORDINATOR)
+                .withMethodRoles(
+                        BlobServiceGrpc.getGetWorkerStatusMethod(), Role.ADMINISTRATOR, Role.ANALYST, Role.AUDITOR));
         context.addStartAction(maintenance::start);
         context.addStopAction(maintenance::stop);
     }
@@ -85,6 +96,22 @@ public final class BlobService extends BlobServiceGrpc.BlobServiceImplBase {
         } catch (IOException | StatusRuntimeException e) {
             response.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asException());
         }
+    }
+
+    @Override
+    public void findMissingBlobs(BlobIds request, StreamObserver<BlobIds> response) {
+        response.onNext(BlobIds.newBuilder()
+                .addAllBlobIds(request.getBlobIdsList().stream()
+                        .filter(id -> !BlobNames.isValidId(id) || !store.hasBlob(id))
+                        .toList())
+                .build());
+        response.onCompleted();
+    }
+
+    @Override
+    public void getWorkerStatus(GetWorkerStatusRequest request, StreamObserver<WorkerStatus> response) {
+        response.onNext(maintenance.getStatus());
+        response.onCompleted();
     }
 
     private ByteBuffer readReplica(Block block) throws StatusException {

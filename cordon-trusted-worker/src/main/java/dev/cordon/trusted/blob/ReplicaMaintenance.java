@@ -40,6 +40,7 @@ final class ReplicaMaintenance {
 
     private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().daemon().name("replica-maintenance-", 0).factory());
+    private final WorkerContext context;
     private final CoordinatorCaller coordinator;
     private final LocalBlobStore store;
     private final ReplicaReconciler reconciler;
@@ -58,6 +59,7 @@ final class ReplicaMaintenance {
     private record Trigger(WorkerHeartbeatResponse response, long failedReadCount) {}
 
     ReplicaMaintenance(WorkerContext context, ReplicaReconciler reconciler) {
+        this.context = context;
         this.reconciler = reconciler;
         coordinator = context.getTransport().getCoordinator();
         store = context.getBlobStore();
@@ -73,12 +75,14 @@ final class ReplicaMaintenance {
         executor.close();
     }
 
+    WorkerStatus getStatus() {
+        return status;
+    }
+
     private void sendHeartbeat() {
         try {
             WorkerHeartbeat heartbeat = WorkerHeartbeat.newBuilder()
-                    .setStatus(status.toBuilder()
-                            .setUsableBytes(store.getUsableBytes())
-                            .setProcessId(ProcessHandle.current().pid()))
+                    .setStatus(status.toBuilder().setUsableBytes(store.getUsableBytes()))
                     .build();
             lastResponse = coordinator.call(channel -> ReplicaServiceGrpc.newBlockingStub(channel)
                     .withDeadlineAfter(HEARTBEAT_TIMEOUT)
@@ -134,6 +138,7 @@ final class ReplicaMaintenance {
                 .setMissingBlockCount(result.missingBlockCount())
                 .build();
         if (recovering) {
+            context.runRecoveryActions();
             sendHeartbeat();
         }
     }

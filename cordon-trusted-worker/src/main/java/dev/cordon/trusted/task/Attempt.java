@@ -69,6 +69,10 @@ final class Attempt {
         }
     }
 
+    boolean hasSubprocesses() {
+        return execution.hasSubprocesses();
+    }
+
     void recordProgress() {
         execution.recordProgress();
     }

@@ -61,7 +61,7 @@ public final class TaskRunner implements AutoCloseable {
     public static void register(WorkerContext worker, JobPlanner planner) throws IOException {
         TaskRunner runner = new TaskRunner(worker.getTransport(), new StoredClusterFiles(worker.getStorage()), planner);
         runner.getServices().forEach(worker::addService);
-        worker.addStartAction(runner::start);
+        worker.addRecoveryAction(runner::start);
         worker.addStopAction(runner::close);
         worker.addPurgeAction(runner::eraseEndedJobs);
     }

@@ -17,6 +17,7 @@ final class WorkerJob {
     private final StoreSlot slices;
     private final StoreSlot pieces;
     private final Set<Attempt> attempts = ConcurrentHashMap.newKeySet();
+    private final Set<Attempt> attemptsWithSubprocesses = ConcurrentHashMap.newKeySet();
     /** Held during downloads, for which {@link #release} must not wait. */
     private final Object loadLock = new Object();
 
@@ -97,6 +98,9 @@ final class WorkerJob {
     }
 
     void removeAttempt(Attempt attempt) {
+        if (attempt.hasSubprocesses()) {
+            attemptsWithSubprocesses.add(attempt);
+        }
         attempts.remove(attempt);
     }
 
@@ -107,6 +111,7 @@ final class WorkerJob {
     synchronized void release() {
         released = true;
         attempts.forEach(attempt -> attempt.abort(TaskException.forCancellation()));
+        attemptsWithSubprocesses.forEach(attempt -> attempt.abort(TaskException.forCancellation()));
         dropStore(Long.MAX_VALUE - 1);
         dropPieces();
         JobResources loaded = resources;

@@ -1,6 +1,7 @@
 package dev.cordon.tests.wiring.jobs;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
@@ -48,6 +49,17 @@ public final class FaultyJob {
         System.exit(job.waitForCompletion(false) ? 0 : 1);
     }
 
+    /** The shell's child outlives the shell unless it is killed too. */
+    private static void waitForSubprocess() {
+        try {
+            Process shell = new ProcessBuilder("sh", "-c", "sleep 900 & echo $!; wait").start();
+            System.out.println("subprocess " + shell.inputReader().readLine() + " started");
+            shell.inputReader().readLine();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private static void injectFault(String fault) {
         switch (fault) {
             case "throw" -> throw new IllegalStateException("thrown by the job");
@@ -60,6 +72,7 @@ public final class FaultyJob {
                     Thread.onSpinWait();
                 }
             }
+            case "spawn" -> waitForSubprocess();
             case "allocate" -> {
                 while (true) {
                     RETAINED.add(new long[64]);
