@@ -41,11 +41,18 @@ public final class TestCluster implements AutoCloseable {
 
     public static TestCluster start(Path directory, int trustedCount, int untrustedCount, String workerHeap)
             throws IOException {
+        TestCluster test = create(directory, trustedCount, untrustedCount, workerHeap);
+        test.cluster.start();
+        return test;
+    }
+
+    /** Writes the cluster's configuration, and starts no process. */
+    public static TestCluster create(Path directory, int trustedCount, int untrustedCount, String workerHeap)
+            throws IOException {
         LaunchOptions options = new LaunchOptions(workerHeap, "", List.of(QUICK_START_OPTION));
         TestCluster test = new TestCluster(
                 directory, LocalCluster.create(directory.resolve("cluster"), trustedCount, untrustedCount, 1, options));
         Runtime.getRuntime().addShutdownHook(test.shutdownHook);
-        test.cluster.start();
         return test;
     }
 

@@ -59,6 +59,7 @@ final class Merge {
     private final long unitId;
     private final ByteString unitSlices;
     private final List<HeldPartial> recomputed = new ArrayList<>();
+    private final List<ByteString> stateSamples = new ArrayList<>();
     private long unitLength;
     /** The checksums of the unit's partials, less those of the ranges that were added. */
     private long checksumBalance;
@@ -91,12 +92,17 @@ final class Merge {
             unitLength += job.scan.getSlice(held.getSliceIndex()).length();
             decodedBytes += Math.max(1, held.getDecodedBytes());
             checksumBalance += held.getChecksum();
+            stateSamples.add(held.getStateSample());
         }
         holders =
                 holdersById.values().stream().map(PartialHolder.Builder::build).toList();
         unitSlices = Bitmaps.encode(slices);
         rangeCount = (int) Math.min(MAX_RANGE_COUNT, Math.ceilDiv(decodedBytes, DECODED_BYTES_PER_RANGE));
         pendingPieces.set(0, getPieceCount());
+    }
+
+    int getUnitSliceCount() {
+        return stateSamples.size();
     }
 
     int getPieceCount() {
@@ -156,10 +162,11 @@ final class Merge {
                 .build();
     }
 
-    PieceTask.Builder createRangeTask(int rangeIndex, UntrustedResultReference result) {
+    PieceTask.Builder createRangeTask(int rangeIndex, UntrustedResultReference result, boolean verifies) {
         return createPieceTask(rangeIndex)
                 .setRange(MergedRange.newBuilder()
                         .setResult(result)
+                        .addAllStateSamples(verifies ? stateSamples : List.of())
                         .setUnitSlices(unitSlices)
                         .setRangeIndex(rangeIndex)
                         .setRangeCount(rangeCount));

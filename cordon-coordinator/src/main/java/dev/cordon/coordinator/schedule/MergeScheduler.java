@@ -129,13 +129,15 @@ final class MergeScheduler {
             ranges.releaseTask(range);
             String workerId = Objects.requireNonNull(range.result).getUntrustedWorkerId();
             merge.job.untrustedWorkers.set(sampler.getWorkerIndex(workerId));
+            if (outcome.getRangeVerified()) {
+                sampler.recordRangePass(workerId);
+            }
             if (sampler.isExcluded(workerId)) {
                 merge.job.merging.cancelMerge();
             }
         }
         if (merge.hasWrongChecksum()) {
-            LOGGER.warn("The merged ranges of job {} contradict the checksums of its partials", merge.job.id);
-            takeBack(merge, "their merge had a wrong checksum");
+            onWrongMerge(merge, "their merge had a wrong checksum");
         }
         return true;
     }
@@ -183,8 +185,9 @@ final class MergeScheduler {
                 job.merging.merge = merge;
                 merges.add(merge);
                 LOGGER.info(
-                        "Job {} merges the partials of {} workers in {} ranges, and recomputes {}",
+                        "Job {} merges {} partials of {} workers in {} ranges, and recomputes {}",
                         job.id,
+                        merge.getUnitSliceCount(),
                         merge.holders.size(),
                         merge.rangeCount,
                         merge.getPieceCount() - merge.rangeCount);
@@ -200,7 +203,8 @@ final class MergeScheduler {
             sendPiece(
                     session,
                     new Task.Piece(task.merge, task.rangeIndex, task),
-                    task.merge.createRangeTask(task.rangeIndex, result));
+                    task.merge.createRangeTask(
+                            task.rangeIndex, result, sampler.choosesRange(result.getUntrustedWorkerId())));
         }
         for (Merge merge : merges) {
             if (merge.job.isRunnable(nowNanos)) {
@@ -271,7 +275,10 @@ final class MergeScheduler {
             return;
         }
         job.addFailedAttempts(1);
-        if (range != null) {
+        if (range != null && kind == FailureKind.FAILURE_KIND_MISMATCH) {
+            String workerId = Objects.requireNonNull(range.result).getUntrustedWorkerId();
+            onWrongMerge(merge, "a range from untrusted worker " + workerId + " had wrong sampled keys");
+        } else if (range != null) {
             takeBack(merge, "a merged range could not be stored");
         } else if (kind == FailureKind.FAILURE_KIND_TRANSIENT) {
             merge.pendingPieces.set(piece);
@@ -282,6 +289,13 @@ final class MergeScheduler {
         } else {
             lifecycle.restartTrusted(job, true, "a held partial could not be recomputed");
         }
+    }
+
+    /** No worker is excluded, since any holder or the merging worker may be at fault. */
+    private void onWrongMerge(Merge merge, String reason) {
+        LOGGER.warn("The held partials of job {} are discarded: {}", merge.job.id, reason);
+        sampler.forgetRangePasses();
+        takeBack(merge, reason);
     }
 
     private static void takeBack(Merge merge, String reason) {

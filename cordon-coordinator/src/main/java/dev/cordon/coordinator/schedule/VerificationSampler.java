@@ -18,8 +18,11 @@ final class VerificationSampler {
     /** Charged when a comparison is ordered, and refunded when its real cost is known. */
     private static final long RESERVED_NANOS = 200_000_000L;
 
+    private static final int RANGES_PER_COMPARISON = 16;
+
     private final RandomGenerator random;
     private final Set<String> passedWorkerIds = new HashSet<>();
+    private final Set<String> passedMergerIds = new HashSet<>();
     private final Set<String> excludedWorkerIds = new HashSet<>();
     private final Map<String, Integer> indexesByWorkerId = new HashMap<>();
     private double creditNanos;
@@ -49,6 +52,19 @@ final class VerificationSampler {
     void recordPass(String untrustedWorkerId, long verificationCpuNanos) {
         // A worker's first comparison is not part of the random sample's share.
         creditNanos += RESERVED_NANOS - (passedWorkerIds.add(untrustedWorkerId) ? 0 : verificationCpuNanos);
+    }
+
+    /** Every range that a worker merges is compared until one has passed. */
+    boolean choosesRange(String untrustedWorkerId) {
+        return !passedMergerIds.contains(untrustedWorkerId) || random.nextInt(RANGES_PER_COMPARISON) == 0;
+    }
+
+    void recordRangePass(String untrustedWorkerId) {
+        passedMergerIds.add(untrustedWorkerId);
+    }
+
+    void forgetRangePasses() {
+        passedMergerIds.clear();
     }
 
     /** Returns whether the worker was not excluded before. */

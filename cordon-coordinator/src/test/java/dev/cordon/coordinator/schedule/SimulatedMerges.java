@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cordon.coordinator.UntrustedPool.JobResult;
 import dev.cordon.coordinator.schedule.SimulatedWorker.MappedSlice;
 import dev.cordon.protocol.Bitmaps;
+import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.HeldPartial;
 import dev.cordon.protocol.task.MergedRange;
 import dev.cordon.protocol.task.PieceTask;
+import dev.cordon.protocol.task.SliceOutcome;
 import dev.cordon.protocol.untrusted.MergeRange;
 import dev.cordon.protocol.untrusted.PartialHolder;
 import dev.cordon.protocol.untrusted.UntrustedJobSlice;
@@ -35,7 +37,14 @@ final class SimulatedMerges {
 
     private record Key(long taskId, long jobId) {}
 
-    private record Range(List<MappedSlice> slices, long checksum) {}
+    private record Range(List<MappedSlice> slices, long checksum, WrongKind wrongKind) {}
+
+    /** A wrong sum of a key that is not sampled shows in the checksum alone, and a wrong maximum in the sample alone. */
+    private enum WrongKind {
+        NONE,
+        SUM,
+        MAXIMUM
+    }
 
     /** Its merges, but not its maps, are wrong. */
     String wrongMergerId = "";
@@ -122,7 +131,8 @@ final class SimulatedMerges {
         MergeRange range = task.getMerge();
         boolean wrong = workerId.equals(wrongMergerId) || simulation.pool.returnsWrongResults(workerId);
         List<MappedSlice> slices = new ArrayList<>();
-        long checksum = wrong ? 1 : 0;
+        WrongKind wrongKind = !wrong ? WrongKind.NONE : jobId % 2 == 0 ? WrongKind.SUM : WrongKind.MAXIMUM;
+        long checksum = wrongKind == WrongKind.SUM ? 1 : 0;
         double byteCount = 0;
         for (PartialHolder holder : holders) {
             for (long taskId : holder.getTaskIdsList()) {
@@ -146,17 +156,22 @@ final class SimulatedMerges {
         if (!lostHolders.isEmpty() || simulation.drawTaskFault()) {
             return new JobResult(true, 10, 0, 0, lostHolders);
         }
-        rangesByTask.put(task.getTaskId(), new Range(slices, checksum));
+        rangesByTask.put(task.getTaskId(), new Range(slices, checksum, wrongKind));
         return new JobResult(
                 false, (long) (byteCount * simulation.getModel(jobId).mergedShare()), 0, 200_000_000L, List.of());
     }
 
-    /** Adds the range's content to {@code store}, and returns its checksum. */
-    long readRange(MergedRange reference, List<MappedSlice> store) {
+    /** Adds the range's content to {@code store}, unless it fails a comparison. */
+    void readRange(MergedRange reference, List<MappedSlice> store, SliceOutcome.Builder outcome) {
         readRangeCount++;
         Range range = rangesByTask.get(reference.getResult().getTaskId());
-        store.addAll(range.slices());
-        return range.checksum();
+        boolean compares = reference.getStateSamplesCount() > 0 && range.wrongKind() != WrongKind.SUM;
+        if (compares && range.wrongKind() == WrongKind.MAXIMUM) {
+            outcome.getFailureBuilder().setKind(FailureKind.FAILURE_KIND_MISMATCH);
+        } else {
+            store.addAll(range.slices());
+            outcome.setRangeChecksum(range.checksum()).setRangeVerified(compares);
+        }
     }
 
     double getPieceSeconds(PieceTask task) {

@@ -266,7 +266,7 @@ final class SimulatedWorker {
         } else if (task.hasRecomputation()) {
             store.slices().add(new MappedSlice(task.getRecomputation().getSliceIndex(), 0, false, null, 0, 1));
         } else if (simulation.pool.hasResult(task.getRange().getResult().getTaskId())) {
-            outcome.setRangeChecksum(simulation.pool.merges.readRange(task.getRange(), store.slices()));
+            simulation.pool.merges.readRange(task.getRange(), store.slices(), outcome);
         } else {
             outcome.setFailure(createFailure(FailureKind.FAILURE_KIND_RESULT_UNUSABLE));
         }

@@ -97,7 +97,7 @@ final class CombinerTable {
     }
 
     void addSummary(Summary summary) {
-        if (summary.encoded().isEmpty()) {
+        if (summary.keyCount() == 0 && summary.recordCount() == 0) {
             return;
         }
         int[] keyIds = new int[summary.keyCount()];

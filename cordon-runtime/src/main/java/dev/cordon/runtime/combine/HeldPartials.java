@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.apache.hadoop.io.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The partials of one job that an untrusted worker holds until they are merged, and their fragments for the newest
@@ -42,9 +43,14 @@ public final class HeldPartials implements AutoCloseable {
         fragments = new ByteLog(spillSpace);
     }
 
-    public PartialReceipt addPartial(long taskId, int sliceIndex, ByteString partial) throws UnusableResultException {
+    /** Returns null, and does not hold the partial, when its receipt would be too large. */
+    public @Nullable PartialReceipt addPartial(long taskId, int sliceIndex, ByteString partial)
+            throws UnusableResultException {
         PartialReceipt receipt =
                 merger.createReceipt(merger.decodePartial(Coverage.ofSlice(sliceIndex), partial), partial.size());
+        if (receipt.stateSample().size() > PartialReceipt.MAX_STATE_SAMPLE_BYTES) {
+            return null;
+        }
         synchronized (partials) {
             ByteLog.Range range = new ByteLog.Range(partials, partials.getLength(), partial.size());
             partials.write(partial.toByteArray(), 0, partial.size());

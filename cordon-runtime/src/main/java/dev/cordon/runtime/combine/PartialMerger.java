@@ -14,6 +14,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Partitions and merges the partials of one job by key range, which needs only what the untrusted pool has. A key has
@@ -22,6 +24,9 @@ import java.util.function.Consumer;
 public final class PartialMerger {
     /** With this weight, a range whose decoded size is within the codec's limit also has few enough entries. */
     private static final int BYTES_PER_ENTRY = 16;
+
+    /** The bits of a hash that are zero for a sampled key, one in 2,048. Ranges depend on other bits. */
+    private static final long SAMPLE_MASK = 0x7FF;
 
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -71,13 +76,50 @@ public final class PartialMerger {
             digest += mix(mix(keyHash + rows.getPositions()[row]) ^ hashEntry(program.valueKind, value));
             decodedBytes += BYTES_PER_ENTRY + value.length;
         }
+        CombinerTable sampled = new CombinerTable(program);
+        sampled.addSummary(selectKeys(summary, keyHashes, hash -> (hash & SAMPLE_MASK) == 0));
         return new PartialReceipt(
-                byteCount, Math.toIntExact(decodedBytes), checksum, digest, ImmutableIntArray.copyOf(sample));
+                byteCount,
+                Math.toIntExact(decodedBytes),
+                checksum,
+                digest,
+                ImmutableIntArray.copyOf(sample),
+                encodeSample(sampled, summary.coverage(), summary.recordCount()));
     }
 
     /** The same as the checksum of {@link #createReceipt}. */
     public long computeChecksum(Shuffle.Partial partial) {
         return computeChecksum((Summary) partial, hashKeys((Summary) partial));
+    }
+
+    /** What a comparison found. It is {@code EMPTY} when neither side has a sampled key. */
+    public enum Comparison {
+        EQUAL,
+        DIFFERENT,
+        EMPTY
+    }
+
+    /** Merges the state samples of a unit's receipts, and compares them with the same keys of one merged range. */
+    public Comparison compareSamples(Shuffle.Partial merged, List<ByteString> stateSamples)
+            throws UnusableResultException {
+        Summary summary = (Summary) merged;
+        Coverage coverage = summary.coverage();
+        CombinerTable actual = new CombinerTable(program);
+        actual.addSummary(selectKeys(summary, hashKeys(summary), hash -> (hash & SAMPLE_MASK) == 0));
+        CombinerTable expected = new CombinerTable(program);
+        for (ByteString encoded : stateSamples) {
+            if (!encoded.isEmpty()) {
+                Summary sample = codec.decode(encoded);
+                expected.addSummary(selectKeys(
+                        sample,
+                        hashKeys(sample),
+                        hash -> findRange(hash, coverage.rangeCount()) == coverage.rangeIndex()));
+            }
+        }
+        if (!encodeSample(actual, coverage, 0).equals(encodeSample(expected, coverage, 0))) {
+            return Comparison.DIFFERENT;
+        }
+        return actual.keys.getSize() == 0 ? Comparison.EMPTY : Comparison.EQUAL;
     }
 
     /**
@@ -93,7 +135,7 @@ public final class PartialMerger {
         EntryRef key = new EntryRef();
         for (int keyId = 0; keyId < ranges.length; keyId++) {
             long hash = hashEntry(program.keyKind, table.keys.getEntry(keyId, key));
-            ranges[keyId] = (int) ((hash >>> Integer.SIZE) * rangeCount >>> Integer.SIZE);
+            ranges[keyId] = findRange(hash, rangeCount);
             sizes[ranges[keyId]]++;
         }
         int[][] keyIds = new int[rangeCount][];
@@ -130,6 +172,52 @@ public final class PartialMerger {
         }
         sliceIndexes.sort(null);
         return sliceIndexes;
+    }
+
+    private ByteString encodeSample(CombinerTable table, Coverage coverage, long recordCount) {
+        return table.keys.getSize() == 0
+                ? ByteString.EMPTY
+                : codec.encode(table, shuffle.sortKeys(table), coverage, recordCount);
+    }
+
+    private Summary selectKeys(Summary summary, long[] keyHashes, LongPredicate isSelected) {
+        int[] selected = IntStream.range(0, keyHashes.length)
+                .filter(key -> isSelected.test(keyHashes[key]))
+                .toArray();
+        EmissionBatch keys = new EmissionBatch();
+        for (int key : selected) {
+            keys.add(0, copyEntry(program.keyKind, summary.keys(), key, keys.getKeys()), 0);
+        }
+        long[][] sums = new long[summary.sums().length][];
+        Arrays.setAll(
+                sums,
+                column -> Arrays.stream(selected)
+                        .mapToLong(key -> summary.sums()[column][key])
+                        .toArray());
+        EmissionBatch source = summary.rows();
+        EmissionBatch rows = new EmissionBatch();
+        for (int row = 0; row < source.getSize(); row++) {
+            int key = (int) source.getKeys().getEntries()[row];
+            if (isSelected.test(keyHashes[key])) {
+                rows.add(
+                        source.getPositions()[row],
+                        Arrays.binarySearch(selected, key),
+                        copyEntry(program.valueKind, source.getValues(), row, rows.getValues()));
+            }
+        }
+        long[] repeatCounts = new long[rows.getSize()];
+        Arrays.fill(repeatCounts, 1);
+        return new Summary(
+                summary.coverage(), 0, selected.length, keys.getKeys(), sums, rows, repeatCounts, ByteString.EMPTY);
+    }
+
+    private static long copyEntry(EntryKind kind, EmissionColumn source, int index, EmissionColumn target) {
+        EntryRef entry = new EntryRef().set(kind, source.getEntries()[index], source);
+        return kind.hasSymbols() ? target.addSymbol(entry.bytes, entry.offset, entry.length) : entry.value;
+    }
+
+    private static int findRange(long keyHash, int rangeCount) {
+        return (int) ((keyHash >>> Integer.SIZE) * rangeCount >>> Integer.SIZE);
     }
 
     private long computeChecksum(Summary summary, long[] keyHashes) {

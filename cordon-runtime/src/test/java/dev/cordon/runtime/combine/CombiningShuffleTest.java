@@ -253,6 +253,32 @@ class CombiningShuffleTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"ArraySums", "FirstAndLast", "ArgmaxFirst"})
+    void sampledKeysExposeAWrongMerge(String name) throws Exception {
+        LoadedJob job = createJob(name);
+        CombiningShuffle shuffle = CombiningShuffle.create(job);
+        PartialMerger merger = shuffle.findMerger();
+        List<ByteString> samples = new ArrayList<>();
+        try (HeldPartials held = new HeldPartials(merger, new SpillSpace(directory.resolve("sampled"), 1 << 28))) {
+            // Task 2 maps other rows than task 1, whose receipt the trusted pool has.
+            for (int task = 0; task < 3; task++) {
+                int slice = Math.min(task, 1);
+                ByteString partial = shuffle.encodePartial(slice, generateSlice(job, task, 30_000, 30_000));
+                samples.add(held.addPartial(task, slice, partial).stateSample());
+            }
+            for (long unit = 1; unit <= 2; unit++) {
+                for (int range = 0; range < 2; range++) {
+                    Shuffle.Partial merged = merger.decodePartial(
+                            new Coverage(List.of(0, 1), range, 2),
+                            held.mergeFragments(held.readFragments(unit, List.of(0L, unit), range, 2), range, 2));
+                    assertThat(merger.compareSamples(merged, samples.subList(0, 2)))
+                            .isEqualTo(unit == 1 ? PartialMerger.Comparison.EQUAL : PartialMerger.Comparison.DIFFERENT);
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"ArraySums", "ArgmaxFirst", "Tokenizer"})
     void refusesOrSafelyAddsAlteredPartials(String name) throws Exception {
         LoadedJob job = createJob(name);

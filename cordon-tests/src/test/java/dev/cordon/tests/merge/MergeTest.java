@@ -7,6 +7,7 @@ import dev.cordon.local.LocalCluster;
 import dev.cordon.local.link.LinkState;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.node.Member;
+import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.pool.GetPoolStatusRequest;
 import dev.cordon.protocol.pool.PoolServiceGrpc;
@@ -33,7 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Merges on real processes. {@code -Dcordon.merge.faults=all} kills every kind of node during a merge. */
+/** Merges across two groups of real processes. {@code -Dcordon.merge.faults=all} kills every kind of node during a merge. */
 @Timeout(300)
 class MergeTest {
     private static final int FILE_COUNT = 12;
@@ -44,8 +45,8 @@ class MergeTest {
     /** The merged ranges then take over two seconds to cross. */
     private static final long SLOW_BITS_PER_SECOND = 400_000;
 
-    private static final Pattern MERGE_LINE =
-            Pattern.compile("Job (\\d+) merges the partials of \\d+ workers in (\\d+) ranges, and recomputes (\\d+)");
+    private static final Pattern MERGE_LINE = Pattern.compile(
+            "Job (\\d+) merges \\d+ partials of (\\d+) workers in (\\d+) ranges, and recomputes (\\d+)");
 
     enum Victim {
         GROUP_LEADER,
@@ -55,7 +56,8 @@ class MergeTest {
         UNTRUSTED_POOL
     }
 
-    private record LoggedMerge(String coordinatorId, long jobId, int rangeCount, int recomputedCount) {}
+    private record LoggedMerge(
+            String coordinatorId, long jobId, int holderCount, int rangeCount, int recomputedCount) {}
 
     @TempDir
     static Path directory;
@@ -68,8 +70,13 @@ class MergeTest {
     @BeforeAll
     @Timeout(300)
     static void ingestTable() throws IOException {
-        cordon = TestCluster.start(directory, 2, 3);
+        cordon = TestCluster.create(directory, 2, 3, "768m");
         cluster = cordon.getCluster();
+        for (Member member : cluster.getConfig().members()) {
+            Path file = cluster.getNodeDirectory(member.id()).resolve(NodeConfig.CONFIG_FILE);
+            Files.writeString(file, Files.readString(file).replace("untrusted-3.group=0", "untrusted-3.group=1"));
+        }
+        cluster.start();
         administrator = Transport.open(cluster.getDirectory());
         TestJars.writeJar(directory.resolve("jobs.jar"), AccountBalances.class);
         Files.writeString(directory.resolve("policy.yaml"), """
@@ -108,9 +115,11 @@ class MergeTest {
         JobReport report = awaitExactOutput("clean", startJob("clean", false));
 
         assertThat(listMerges(report.getId())).singleElement().satisfies(merge -> {
+            assertThat(merge.holderCount()).isEqualTo(3);
             assertThat(merge.rangeCount()).isGreaterThan(1);
             assertThat(merge.recomputedCount()).isZero();
         });
+        assertThat(listWorkers()).extracting(UntrustedWorkerStatus::getGroup).containsExactly(0, 0, 1);
         assertThat(report.getRowsDeferred()).isPositive();
         // Unmerged, each key would cross about six times, with about nine bytes.
         assertThat(report.getLinkBytesToTrusted()).isLessThan(12L * ACCOUNT_COUNT);
@@ -147,7 +156,7 @@ class MergeTest {
         }
         UntrustedWorkerStatus leader = workers.stream()
                 .filter(UntrustedWorkerStatus::getLeader)
-                .findAny()
+                .findFirst()
                 .orElseThrow();
         List<String> victimIds = switch (victim) {
             case GROUP_LEADER -> List.of(leader.getId());
@@ -227,7 +236,8 @@ class MergeTest {
                         coordinator.id(),
                         Long.parseLong(line.group(1)),
                         Integer.parseInt(line.group(2)),
-                        Integer.parseInt(line.group(3))));
+                        Integer.parseInt(line.group(3)),
+                        Integer.parseInt(line.group(4))));
             }
         }
         return merges.build().toList();

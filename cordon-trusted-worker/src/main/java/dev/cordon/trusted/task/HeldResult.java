@@ -67,6 +67,7 @@ record HeldResult(JobRuntime runtime, PartialMerger merger, int sliceIndex, Part
                 .setByteCount(receipt.byteCount())
                 .setDecodedBytes(receipt.decodedBytes())
                 .setChecksum(receipt.checksum())
+                .setStateSample(receipt.stateSample())
                 .addAllKeySample(receipt.keySample().asList())
                 .build();
     }

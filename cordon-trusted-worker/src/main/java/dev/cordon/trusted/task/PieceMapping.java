@@ -3,6 +3,7 @@ package dev.cordon.trusted.task;
 import com.google.common.primitives.Ints;
 import dev.cordon.format.OriginalView;
 import dev.cordon.protocol.Bitmaps;
+import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.MapFinished;
 import dev.cordon.protocol.task.MapStatistics;
 import dev.cordon.protocol.task.MergedRange;
@@ -17,6 +18,7 @@ import dev.cordon.runtime.Shuffle;
 import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.combine.Coverage;
 import dev.cordon.runtime.combine.PartialMerger;
+import dev.cordon.runtime.combine.PartialMerger.Comparison;
 import dev.cordon.runtime.hadoop.TaskCounters;
 import java.io.IOException;
 import java.util.List;
@@ -93,7 +95,15 @@ final class PieceMapping extends Task {
                 range.getRangeCount());
         Shuffle.Partial partial = merger.decodePartial(
                 coverage, UntrustedResults.selectResult(untrustedResult, 0).getPartial());
-        writer.setRangeChecksum(merger.computeChecksum(partial));
+        Comparison comparison = range.getStateSamplesCount() == 0
+                ? Comparison.EMPTY
+                : merger.compareSamples(partial, range.getStateSamplesList());
+        if (comparison == Comparison.DIFFERENT) {
+            throw new TaskException(
+                    FailureKind.FAILURE_KIND_MISMATCH,
+                    "Range " + range.getRangeIndex() + " differs from the merge of its sampled keys");
+        }
+        writer.describeRange(merger.computeChecksum(partial), comparison == Comparison.EQUAL);
         writer.openBuffer(runtime.getShuffle()).addPartial(0, partial, new EmissionBatch());
         writer.openMergeLog().addRange(range);
     }

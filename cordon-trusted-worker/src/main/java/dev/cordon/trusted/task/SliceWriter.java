@@ -71,8 +71,8 @@ final class SliceWriter {
         mergeFields.setHeldPartial(held);
     }
 
-    synchronized void setRangeChecksum(long checksum) {
-        mergeFields.setRangeChecksum(checksum);
+    synchronized void describeRange(long checksum, boolean verified) {
+        mergeFields.setRangeChecksum(checksum).setRangeVerified(verified);
     }
 
     synchronized void commit(Store.SliceResult result, long verificationCpuNanos) {

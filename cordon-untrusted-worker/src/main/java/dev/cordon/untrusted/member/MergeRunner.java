@@ -55,7 +55,7 @@ final class MergeRunner implements AutoCloseable {
     /** {@code job} is null when it was released. */
     Future<?> submit(UntrustedTask task, @Nullable JobHandle job, Consumer<UntrustedTaskResult> onFinished) {
         return mergeThreads.submit(() -> {
-            long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            long startMicros = readThreadCpuMicros();
             SanitizedMapResult.Builder result = SanitizedMapResult.newBuilder().setFailed(true);
             try {
                 mergeRange(task, getHeldPartials(job), result);
@@ -65,25 +65,21 @@ final class MergeRunner implements AutoCloseable {
                         task.getTaskId(),
                         e.getClass().getSimpleName());
             }
-            long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
             onFinished.accept(UntrustedTaskResult.newBuilder()
                     .setTaskId(task.getTaskId())
-                    .addResults(result.setCpuMicros(TimeUnit.NANOSECONDS.toMicros(cpuNanos)))
+                    .addResults(result.setCpuMicros(result.getCpuMicros() + readThreadCpuMicros() - startMicros))
                     .build());
         });
     }
 
     void sendFragments(@Nullable JobHandle job, FetchFragmentsRequest request, StreamObserver<Fragment> output) {
-        MergeRange range = request.getRange();
-        Future<List<ByteString>> fragments = partitionThreads.submit(() -> getHeldPartials(job)
-                .readFragments(
-                        range.getUnitId(), request.getTaskIdsList(), range.getRangeIndex(), range.getRangeCount()));
+        Future<List<Fragment>> fragments = partitionThreads.submit(() -> readFragments(job, request));
         try {
             while (true) {
                 try {
-                    for (ByteString partial : fragments.get(HEARTBEAT_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
-                        output.onNext(Fragment.newBuilder().setPartial(partial).build());
-                    }
+                    fragments
+                            .get(HEARTBEAT_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)
+                            .forEach(output::onNext);
                     output.onCompleted();
                     return;
                 } catch (TimeoutException _) {
@@ -110,7 +106,7 @@ final class MergeRunner implements AutoCloseable {
                 .setJobId(task.getJobs(0).getJobId())
                 .setRange(range.toBuilder().clearHolders())
                 .build();
-        List<Callable<List<ByteString>>> fetches = new ArrayList<>();
+        List<Callable<List<Fragment>>> fetches = new ArrayList<>();
         // Each range starts at another holder, so that all of them partition at once.
         int holderCount = range.getHoldersCount();
         int firstIndex = (int) ((long) range.getRangeIndex() * holderCount / range.getRangeCount());
@@ -121,22 +117,26 @@ final class MergeRunner implements AutoCloseable {
         List<ByteString> fragments = new ArrayList<>();
         try (ExecutorService fetchThreads = Executors.newFixedThreadPool(
                 CONCURRENT_FETCHES, Thread.ofVirtual().factory())) {
-            List<Future<List<ByteString>>> fetched = fetchThreads.invokeAll(fetches);
+            List<Future<List<Fragment>>> fetched = fetchThreads.invokeAll(fetches);
             for (int index = 0; index < holderCount; index++) {
                 if (fetched.get(index).state() == Future.State.SUCCESS) {
-                    fragments.addAll(fetched.get(index).resultNow());
+                    for (Fragment fragment : fetched.get(index).resultNow()) {
+                        fragments.add(fragment.getPartial());
+                        result.setCpuMicros(result.getCpuMicros() + fragment.getCpuMicros());
+                    }
                 } else {
                     result.addLostHolders((firstIndex + index) % holderCount);
                 }
             }
         }
         if (result.getLostHoldersCount() == 0) {
+            fragments.removeIf(ByteString::isEmpty);
             result.setPartial(held.mergeFragments(fragments, range.getRangeIndex(), range.getRangeCount()))
                     .setFailed(false);
         }
     }
 
-    private List<ByteString> fetchFragments(PartialHolder holder, FetchFragmentsRequest request)
+    private List<Fragment> fetchFragments(PartialHolder holder, FetchFragmentsRequest request)
             throws InterruptedException, StatusException, TimeoutException {
         BlockingClientCall<?, Fragment> call = MemberServiceGrpc.newBlockingV2Stub(
                         transport.getChannel(holder.getWorkerId()))
@@ -144,16 +144,34 @@ final class MergeRunner implements AutoCloseable {
                         .addAllTaskIds(holder.getTaskIdsList())
                         .build());
         try {
-            List<ByteString> fragments = new ArrayList<>();
+            List<Fragment> fragments = new ArrayList<>();
             for (Fragment next; (next = call.read(HOLDER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) != null; ) {
-                if (!next.getPartial().isEmpty()) {
-                    fragments.add(next.getPartial());
-                }
+                fragments.add(next);
             }
             return fragments;
         } finally {
             call.cancel("The fetch has ended", null);
         }
+    }
+
+    private static List<Fragment> readFragments(@Nullable JobHandle job, FetchFragmentsRequest request)
+            throws UnusableResultException {
+        long startMicros = readThreadCpuMicros();
+        MergeRange range = request.getRange();
+        List<Fragment> fragments = new ArrayList<>();
+        getHeldPartials(job)
+                .readFragments(
+                        range.getUnitId(), request.getTaskIdsList(), range.getRangeIndex(), range.getRangeCount())
+                .forEach(partial ->
+                        fragments.add(Fragment.newBuilder().setPartial(partial).build()));
+        fragments.add(Fragment.newBuilder()
+                .setCpuMicros(readThreadCpuMicros() - startMicros)
+                .build());
+        return fragments;
+    }
+
+    private static long readThreadCpuMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
     }
 
     private static HeldPartials getHeldPartials(@Nullable JobHandle handle) throws UnusableResultException {

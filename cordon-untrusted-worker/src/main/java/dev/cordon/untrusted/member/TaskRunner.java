@@ -11,6 +11,7 @@ import dev.cordon.protocol.untrusted.UntrustedTask;
 import dev.cordon.protocol.untrusted.UntrustedTaskResult;
 import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.combine.HeldPartials;
+import dev.cordon.runtime.combine.PartialReceipt;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.time.Duration;
@@ -163,12 +164,11 @@ final class TaskRunner implements AutoCloseable {
         HeldPartials held = slice.getMinHeldBytes() > 0 && result.getPartial().size() >= slice.getMinHeldBytes()
                 ? job.findHeldPartials()
                 : null;
-        return held == null
+        PartialReceipt receipt =
+                held == null ? null : held.addPartial(taskId, slice.getSliceIndex(), result.getPartial());
+        return receipt == null
                 ? result
-                : result.toBuilder()
-                        .setPartial(held.addPartial(taskId, slice.getSliceIndex(), result.getPartial())
-                                .encode())
-                        .build();
+                : result.toBuilder().setPartial(receipt.encode()).build();
     }
 
     /** Returns null when the job was released. */
