@@ -19,6 +19,9 @@ import org.apache.hadoop.fs.Path;
  * @param titleRowCount physical lines to skip before the header, blank ones included
  */
 public record RowLayout(Format format, char delimiter, Charset encoding, int titleRowCount) {
+    /** The setting, and the option of {@code FileSystem.openFile}, for reading the table that ingest derived from a file. */
+    public static final String CONVERTED = "cordon.row.converted";
+
     private static final String FORMAT = "cordon.row.format";
     private static final String DELIMITER = "cordon.row.delimiter";
     private static final String ENCODING = "cordon.row.encoding";
@@ -50,7 +53,7 @@ public record RowLayout(Format format, char delimiter, Charset encoding, int tit
     }
 
     public static RowLayout readFrom(Configuration configuration, Path file) {
-        String name = file.getName().toLowerCase(Locale.ROOT);
+        String name = file.getName().toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "");
         String defaultFormat =
                 name.endsWith(".tsv") ? "tsv" : name.endsWith(".jsonl") || name.endsWith(".ndjson") ? "jsonl" : "csv";
         String formatName = getSetting(configuration, FORMAT, file, defaultFormat);
@@ -76,6 +79,14 @@ public record RowLayout(Format format, char delimiter, Charset encoding, int tit
         configuration.set(qualify(DELIMITER, file), delimiter == '\t' ? "tab" : String.valueOf(delimiter));
         configuration.set(qualify(ENCODING, file), encoding.name());
         configuration.setInt(qualify(TITLE_ROWS, file), titleRowCount);
+    }
+
+    public static void markConverted(Configuration configuration, Path file) {
+        configuration.setBoolean(qualify(CONVERTED, file), true);
+    }
+
+    static boolean isConverted(Configuration configuration, Path file) {
+        return configuration.getBoolean(qualify(CONVERTED, file), false);
     }
 
     private static String getSetting(Configuration configuration, String name, Path file, String defaultValue) {

@@ -8,6 +8,7 @@ import dev.cordon.protocol.pool.PoolServiceGrpc;
 import dev.cordon.protocol.pool.WaitForUploadRequest;
 import dev.cordon.protocol.pool.WaitForUploadResponse;
 import dev.cordon.protocol.transport.Transport;
+import dev.cordon.storage.FileBlocks;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -92,7 +93,7 @@ final class IngestOptions {
         return "%,d file(s): %,d bytes, %,d rows in %,d block(s), %,d sanitized bytes"
                 .formatted(
                         files.size(),
-                        sumBlocks(files, Block::getLength),
+                        files.stream().mapToLong(FileEntry::getLength).sum(),
                         sumBlocks(files, Block::getRowCount),
                         sumBlocks(files, _ -> 1),
                         sumBlocks(files, Block::getSanitizedBytes));
@@ -100,7 +101,7 @@ final class IngestOptions {
 
     static long sumBlocks(List<FileEntry> files, ToLongFunction<Block> measure) {
         return files.stream()
-                .flatMap(file -> file.getBlocksList().stream())
+                .flatMap(file -> FileBlocks.listMapBlocks(file).stream())
                 .mapToLong(measure)
                 .sum();
     }

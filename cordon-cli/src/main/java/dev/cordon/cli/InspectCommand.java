@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "inspect",
-        description = "Prints every file under an untrusted node's directory, fully decoded, its private key too.")
+        description = "Prints every file under an untrusted node's directory, fully decoded, less its private key.")
 final class InspectCommand implements Callable<Integer> {
     /** Accepted as on every command, though no cluster is needed. */
     @Mixin

@@ -4,13 +4,13 @@ import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** A column with neither codes nor numbers, and the string cache that every encoding shares. */
-abstract class AbstractVector implements ColumnVector {
+public abstract class AbstractVector implements ColumnVector {
     private final FieldBytes scratch = new FieldBytes();
     private final long[] withheldBits;
     private final int rowCount;
     private @Nullable String @Nullable [] strings;
 
-    AbstractVector(int rowCount, long[] withheldBits) {
+    protected AbstractVector(int rowCount, long[] withheldBits) {
         this.rowCount = rowCount;
         this.withheldBits = withheldBits;
     }

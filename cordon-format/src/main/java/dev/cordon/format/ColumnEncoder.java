@@ -172,10 +172,8 @@ final class ColumnEncoder {
                 continue;
             }
             hasOuterWhitespace |= (data[offset] & 0xFF) <= ' ' || (data[end - 1] & 0xFF) <= ' ';
-            while (offset < end) {
-                boolean wholeWord = end - offset >= Long.BYTES;
-                long word = wholeWord ? (long) LONGS.get(data, offset) : (data[offset] & 0xFF) * ONES;
-                offset += wholeWord ? Long.BYTES : 1;
+            for (; offset < end; offset += Long.BYTES) {
+                long word = end - offset >= Long.BYTES ? (long) LONGS.get(data, offset) : readTail(offset, end);
                 highBits |= word;
                 quotes |= findByte(word, '"');
                 delimiters |= findByte(word, delimiter & 0xFF);
@@ -190,6 +188,15 @@ final class ColumnEncoder {
                 quotes != 0,
                 delimiter >= 0 && delimiters != 0,
                 lineBreaks != 0);
+    }
+
+    /** Fewer than eight bytes, padded with copies of the first. */
+    private long readTail(int offset, int end) {
+        long word = (data[offset] & 0xFF) * ONES;
+        for (int index = offset + 1; index < end; index++) {
+            word = word << Byte.SIZE | (data[index] & 0xFF);
+        }
+        return word;
     }
 
     /** Nonzero when a byte of {@code word} equals {@code value}. */

@@ -39,28 +39,15 @@ record ColumnEntry(Encoding encoding, ColumnFacts facts, int scale, int fieldCou
                 scale >= (encoding == Encoding.DECIMAL ? 0 : -1)
                         && scale < (encoding == Encoding.PLAIN ? 0 : Decimals.MAX_DIGITS),
                 "a column has an invalid scale");
-        ColumnFacts facts = new ColumnFacts(
-                false,
-                (bits & 1) != 0,
-                (bits & 2) != 0,
-                (bits & 4) != 0,
-                (bits & 8) != 0,
-                (bits & 16) != 0,
-                (bits & 32) != 0);
+        ColumnFacts facts = ColumnFacts.fromBits(bits);
         return new ColumnEntry(
                 encoding, facts, scale, fieldCount, withheldCount, directory.getInt(offset + CHUNK_BYTES_OFFSET));
     }
 
     void write(ByteBuffer directory) {
-        int bits = (facts.ascii() ? 1 : 0)
-                | (facts.hasEmpty() ? 2 : 0)
-                | (facts.hasOuterWhitespace() ? 4 : 0)
-                | (facts.hasQuote() ? 8 : 0)
-                | (facts.hasDelimiter() ? 16 : 0)
-                | (facts.hasLineBreak() ? 32 : 0);
         directory
                 .put((byte) encoding.ordinal())
-                .put((byte) bits)
+                .put((byte) facts.toBits())
                 .put((byte) scale)
                 .put((byte) 0);
         directory.putInt(fieldCount).putInt(withheldCount).putInt(chunkBytes);

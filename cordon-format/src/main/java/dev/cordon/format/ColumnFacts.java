@@ -13,4 +13,25 @@ public record ColumnFacts(
         boolean hasOuterWhitespace,
         boolean hasQuote,
         boolean hasDelimiter,
-        boolean hasLineBreak) {}
+        boolean hasLineBreak) {
+    /** The inverse of {@link #toBits}, for a column that is not always withheld. */
+    public static ColumnFacts fromBits(int bits) {
+        return new ColumnFacts(
+                false,
+                (bits & 1) != 0,
+                (bits & 2) != 0,
+                (bits & 4) != 0,
+                (bits & 8) != 0,
+                (bits & 16) != 0,
+                (bits & 32) != 0);
+    }
+
+    public int toBits() {
+        return (ascii ? 1 : 0)
+                | (hasEmpty ? 2 : 0)
+                | (hasOuterWhitespace ? 4 : 0)
+                | (hasQuote ? 8 : 0)
+                | (hasDelimiter ? 16 : 0)
+                | (hasLineBreak ? 32 : 0);
+    }
+}

@@ -21,7 +21,7 @@ public final class FieldList {
 
     public void addField(byte[] source, int offset, int length) {
         if (size + length > data.length) {
-            data = Arrays.copyOf(data, 2 * (size + length));
+            data = Arrays.copyOf(data, estimateCapacity(size + length));
         }
         System.arraycopy(source, offset, data, size, length);
         addEntry(length);
@@ -36,6 +36,12 @@ public final class FieldList {
 
     boolean isWithheld(int index) {
         return lengths[index] == WITHHELD;
+    }
+
+    /** Extrapolates to the expected count, since doubling would copy a column of long text several times. */
+    private int estimateCapacity(int requiredBytes) {
+        long estimate = requiredBytes * 9L / 8 * offsets.length / (count + 1);
+        return (int) Math.clamp(estimate, requiredBytes * 5L / 4, Math.min(Integer.MAX_VALUE, 16L * requiredBytes));
     }
 
     private void addEntry(int length) {

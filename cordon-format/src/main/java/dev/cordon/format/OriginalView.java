@@ -19,8 +19,8 @@ public interface OriginalView extends BlockView {
     /** In offset order. */
     List<ExcludedRecord> getExcludedRecords();
 
-    /** The bytes of the file that this block holds. A block starts and ends at record boundaries. */
-    byte[] readBytes();
+    /** The bytes of the file that this block holds, in parts of whole records. The list may read them on each access. */
+    List<byte[]> readParts();
 
     /**
      * A record that is not a row: a header, title, blank, malformed or wholly labeled record. A file's

@@ -2,8 +2,10 @@ package dev.cordon.ingest;
 
 import dev.cordon.ingest.block.BlockCutter;
 import dev.cordon.ingest.block.BlockEncoder;
+import dev.cordon.ingest.block.BlockJoiner;
 import dev.cordon.ingest.block.EncodedBlock;
-import dev.cordon.ingest.block.LabeledRecords;
+import dev.cordon.ingest.block.OriginalBlock;
+import dev.cordon.ingest.block.PartReader;
 import dev.cordon.ingest.label.Dictionary;
 import dev.cordon.ingest.label.Labeler;
 import dev.cordon.ingest.label.ValueCollector;
@@ -12,6 +14,7 @@ import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.TableReader;
 import dev.cordon.protocol.files.Table;
+import dev.cordon.protocol.ingest.RecordLabels;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -37,15 +40,30 @@ public final class MemoryIngest {
             batches.add(batch);
         }
         Dictionary dictionary = ValueCollector.collectDictionary(batches);
-        BlockCutter cutter = new BlockCutter(targetBlockWeight);
-        List<LabeledRecords> blocks = new ArrayList<>();
-        for (Records batch : batches) {
-            blocks.addAll(cutter.addBatch(new LabeledRecords(batch, Labeler.labelRecords(batch, dictionary))));
+        BlockCutter cutter = new BlockCutter(reader.getSchema(), targetBlockWeight);
+        List<List<RecordLabels>> cuts = new ArrayList<>();
+        batches.forEach(batch -> cuts.addAll(cutter.addLabels(Labeler.labelRecords(batch, dictionary))));
+        cuts.addAll(cutter.finishFile());
+        PartReader parts =
+                new PartReader(new ByteArrayInputStream(file), reader.getSchema(), reader.getPreambleBytes());
+        List<EncodedBlock> blocks = new ArrayList<>();
+        for (List<RecordLabels> cut : cuts) {
+            List<EncodedBlock> encoded = new ArrayList<>();
+            for (RecordLabels labels : cut) {
+                encoded.add(BlockEncoder.encodeBlock(parts.readPart(labels)));
+            }
+            blocks.addAll(encoded.size() == 1 ? encoded : joinParts(encoded));
         }
-        blocks.addAll(cutter.finishFile());
-        return new IngestedFile(
-                reader.getSchema().getTable(),
-                blocks.stream().map(BlockEncoder::encodeBlock).toList(),
-                dictionary);
+        return new IngestedFile(reader.getSchema().getTable(), blocks, dictionary);
+    }
+
+    /** Returns the joined block, and then its parts. */
+    private static List<EncodedBlock> joinParts(List<EncodedBlock> parts) {
+        BlockJoiner joiner = new BlockJoiner(OriginalBlock.open(parts.getFirst().originalBytes()));
+        parts.stream().skip(1).forEach(part -> joiner.addPart(OriginalBlock.open(part.originalBytes())));
+        List<EncodedBlock> blocks = new ArrayList<>(List.of(joiner.finishBlock()));
+        parts.forEach(
+                part -> blocks.add(new EncodedBlock(part.originalBytes(), BlockJoiner.convertToPart(part.block()))));
+        return blocks;
     }
 }

@@ -4,17 +4,23 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import dev.cordon.format.ColumnFacts;
 import dev.cordon.format.ColumnVector;
 import dev.cordon.format.OriginalView;
+import dev.cordon.format.OriginalView.ExcludedRecord;
 import dev.cordon.ingest.MemoryIngest.IngestedFile;
 import dev.cordon.ingest.block.EncodedBlock;
+import dev.cordon.ingest.block.JoinedBlock;
 import dev.cordon.ingest.block.OriginalBlock;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -75,11 +81,11 @@ class BlockTest {
         assertThat(Blocks.listSanitizedIds(ingest(second, 50_000))).isEqualTo(expected);
     }
 
-    /** With the long secrets, one block of all rows would pass the limit of 96 MiB. */
+    /** With the long secrets, one block of all rows would be too large for one blob. */
     @ParameterizedTest
     @CsvSource({
         "'columns: {ward: public, secret: scan}', 1, 9000, 11500",
-        "'columns: {ward: public, secret: sensitive}, long_values: [secret]', 1, 2000, 51000",
+        "'columns: {ward: public, secret: sensitive}', 1, 2000, 51000",
         "'columns: {ward: public}', 40, 26000, 100"
     })
     void blocksDoNotDependOnLargeWithheldFields(String policy, int secretCount, int rowCount, int secretBytes)
@@ -103,7 +109,40 @@ class BlockTest {
                     file.toString().getBytes(UTF_8))));
         }
 
-        assertThat(blockIds.getLast()).hasSizeGreaterThan(1).isEqualTo(blockIds.getFirst());
+        assertThat(blockIds.getLast()).isNotEmpty().isEqualTo(blockIds.getFirst());
+    }
+
+    @Test
+    void aJoinedBlockReadsLikeAWholeOne() throws IOException {
+        List<String> rows = generateRows(3_000, row -> row % 9 == 0 ? "" : ("é" + row).repeat(1_500));
+        rows.addAll(1_000, Collections.nCopies(600_000, "too,few\n"));
+        IngestedFile file = ingest(rows, 1 << 20);
+        OriginalView view = Iterables.getOnlyElement(Blocks.openViews(file));
+
+        assertThat(view).isInstanceOf(JoinedBlock.class);
+        assertThat(Blocks.listSanitizedIds(file))
+                .isEqualTo(Blocks.listSanitizedIds(ingest(generateRows(3_000, _ -> "SECRET1"), 1 << 20)));
+        assertThat(view.getFacts(0)).isEqualTo(new ColumnFacts(false, false, true, false, false, false, false));
+        Iterator<ExcludedRecord> excluded = view.getExcludedRecords().iterator();
+        assertThat(excluded.next().bytes()).isEqualTo(HEADER.getBytes(UTF_8));
+        long offset = HEADER.length();
+        int rowIndex = 0;
+        for (String record : rows) {
+            if (record.startsWith("too")) {
+                ExcludedRecord next = excluded.next();
+                assertThat(next.offset() == offset && next.nextRowIndex() == rowIndex)
+                        .isTrue();
+            } else {
+                int row = rowIndex++;
+                assertThat(view.getRowOffset(row)).isEqualTo(offset);
+                assertThat(IntStream.range(0, 5)
+                                .mapToObj(column -> view.getColumn(column).getString(row))
+                                .collect(Collectors.joining(",", "", "\n")))
+                        .isEqualTo(record);
+            }
+            offset += record.getBytes(UTF_8).length;
+        }
+        assertThat(excluded).isExhausted();
     }
 
     @Test

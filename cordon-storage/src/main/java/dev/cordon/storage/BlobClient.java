@@ -125,7 +125,7 @@ public final class BlobClient {
 
     /** Returns the {@code block.length} bytes of {@code file} that the block holds, decoding an original block. */
     public ByteBuffer readContent(FileEntry file, Block block) throws IOException {
-        if (!file.hasTable()) {
+        if (!file.hasTable() || FileBlocks.isConverted(file)) {
             return readBlob(block);
         }
         if (worker == null) {

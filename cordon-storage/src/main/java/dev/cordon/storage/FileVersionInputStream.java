@@ -27,7 +27,7 @@ public final class FileVersionInputStream extends FSInputStream {
         this.lease = lease;
         this.file = file;
         long offset = 0;
-        for (Block block : file.getBlocksList()) {
+        for (Block block : FileBlocks.listContentBlocks(file)) {
             blocksByOffset.put(offset, block);
             offset += block.getLength();
         }

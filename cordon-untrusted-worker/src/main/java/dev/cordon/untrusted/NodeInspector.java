@@ -7,6 +7,7 @@ import dev.cordon.format.CorruptBlockException;
 import dev.cordon.format.FieldBytes;
 import dev.cordon.format.SanitizedBlock;
 import dev.cordon.protocol.link.SanitizedIds;
+import dev.cordon.protocol.node.NodeConfig;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -17,11 +18,16 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Prints every file of an untrusted node, which holds only text files and sanitized blocks. */
 public final class NodeInspector {
+    /** Only a body of Base64, so that no other text can hide between the markers. */
+    private static final Pattern PRIVATE_KEY =
+            Pattern.compile("-----BEGIN ([A-Z ]*PRIVATE KEY)-----[A-Za-z0-9+/=\\r\\n]*-----END \\1-----");
+
     private static final byte[] WITHHELD = "<withheld>".getBytes(UTF_8);
 
     private final OutputStream output;
@@ -73,8 +79,11 @@ public final class NodeInspector {
                     SanitizedBlock.computeId(content).equals(fileName), "the hash differs from the file name");
         }
         if (isText(content)) {
-            output.write(content);
-            printLine("");
+            String text = new String(content, UTF_8);
+            printLine(
+                    fileName.equals(NodeConfig.KEY_FILE)
+                            ? PRIVATE_KEY.matcher(text).replaceFirst("<private key>")
+                            : text);
         } else {
             printBlock(SanitizedBlock.open(content));
         }

@@ -30,6 +30,17 @@ class NodeInspectorTest {
     }
 
     @Test
+    void omitsThePrivateKeyAndNothingElse() throws IOException {
+        Files.writeString(
+                directory.resolve("key.pem"),
+                "-----BEGIN PRIVATE KEY-----\nc2VjcmV0\n-----END PRIVATE KEY-----\nappended");
+
+        inspector.printDirectory(directory);
+
+        assertThat(output.toString(UTF_8)).contains("<private key>\nappended").doesNotContain("c2VjcmV0");
+    }
+
+    @Test
     void failsOnUnknownFormatAfterPrintingTheRest() throws IOException {
         try (GZIPOutputStream hidden = new GZIPOutputStream(Files.newOutputStream(directory.resolve("a.gz")))) {
             hidden.write("hidden".getBytes(UTF_8));

@@ -46,7 +46,7 @@ public final class CodeConstants {
         return collector.constants;
     }
 
-    /** Returns declared names and the names of referenced classes, also with the words of camel case separated. */
+    /** Returns declared names and the names of referenced classes. */
     public static Set<String> listNames(Collection<ClassFile> classFiles) {
         Set<String> names = new TreeSet<>();
         Remapper classNameCollector = new Remapper(Opcodes.ASM9) {
@@ -66,9 +66,11 @@ public final class CodeConstants {
             node.fields.forEach(field -> names.add(field.name));
             node.methods.forEach(method -> names.add(method.name));
         }
-        List.copyOf(names)
-                .forEach(name -> names.add(CAMEL_CASE_BOUNDARY.matcher(name).replaceAll(" ")));
         return names;
+    }
+
+    public static String separateCamelCase(String text) {
+        return CAMEL_CASE_BOUNDARY.matcher(text).replaceAll(" ");
     }
 
     /** Returns the text, and the text without regular expression escapes, which hide the word in {@code \bE11\b}. */

@@ -6,28 +6,34 @@ import dev.cordon.ingest.block.LabeledRecords;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.ingest.IngestServiceGrpc;
-import dev.cordon.protocol.ingest.IngestServiceGrpc.IngestServiceBlockingStub;
+import dev.cordon.protocol.ingest.IngestServiceGrpc.IngestServiceBlockingV2Stub;
+import dev.cordon.protocol.ingest.JoinBlocksRequest;
 import dev.cordon.protocol.ingest.RecordBatch;
 import dev.cordon.protocol.ingest.RecordBatchHeader;
+import dev.cordon.protocol.ingest.RecordLabels;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.ClusterUnavailableException;
 import dev.cordon.protocol.transport.Failures;
 import dev.cordon.protocol.transport.Transport;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
+import io.grpc.StatusException;
+import io.grpc.stub.BlockingClientCall;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 
 /** Sends each call to the least busy trusted worker, and to another when that one fails. Thread-safe. */
 final class IngestWorkers {
     /** Long, since a worker's first call indexes the dictionary. The transport notices a dead worker sooner. */
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
+
+    /** Fits the processor's cache on both sides. */
+    private static final int CHUNK_BYTES = 500_000;
 
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
@@ -40,6 +46,10 @@ final class IngestWorkers {
 
     private final Transport transport;
     private final List<Worker> workers = new ArrayList<>();
+
+    private interface Call<T> {
+        T apply(IngestServiceBlockingV2Stub stub) throws StatusException, InterruptedException;
+    }
 
     private static final class Worker {
         final String id;
@@ -57,37 +67,68 @@ final class IngestWorkers {
         Collections.shuffle(workers);
     }
 
-    LabeledRecords labelRecords(Records records, String dictionaryVersion) throws IOException {
-        RecordBatch batch =
-                createBatch(records, RecordBatchHeader.newBuilder().setDictionaryVersion(dictionaryVersion));
-        return new LabeledRecords(records, callAnyWorker(stub -> stub.labelRecords(batch)));
+    RecordLabels labelRecords(Records records, String dictionaryVersion) throws IOException {
+        RecordBatchHeader.Builder header = RecordBatchHeader.newBuilder().setDictionaryVersion(dictionaryVersion);
+        return callAnyWorker(stub -> sendBatch(stub.labelRecords(), header, records));
     }
 
     Block storeBlock(LabeledRecords block, String writerTag) throws IOException {
-        RecordBatch batch = createBatch(
-                block.records(),
-                RecordBatchHeader.newBuilder().setLabels(block.labels()).setWriterTag(writerTag));
-        return callAnyWorker(stub -> stub.storeBlock(batch));
+        RecordBatchHeader.Builder header =
+                RecordBatchHeader.newBuilder().setLabels(block.labels()).setWriterTag(writerTag);
+        return callAnyWorker(stub -> sendBatch(stub.storeBlock(), header, block.records()));
     }
 
-    private static RecordBatch createBatch(Records records, RecordBatchHeader.Builder header) {
-        return RecordBatch.newBuilder()
-                .setHeader(header.setTable(records.schema().getTable()).setPreambleBytes(records.preambleBytes()))
-                .setData(UnsafeByteOperations.unsafeWrap(records.bytes(), 0, records.length()))
+    Block joinBlocks(List<Block> parts, String writerTag) throws IOException {
+        JoinBlocksRequest request = JoinBlocksRequest.newBuilder()
+                .addAllParts(parts)
+                .setWriterTag(writerTag)
                 .build();
+        return callAnyWorker(stub -> stub.joinBlocks(request));
     }
 
-    private <T> T callAnyWorker(Function<IngestServiceBlockingStub, T> call) throws IOException {
+    /** Waits for flow control between chunks, so the transport buffers one chunk and never the whole batch. */
+    private static <T> T sendBatch(
+            BlockingClientCall<RecordBatch, T> call, RecordBatchHeader.Builder header, Records records)
+            throws StatusException, InterruptedException {
+        try {
+            header.setTable(records.schema().getTable())
+                    .setPreambleBytes(records.preambleBytes())
+                    .setLength(records.length());
+            boolean isOpen =
+                    call.write(RecordBatch.newBuilder().setHeader(header).build());
+            for (int offset = 0; isOpen && offset < records.length(); offset += CHUNK_BYTES) {
+                int length = Math.min(CHUNK_BYTES, records.length() - offset);
+                isOpen = call.write(RecordBatch.newBuilder()
+                        .setData(UnsafeByteOperations.unsafeWrap(records.bytes(), offset, length))
+                        .build());
+            }
+            call.halfClose();
+            T result = call.read();
+            // Reads the status, which ends the call.
+            if (result == null || call.hasNext()) {
+                throw Status.INTERNAL.withDescription("expected one result").asException();
+            }
+            return result;
+        } catch (InterruptedException e) {
+            call.cancel("The ingest was interrupted", e);
+            throw e;
+        }
+    }
+
+    private <T> T callAnyWorker(Call<T> call) throws IOException {
         long startNanos = System.nanoTime();
         for (int attemptCount = 1; ; attemptCount++) {
             Worker worker = acquireWorker();
             boolean failed = true;
             try {
-                T result = call.apply(IngestServiceGrpc.newBlockingStub(transport.getChannel(worker.id))
+                T result = call.apply(IngestServiceGrpc.newBlockingV2Stub(transport.getChannel(worker.id))
                         .withDeadlineAfter(CALL_TIMEOUT));
                 failed = false;
                 return result;
-            } catch (StatusRuntimeException e) {
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("The ingest was interrupted");
+            } catch (StatusException e) {
                 String message = "Worker " + worker.id + " cannot ingest: " + Failures.describe(e);
                 if (PERMANENT_FAILURES.contains(e.getStatus().getCode())
                         || Thread.currentThread().isInterrupted()) {

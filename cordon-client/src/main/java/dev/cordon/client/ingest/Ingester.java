@@ -1,36 +1,30 @@
 package dev.cordon.client.ingest;
 
+import com.google.common.base.Stopwatch;
 import dev.cordon.client.ingest.ValueScan.ScannedFile;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.block.BlockCutter;
-import dev.cordon.ingest.block.LabeledRecords;
 import dev.cordon.ingest.label.DictionarySegment;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.policy.PolicyParser;
-import dev.cordon.ingest.table.Schema;
 import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.catalog.Publish;
-import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.BlobNames;
 import dev.cordon.storage.CatalogClient;
+import dev.cordon.storage.FileBlocks;
 import dev.cordon.storage.Lease;
 import dev.cordon.storage.StorageClient;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongConsumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +36,9 @@ public final class Ingester implements AutoCloseable {
     /** A file being cut, a block in flight and its serialized copy. */
     private static final long HEAP_BYTES_PER_CALL = 160 << 20;
 
-    private static final int MAX_SANITIZING_ROUNDS = 3;
+    private static final int MAX_SANITIZING_ROUNDS = 8;
+    /** About how many times longer a round of sanitizing takes than the scan, and so how long waiting is worthwhile. */
+    private static final int SANITIZING_COST_RATIO = 4;
 
     private final StorageClient storage;
     private final CatalogClient catalog;
@@ -63,8 +59,6 @@ public final class Ingester implements AutoCloseable {
     public record Result(List<FileEntry> ingested, List<FileEntry> skipped) {}
 
     public record Rescan(FileEntry before, FileEntry after) {}
-
-    private record StoredSegment(Source source, String name, Block blob) {}
 
     /** @param parallelism calls in flight, or null to size it by the workers and the heap */
     public Ingester(Transport transport, @Nullable Integer parallelism, Progress progress) {
@@ -103,14 +97,17 @@ public final class Ingester implements AutoCloseable {
     public Result ingestFiles(List<Source> sources, Options options) throws IOException {
         // Fails before any reading when the cluster is unavailable.
         beginOperation(sources.stream().map(Source::path).toList());
-        Collection<StoredSegment> segments = new ConcurrentLinkedQueue<>();
+        Stopwatch scanTime = Stopwatch.createStarted();
+        NewSegments segments = new NewSegments(storage, writerTag);
         List<ScannedFile> changed = new ArrayList<>();
         List<FileEntry> skipped = new ArrayList<>();
-        for (ScannedFile file : scanFiles(sources, segments)) {
-            findIdenticalFile(file, options.replace()).ifPresentOrElse(skipped::add, () -> changed.add(file));
+        try (var _ = new ScanAnnouncement(catalog, writerTag)) {
+            for (ScannedFile file : scanFiles(sources, segments)) {
+                findIdenticalFile(file, options.replace()).ifPresentOrElse(skipped::add, () -> changed.add(file));
+            }
+            publishSegments(changed, segments);
         }
-        publishSegments(changed, segments);
-        List<FileEntry> ingested = sanitizeFiles(changed, options.hold());
+        List<FileEntry> ingested = sanitizeFiles(changed, segments, options.hold(), scanTime.elapsed());
         catalog.publishFiles(Publish.newBuilder()
                 .addAllFiles(ingested)
                 .addAllFiles(options.prunedDirectory().isEmpty() ? List.of() : skipped)
@@ -136,7 +133,7 @@ public final class Ingester implements AutoCloseable {
             for (FileEntry file : held) {
                 stored.add(new ScannedFile(createSource(file, null), file.getContentHash(), null));
             }
-            released = sanitizeFiles(stored, false);
+            released = sanitizeFiles(stored, new NewSegments(storage, writerTag), false, Duration.ZERO);
         }
         return replaceVersions(held, released, true).stream().map(Rescan::after).toList();
     }
@@ -149,10 +146,10 @@ public final class Ingester implements AutoCloseable {
         for (FileEntry file : before) {
             sources.add(createSource(file, policy));
         }
-        Collection<StoredSegment> segments = new ConcurrentLinkedQueue<>();
+        NewSegments segments = new NewSegments(storage, writerTag);
         List<ScannedFile> scanned = scanFiles(sources, segments);
         publishSegments(scanned, segments);
-        return replaceVersions(before, sanitizeFiles(scanned, false), false);
+        return replaceVersions(before, sanitizeFiles(scanned, segments, false, Duration.ZERO), false);
     }
 
     @Override
@@ -184,10 +181,13 @@ public final class Ingester implements AutoCloseable {
         return new Source(
                 file.getPath(),
                 file.getPath(),
-                file.getLength(),
+                FileBlocks.getConvertedFile(file).getLength(),
                 policy == null ? PolicyParser.parse(file.getTable().getPolicy()) : policy,
                 Charset.forName(file.getTable().getEncoding()),
-                () -> storage.openFile(file));
+                () -> storage.openFile(FileBlocks.getConvertedFile(file)),
+                FileBlocks.isConverted(file)
+                        ? new Source.Original(file.getConversion(), () -> storage.openFile(file))
+                        : null);
     }
 
     private List<Rescan> replaceVersions(List<FileEntry> before, List<FileEntry> after, boolean release)
@@ -196,6 +196,9 @@ public final class Ingester implements AutoCloseable {
         for (int index = 0; index < before.size(); index++) {
             FileEntry old = before.get(index);
             FileEntry.Builder replacement = after.get(index).toBuilder();
+            if (release) {
+                replacement.clearDictionaryBases().addAllDictionaryBases(old.getDictionaryBasesList());
+            }
             rescans.add(new Rescan(
                     old,
                     replacement
@@ -225,40 +228,17 @@ public final class Ingester implements AutoCloseable {
         return sameContent && (samePolicy || !replace) ? Optional.of(existing) : Optional.empty();
     }
 
-    private List<ScannedFile> scanFiles(List<Source> sources, Collection<StoredSegment> segments) throws IOException {
-        try (ValueScan scan = new ValueScan(parallelism, progress, (source, entries) -> {
-            byte[] segment = DictionarySegment.encode(entries);
-            segments.add(new StoredSegment(
-                    source,
-                    DictionarySegment.computeName(segment),
-                    storage.blobs().writeBlob(ByteBuffer.wrap(segment), writerTag)));
-        })) {
+    private List<ScannedFile> scanFiles(List<Source> sources, NewSegments segments) throws IOException {
+        try (ValueScan scan = new ValueScan(parallelism, progress, segments)) {
             return scan.scanFiles(sources);
         }
     }
 
-    private void publishSegments(List<ScannedFile> scanned, Collection<StoredSegment> segments) throws IOException {
-        Map<String, String> hashByPath =
-                scanned.stream().collect(Collectors.toMap(file -> file.source().path(), ScannedFile::contentHash));
+    private void publishSegments(List<ScannedFile> scanned, NewSegments segments) throws IOException {
         catalog.declareIngest(scanned.stream()
                 .map(file -> createDeclaration(file.source().path(), file.contentHash()))
                 .toList());
-        Map<String, FileEntry> entries = new HashMap<>();
-        for (StoredSegment segment : segments) {
-            String contentHash = hashByPath.get(segment.source().path());
-            if (contentHash != null) {
-                String path = DictionarySegment.getDirectory(contentHash) + "/" + segment.name();
-                entries.put(
-                        path,
-                        FileEntry.newBuilder()
-                                .setPath(path)
-                                .setLength(segment.blob().getLength())
-                                .addBlocks(segment.blob())
-                                .setContentHash(segment.name())
-                                .build());
-            }
-        }
-        catalog.publishFiles(List.copyOf(entries.values()), ExistingFileRule.EXISTING_FILE_RULE_SKIP_IDENTICAL);
+        segments.publishSegments(scanned);
     }
 
     private String readDictionaryVersion() throws IOException {
@@ -266,15 +246,27 @@ public final class Ingester implements AutoCloseable {
     }
 
     /** Starts over when a concurrent ingest has added values. A held file need not, since its release rescans it. */
-    private List<FileEntry> sanitizeFiles(List<ScannedFile> scanned, boolean hold) throws IOException {
-        for (int round = 0; round < MAX_SANITIZING_ROUNDS; round++) {
-            String version = readDictionaryVersion();
+    private List<FileEntry> sanitizeFiles(
+            List<ScannedFile> scanned, NewSegments segments, boolean hold, Duration scanTime) throws IOException {
+        Stopwatch sanitizingTime = Stopwatch.createStarted();
+        for (int roundIndex = 0; roundIndex < MAX_SANITIZING_ROUNDS; roundIndex++) {
+            ScanAnnouncement.waitForScans(
+                    catalog, scanTime.multipliedBy(SANITIZING_COST_RATIO).plus(sanitizingTime.elapsed()));
+            List<String> paths = catalog.listFilePaths(DictionarySegment.DIRECTORY);
+            segments.verifyBases(paths);
+            String version = DictionarySegment.computeVersion(paths);
             LongConsumer meter = progress.startPass(
                     "sanitizing", scanned.stream().map(ScannedFile::source).toList());
-            List<FileEntry> entries = files.mapItems(
-                    scanned,
-                    file -> sanitizeFile(file, version, meter).setHeld(hold).build());
-            if (hold || entries.isEmpty() || version.equals(readDictionaryVersion())) {
+            FileSanitizer.Round round =
+                    new FileSanitizer.Round(workers, storage.blobs(), calls, writerTag, version, meter);
+            List<FileEntry> entries = new ArrayList<>();
+            files.mapItems(scanned, file -> sanitizeIfCurrent(round, file, hold)).stream()
+                    .flatMap(Optional::stream)
+                    .forEach(entry -> entries.add(entry.setHeld(hold)
+                            .addAllDictionaryBases(segments.listBases(entry.getPath()))
+                            .build()));
+            if (entries.size() == scanned.size()
+                    && (hold || entries.isEmpty() || version.equals(readDictionaryVersion()))) {
                 return entries;
             }
         }
@@ -282,26 +274,12 @@ public final class Ingester implements AutoCloseable {
                 + " attempts, so no file was published; ingest with --hold, and release when all have finished");
     }
 
-    private FileEntry.Builder sanitizeFile(ScannedFile file, String version, LongConsumer meter) throws IOException {
-        FileEntry.Builder entry =
-                FileEntry.newBuilder().setPath(file.source().path()).setContentHash(file.contentHash());
-        TaskPool.Sequence<Block> stores = calls.startSequence(block -> {
-            entry.addBlocks(block).setLength(entry.getLength() + block.getLength());
-            meter.accept(block.getLength());
-        });
-        BlockCutter cutter = new BlockCutter(BlockCutter.DEFAULT_TARGET_WEIGHT);
-        TaskPool.Sequence<LabeledRecords> labelings =
-                calls.startSequence(batch -> storeBlocks(cutter.addBatch(batch), stores));
-        Schema schema = file.readAgain(batch -> labelings.submitTask(() -> workers.labelRecords(batch, version)));
-        labelings.awaitResults();
-        storeBlocks(cutter.finishFile(), stores);
-        stores.awaitResults();
-        return entry.setTable(schema.getTable().toBuilder().setDictionaryVersion(version));
-    }
-
-    private void storeBlocks(List<LabeledRecords> blocks, TaskPool.Sequence<Block> stores) throws IOException {
-        for (LabeledRecords block : blocks) {
-            stores.submitTask(() -> workers.storeBlock(block, writerTag));
-        }
+    /** Skips a large file when the round must be repeated anyway. For a small one, asking costs more than it saves. */
+    private Optional<FileEntry.Builder> sanitizeIfCurrent(FileSanitizer.Round round, ScannedFile file, boolean hold)
+            throws IOException {
+        boolean isOutdated = !hold
+                && file.source().estimatedBytes() > BlockCutter.DEFAULT_TARGET_WEIGHT
+                && !round.dictionaryVersion().equals(readDictionaryVersion());
+        return isOutdated ? Optional.empty() : Optional.of(FileSanitizer.sanitizeFile(round, file));
     }
 }

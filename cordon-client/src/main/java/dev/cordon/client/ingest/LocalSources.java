@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.policy.Policy;
+import dev.cordon.protocol.files.Conversion;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -18,12 +20,15 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.CommonConfigurationKeysPublic;
+import org.apache.hadoop.io.compress.GzipCodec;
 
 /**
- * Turns local files and directories into sources. Gzip is decompressed, Parquet becomes CSV, and a multi-byte
- * encoding becomes UTF-8.
+ * Turns local files and directories into sources. For a file's table, gzip is decompressed, Parquet becomes CSV, and a
+ * multi-byte encoding becomes UTF-8.
  */
 public final class LocalSources {
     private static final String GZIP_SUFFIX = ".gz";
@@ -70,17 +75,20 @@ public final class LocalSources {
         }
         boolean gzip = relativePath.toLowerCase(Locale.ROOT).endsWith(GZIP_SUFFIX);
         boolean parquet = policy.format() == Policy.Format.PARQUET;
-        String storedName = parquet
-                ? relativePath.replaceFirst("(?i)(\\.parquet)?$", ".csv")
-                : relativePath.substring(0, relativePath.length() - (gzip ? GZIP_SUFFIX.length() : 0));
-        String path = directory + "/" + storedName;
+        Conversion conversion = parquet || !isStoredUnchanged(policy.encoding())
+                ? Conversion.CONVERSION_TRANSCODED
+                : gzip ? Conversion.CONVERSION_GZIP : Conversion.CONVERSION_NONE;
+        String path = directory + "/" + relativePath;
         Source source = new Source(
                 name,
                 path,
                 gzip || parquet ? size * TYPICAL_COMPRESSION_RATIO : size,
                 policy,
                 !parquet && isStoredUnchanged(policy.encoding()) ? policy.encoding() : UTF_8,
-                () -> parquet ? ParquetStream.open(file) : openFile(file, gzip));
+                () -> parquet ? ParquetStream.open(file) : openFile(file, gzip),
+                conversion == Conversion.CONVERSION_NONE
+                        ? null
+                        : new Source.Original(conversion, () -> Files.newInputStream(file)));
         Source other = sourceByPath.put(path, source);
         if (other != null) {
             throw new InvalidInputException(other.name() + " and " + name + " would both become " + path);
@@ -88,9 +96,10 @@ public final class LocalSources {
     }
 
     private InputStream openFile(Path file, boolean gzip) throws IOException {
-        InputStream stored = Files.newInputStream(file);
+        // A channel would read each batch through a native buffer of the batch's size.
+        InputStream stored = new FileInputStream(file.toFile());
         try {
-            InputStream input = gzip ? new GZIPInputStream(stored, GZIP_BUFFER_BYTES) : stored;
+            InputStream input = gzip ? decompress(stored) : stored;
             return isStoredUnchanged(policy.encoding())
                     ? input
                     : ReaderInputStream.builder()
@@ -102,6 +111,20 @@ public final class LocalSources {
             stored.close();
             throw e;
         }
+    }
+
+    /** With Hadoop's codec, so that ingest accepts exactly the files that a job can read. */
+    private static InputStream decompress(InputStream compressed) throws IOException {
+        Configuration configuration = new Configuration(false);
+        configuration.setInt(CommonConfigurationKeysPublic.IO_FILE_BUFFER_SIZE_KEY, GZIP_BUFFER_BYTES);
+        GzipCodec codec = new GzipCodec();
+        codec.setConf(configuration);
+        return new ProxyInputStream(codec.createInputStream(compressed, codec.createDecompressor())) {
+            @Override
+            protected void handleIOException(IOException e) throws InvalidInputException {
+                throw new InvalidInputException("the file is truncated or is not valid gzip: " + e.getMessage());
+            }
+        };
     }
 
     /** Hadoop reads lines only in these encodings. */

@@ -3,17 +3,20 @@ package dev.cordon.client.ingest;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingInputStream;
+import com.google.common.io.ByteStreams;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
 import dev.cordon.ingest.table.TableReader;
-import java.io.EOFException;
+import dev.cordon.protocol.files.Conversion;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One file to ingest. It is read several times.
@@ -21,9 +24,24 @@ import java.util.zip.ZipException;
  * @param name for messages
  * @param path where the file is published
  * @param estimatedBytes for progress only
- * @param encoding of the bytes that {@code opener} gives, which are the bytes that are stored
+ * @param encoding of the bytes that {@code opener} gives
+ * @param original null when {@code opener} gives the file's own bytes
  */
-public record Source(String name, String path, long estimatedBytes, Policy policy, Charset encoding, Opener opener) {
+public record Source(
+        String name,
+        String path,
+        long estimatedBytes,
+        Policy policy,
+        Charset encoding,
+        Opener opener,
+        @Nullable Original original) {
+    /** The bytes of a file whose table is the result of a conversion. */
+    public record Original(Conversion conversion, Opener opener) {}
+
+    public Source(String name, String path, long estimatedBytes, Policy policy, Charset encoding, Opener opener) {
+        this(name, path, estimatedBytes, policy, encoding, opener, null);
+    }
+
     public interface Opener {
         InputStream openStream() throws IOException;
     }
@@ -53,13 +71,23 @@ public record Source(String name, String path, long estimatedBytes, Policy polic
         });
     }
 
+    /** The SHA-256 of {@link #original}, or empty when there is none. */
+    String hashOriginal() throws IOException {
+        if (original == null) {
+            return "";
+        }
+        try (HashingInputStream input =
+                new HashingInputStream(Hashing.sha256(), original.opener().openStream())) {
+            ByteStreams.exhaust(input);
+            return input.hash().toString();
+        }
+    }
+
     private <T> T openTable(TableFunction<T> function) throws IOException {
         try (InputStream input = opener.openStream()) {
             return function.readTable(new TableReader(input, policy, encoding, TableReader.DEFAULT_BATCH_BYTES));
         } catch (InvalidInputException e) {
             throw new InvalidInputException(name, e);
-        } catch (ZipException | EOFException e) {
-            throw new InvalidInputException(name + ": the file is truncated or is not valid gzip");
         } catch (CharacterCodingException e) {
             throw new InvalidInputException(name + ": the file is not valid " + policy.encoding());
         }

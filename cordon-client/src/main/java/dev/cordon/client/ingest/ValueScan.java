@@ -43,10 +43,18 @@ final class ValueScan implements AutoCloseable {
         /** Fails when the content differs from the first pass, whose values are then not the file's. */
         Schema readAgain(Source.BatchConsumer consumer) throws IOException {
             Source.Content content = source.readBatches(Hashing.crc32c(), consumer);
-            if (checksum != null && !checksum.equals(content.hash())) {
+            verifyChecksum(content.hash());
+            return content.schema();
+        }
+
+        void verifyChecksum(HashCode actual) throws InvalidInputException {
+            verifyUnchanged(checksum == null || checksum.equals(actual));
+        }
+
+        void verifyUnchanged(boolean isUnchanged) throws InvalidInputException {
+            if (!isUnchanged) {
                 throw new InvalidInputException(source.name() + ": the file changed during the ingest");
             }
-            return content.schema();
         }
     }
 
@@ -112,6 +120,8 @@ final class ValueScan implements AutoCloseable {
     }
 
     private FirstPass collectValues(Source source, LongConsumer meter) throws IOException {
+        // Before the table is read, so that a later change to the file fails the check of one or the other.
+        String originalHash = source.hashOriginal();
         FileValues values = new FileValues(source);
         TaskPool.Sequence<ValueCollector.Values> tasks = batches.startSequence(values::addValues);
         AtomicBoolean misencoded = new AtomicBoolean();
@@ -132,7 +142,10 @@ final class ValueScan implements AutoCloseable {
             progress.reportWarning(source.name() + " is not valid UTF-8, so some letters are misread; declare its"
                     + " encoding in the policy, for example 'encoding: windows-1252'");
         }
-        return new FirstPass(new ScannedFile(source, content.hash().toString(), checksum.hash()), values.candidates);
+        return new FirstPass(
+                new ScannedFile(
+                        source, originalHash.isEmpty() ? content.hash().toString() : originalHash, checksum.hash()),
+                values.candidates);
     }
 
     private ScannedFile clearCandidates(ScannedFile file, LongConsumer meter) throws IOException {

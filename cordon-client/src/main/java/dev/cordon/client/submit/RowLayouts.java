@@ -1,33 +1,44 @@
 package dev.cordon.client.submit;
 
 import dev.cordon.api.RowLayout;
+import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.job.InputFile;
 import dev.cordon.storage.CatalogClient;
+import dev.cordon.storage.FileBlocks;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
 
 /** Looks up how each version of an ingested file was parsed, so that {@code RowInputFormat} reads it the same way. */
 final class RowLayouts {
     private final CatalogClient catalog;
-    private final Map<InputFile, Optional<RowLayout>> layouts = new ConcurrentHashMap<>();
+    private final Map<InputFile, Parsing> parsings = new ConcurrentHashMap<>();
+
+    private record Parsing(Optional<RowLayout> layout, boolean isConverted) {}
 
     RowLayouts(CatalogClient catalog) {
         this.catalog = catalog;
     }
 
     /** A file that was replaced meanwhile gives the new layout, but its submission is then refused. */
-    Optional<RowLayout> findLayout(InputFile file) throws IOException {
-        Optional<RowLayout> layout = layouts.get(file);
-        if (layout == null) {
-            layout = convertTable(catalog.getFile(file.getPath()).getTable());
-            layouts.put(file, layout);
+    void writeLayout(InputFile file, Configuration job) throws IOException {
+        Parsing parsing = parsings.get(file);
+        if (parsing == null) {
+            FileEntry entry = catalog.getFile(file.getPath());
+            parsing = new Parsing(convertTable(entry.getTable()), FileBlocks.isConverted(entry));
+            parsings.put(file, parsing);
         }
-        return layout;
+        Path path = new Path(file.getPath());
+        parsing.layout().ifPresent(layout -> layout.writeTo(job, path));
+        if (parsing.isConverted()) {
+            RowLayout.markConverted(job, path);
+        }
     }
 
     private static Optional<RowLayout> convertTable(Table table) {

@@ -161,10 +161,7 @@ final class StagedJob {
                 || job.get("mapreduce.input.multipleinputs.dir.formats", "").contains(RowInputFormat.class.getName());
         if (readsRows) {
             for (InputFile input : inputs) {
-                session.getRunner()
-                        .getRowLayouts()
-                        .findLayout(input)
-                        .ifPresent(layout -> layout.writeTo(job, new Path(input.getPath())));
+                session.getRunner().getRowLayouts().writeLayout(input, job);
             }
         }
     }

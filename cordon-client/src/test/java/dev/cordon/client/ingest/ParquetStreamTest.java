@@ -25,7 +25,7 @@ class ParquetStreamTest {
     void aFlatFileBecomesCsv() throws Exception {
         Source source = createSource(findResource("visits.parquet"));
 
-        assertThat(source.path()).isEqualTo("/in/visits.csv");
+        assertThat(source.path()).isEqualTo("/in/visits.parquet");
         assertThat(source.readSchema().getTable().getFormat()).isEqualTo("csv");
         assertThat(source.opener().openStream()).hasContent("""
                 id,name,cost,day,visits,paid

@@ -268,9 +268,8 @@ final class Namespace {
                         versions.stream().filter(file -> file.getVersion() != 0).count());
         eraseVersions(path, versions, timeMillis, result);
         Set<String> contentHashes = new TreeSet<>();
-        versions.forEach(file -> contentHashes.add(file.getMetadata().getContentHash()));
-        listVersions(ROOT)
-                .forEach(file -> contentHashes.remove(file.getMetadata().getContentHash()));
+        versions.forEach(file -> contentHashes.addAll(listDictionaryHashes(file)));
+        listVersions(ROOT).forEach(file -> listDictionaryHashes(file).forEach(contentHashes::remove));
         contentHashes.remove("");
         for (String contentHash : contentHashes) {
             String directory = CatalogPaths.DICTIONARY_DIRECTORY + "/" + contentHash;
@@ -281,6 +280,13 @@ final class Namespace {
             result.setPurgedDictionarySegmentCount(result.getPurgedDictionarySegmentCount() + segments.size());
         }
         return result;
+    }
+
+    /** Names the directories of the dictionary that hold the version's labeled values. */
+    private static List<String> listDictionaryHashes(FileVersion file) {
+        FileEntry metadata = file.getMetadata();
+        return Stream.concat(Stream.of(metadata.getContentHash()), metadata.getDictionaryBasesList().stream())
+                .toList();
     }
 
     private void eraseVersions(String path, List<FileVersion> versions, long timeMillis, ChangeResult.Builder result) {

@@ -10,6 +10,7 @@ import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.catalog.Publish;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.storage.FileBlocks;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -87,8 +88,9 @@ record Publisher(Namespace namespace, BlockIndex blockIndex) {
 
     void validateBlocks(FileEntry file) {
         file.getBlocksList().forEach(block -> blockIndex.validateBlock(file.getPath(), block));
-        long blockBytes =
-                file.getBlocksList().stream().mapToLong(Block::getLength).sum();
+        long blockBytes = FileBlocks.listContentBlocks(file).stream()
+                .mapToLong(Block::getLength)
+                .sum();
         if (blockBytes != file.getLength()) {
             throw reject(
                     Status.INVALID_ARGUMENT,

@@ -17,6 +17,7 @@ final class CostModel {
     private final CpuEstimate untrusted = new CpuEstimate();
     private final CpuEstimate completion = new CpuEstimate();
     private double linkBytesPerByte;
+    private double linkBytesPerSanitizedByte;
     private int linkSampleCount;
     private int slicesSinceTrustedTask;
     private int slicesSinceUntrustedTask;
@@ -31,10 +32,12 @@ final class CostModel {
         consecutiveUnusableResults = 0;
     }
 
-    void recordUntrusted(long cpuNanos, long linkBytes, long length) {
+    void recordUntrusted(long cpuNanos, long linkBytes, long length, long sanitizedBytes) {
         untrusted.add((double) cpuNanos / length);
         linkSampleCount++;
         linkBytesPerByte += ((double) linkBytes / length - linkBytesPerByte) / Math.min(linkSampleCount, 2);
+        linkBytesPerSanitizedByte += ((double) linkBytes / Math.max(1, sanitizedBytes) - linkBytesPerSanitizedByte)
+                / Math.min(linkSampleCount, 2);
     }
 
     void recordUnusableResult() {
@@ -85,6 +88,11 @@ final class CostModel {
 
     double getLinkBytes(double length) {
         return linkBytesPerByte * length;
+    }
+
+    /** The only estimate that may leave the trusted pool: a block's length counts its withheld bytes. */
+    double getLinkBytesBySanitizedSize(long sanitizedBytes) {
+        return linkBytesPerSanitizedByte * Math.max(1, sanitizedBytes);
     }
 
     /** Trusted CPU time saved by offloading. */

@@ -3,6 +3,7 @@ package dev.cordon.coordinator.schedule;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.Split;
+import dev.cordon.storage.FileBlocks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -49,7 +50,7 @@ final class Scan {
         List<Slice> slices = new ArrayList<>();
         for (FileEntry file : files) {
             long offset = 0;
-            for (Block block : file.getBlocksList()) {
+            for (Block block : FileBlocks.listMapBlocks(file)) {
                 slices.add(new Slice(file.getPath(), offset, Math.max(1, block.getLength()), block));
                 offset += block.getLength();
             }

@@ -159,9 +159,11 @@ final class UntrustedDispatcher {
             task.linkBytes += jobResult.linkBytes();
             job.report.setCpuSecondsUntrusted(job.report.getCpuSecondsUntrusted() + jobResult.cpuNanos() / 1e9);
             if (!jobResult.failed()) {
-                job.costs.recordUntrusted(jobResult.cpuNanos(), jobResult.linkBytes(), task.getLength());
+                job.costs.recordUntrusted(
+                        jobResult.cpuNanos(), jobResult.linkBytes(), task.getLength(), getSanitizedBytes(task));
             } else if (jobResult.oversizeBytes() > 0) {
-                job.costs.recordUntrusted(jobResult.cpuNanos(), jobResult.oversizeBytes(), task.getLength());
+                job.costs.recordUntrusted(
+                        jobResult.cpuNanos(), jobResult.oversizeBytes(), task.getLength(), getSanitizedBytes(task));
                 if (part.isOpen()) {
                     part.close();
                     part.ledger.giveBack(task.slice);
@@ -345,18 +347,24 @@ final class UntrustedDispatcher {
                     .setJobId(part.job.id)
                     .setSliceIndex(task.slice)
                     .setMinHeldBytes(MergePolicy.getMinHeldBytes(part.job))
-                    .setMaxResultBytes(getMaxResultBytes(part.job, task.getLength())));
+                    .setMaxResultBytes(getMaxResultBytes(part.job, getSanitizedBytes(task))));
         }
         return message.build();
     }
 
+    private static long getSanitizedBytes(OffloadTask task) {
+        return task.scan.getSlice(task.slice).block().getSanitizedBytes();
+    }
+
     /** A result far above its job's estimate is only measured, so that neither a probe nor a change in the data floods the link. */
-    private static long getMaxResultBytes(ScheduledJob job, long length) {
+    private static long getMaxResultBytes(ScheduledJob job, long sanitizedBytes) {
         if (PlacementPolicy.isForced(job)) {
             return 0;
         }
         return MIN_MAX_RESULT_BYTES
-                + (isLinkLimited(job) ? 0 : (long) (RESULT_SIZE_TOLERANCE * job.costs.getLinkBytes(length)));
+                + (isLinkLimited(job)
+                        ? 0
+                        : (long) (RESULT_SIZE_TOLERANCE * job.costs.getLinkBytesBySanitizedSize(sanitizedBytes)));
     }
 
     /** Whether the job stays in the trusted pool only because others use the link better. */

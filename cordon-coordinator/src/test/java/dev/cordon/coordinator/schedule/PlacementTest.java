@@ -93,6 +93,16 @@ class PlacementTest {
     }
 
     @Test
+    void resultLimitsDoNotFollowWithheldSizes() {
+        Simulation simulation = new Simulation(1, new Simulation.Setup(2, 1, 1, 26, 58e6, BLOCK_COUNT, 100_000));
+        simulation.addJob(TEXT, Placement.PLACEMENT_AUTO, 0, "night");
+        simulation.runToEnd(10_000);
+
+        // Before and after the first result, and all results have one size.
+        assertThat(simulation.pool.disclosedResultLimits).hasSize(2);
+    }
+
+    @Test
     void smallJobPassesARunningNight() {
         Simulation simulation = createSimulation(58e6);
         NIGHT.forEach(job -> simulation.addJob(job, Placement.PLACEMENT_AUTO, 0, "night"));

@@ -35,6 +35,7 @@ final class SimulatedPool implements UntrustedPool {
 
     final Map<Long, Long> linkBytesByJob = new HashMap<>();
     final SimulatedMerges merges;
+    final Set<Long> disclosedResultLimits = new HashSet<>();
     long taskCount;
 
     private final Simulation simulation;
@@ -163,6 +164,7 @@ final class SimulatedPool implements UntrustedPool {
             }
             JobModel model = simulation.getModel(slice.getJobId());
             long size = merges.holdPartial(task.getTaskId(), slice, workerId);
+            disclosedResultLimits.add(slice.getMaxResultBytes());
             boolean oversize = slice.getMaxResultBytes() > 0 && size > slice.getMaxResultBytes();
             results.add(new JobResult(
                     oversize || simulation.drawTaskFault(),

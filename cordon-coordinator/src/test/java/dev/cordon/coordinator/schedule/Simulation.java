@@ -32,7 +32,19 @@ final class Simulation implements JobCatalog {
             int groupCount,
             int threadsPerGroup,
             double linkBitsPerSecond,
-            int blockCount) {}
+            int blockCount,
+            long withheldBytesStep) {
+        /** Each block withholds {@code withheldBytesStep} more bytes than the one before, which here is zero. */
+        Setup(
+                int trustedCount,
+                int trustedThreads,
+                int groupCount,
+                int threadsPerGroup,
+                double linkBitsPerSecond,
+                int blockCount) {
+            this(trustedCount, trustedThreads, groupCount, threadsPerGroup, linkBitsPerSecond, blockCount, 0);
+        }
+    }
 
     final SimulatedClock clock;
     final SimulatedPool pool;
@@ -67,7 +79,9 @@ final class Simulation implements JobCatalog {
         workerIds.forEach(id -> workers.put(id, new SimulatedWorker(id, setup.trustedThreads(), this)));
         FileEntry.Builder file = FileEntry.newBuilder().setPath("/input").setVersion(1);
         for (int index = 0; index < blockCount; index++) {
-            Block.Builder block = Block.newBuilder().setLength(BLOCK_LENGTH).setSanitizedId(Integer.toString(index));
+            Block.Builder block = Block.newBuilder()
+                    .setLength(BLOCK_LENGTH + index * setup.withheldBytesStep())
+                    .setSanitizedId(Integer.toString(index));
             int first = clock.getRandom().nextInt(workerIds.size());
             IntStream.range(0, Math.min(3, workerIds.size()))
                     .forEach(offset -> block.addReplicas(workerIds.get((first + offset) % workerIds.size())));

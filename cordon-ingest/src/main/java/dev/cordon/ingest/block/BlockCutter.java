@@ -2,166 +2,146 @@ package dev.cordon.ingest.block;
 
 import dev.cordon.format.BlockLimits;
 import dev.cordon.ingest.label.WithholdingReason;
-import dev.cordon.ingest.table.Records;
+import dev.cordon.ingest.table.Schema;
 import dev.cordon.protocol.ingest.RecordLabels;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
 /**
- * Regroups a file's batches into blocks. A block ends after the row with the largest hash among those that would give
- * it 1/2 to 3/2 of the target weight. Weights and hashes come only from fields that are not withheld, so boundaries
- * reveal nothing else, and an edit to a file moves few of them.
+ * Groups a file's records into blocks, by their labels alone. A block ends after the row with the largest hash among
+ * those that would give it 1/2 to 3/2 of the target weight. Weights and hashes come only from fields that are not
+ * withheld, so boundaries reveal nothing else, and an edit to a file moves few of them.
+ *
+ * <p>A block is the labels of its parts. It has several when it withholds too much for one blob.
  */
 public final class BlockCutter {
     /** About 2,000 rows of 11 KB, or 64,000 rows of 240 bytes. */
     public static final int DEFAULT_TARGET_WEIGHT = 22_000_000;
-    /** When withheld and excluded bytes take a block past this, its target is halved until it fits. */
-    private static final int MAX_BLOCK_BYTES = 96 << 20;
-
+    /** A part holds at most this many times the target weight in bytes, or else one entry. */
+    private static final int PART_SIZE_RATIO = 3;
     /** The weight of a row with a withheld text, until the file has shown a row without one. */
     private static final int INITIAL_TEXT_ROW_WEIGHT = 4_096;
 
+    private static final int MAX_RUN_RECORDS = BlockLimits.MAX_ROWS / 8;
+    private static final int[] NO_FIELDS = {};
+
+    private final Schema schema;
     private final int targetWeight;
-    private final Deque<Cursor> batches = new ArrayDeque<>();
+    private final Deque<Entry> pending = new ArrayDeque<>();
     private long pendingWeight;
-    private long pendingBytes;
-    private int pendingRecords;
     private int lastVisibleWeight = INITIAL_TEXT_ROW_WEIGHT;
 
-    /** The part of a batch that no block has taken. */
-    private static final class Cursor {
-        final Records records;
-        final RecordLabels labels;
-        int record;
-        int offset;
-        int withheldField;
+    /** A row, or with weight 0 a run of excluded records, so that memory does not grow with their number. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Entry(int length, int recordCount, int weight, int hash, int[] withheldFields) {}
 
-        Cursor(Records records, RecordLabels labels) {
-            this.records = records;
-            this.labels = labels;
-        }
-    }
-
-    public BlockCutter(int targetWeight) {
+    public BlockCutter(Schema schema, int targetWeight) {
+        this.schema = schema;
         this.targetWeight = targetWeight;
     }
 
-    /** Returns the blocks that {@code batch} completes. */
-    public List<LabeledRecords> addBatch(LabeledRecords batch) {
-        RecordLabels labels = estimateWithheldTexts(batch);
-        batches.add(new Cursor(batch.records(), labels));
-        List<LabeledRecords> blocks = new ArrayList<>();
+    /** Returns the blocks that the next batch's {@code labels} complete. */
+    public List<List<RecordLabels>> addLabels(RecordLabels labels) {
+        List<List<RecordLabels>> blocks = new ArrayList<>();
+        int field = 0;
         for (int record = 0; record < labels.getLengthsCount(); record++) {
-            pendingWeight += Math.max(0, labels.getWeights(record));
-            pendingBytes += labels.getLengths(record);
-            pendingRecords++;
-            while (pendingWeight > getUpperWeight(targetWeight)
-                    || pendingBytes > MAX_BLOCK_BYTES
-                    || pendingRecords == BlockLimits.MAX_ROWS) {
-                blocks.add(takeBlock(chooseRecordCount()));
+            if (labels.getWeights(record) <= 0) {
+                addExcludedRecord(labels.getLengths(record));
+                continue;
+            }
+            int withheldCount = labels.getWithheldCounts(record);
+            int[] withheldFields = withheldCount == 0 ? NO_FIELDS : new int[withheldCount];
+            for (int index = 0; index < withheldCount; index++) {
+                withheldFields[index] = labels.getWithheldFields(field++);
+            }
+            int weight = estimateWeight(labels.getWeights(record), withheldFields);
+            pending.add(new Entry(labels.getLengths(record), 1, weight, labels.getHashes(record), withheldFields));
+            pendingWeight += weight;
+            while (pendingWeight > getUpperWeight()) {
+                blocks.add(takeBlock(chooseEntryCount()));
             }
         }
         return blocks;
     }
 
     /** Returns the file's last block, if records remain. */
-    public List<LabeledRecords> finishFile() {
-        return pendingRecords == 0 ? List.of() : List.of(takeBlock(pendingRecords));
+    public List<List<RecordLabels>> finishFile() {
+        return pending.isEmpty() ? List.of() : List.of(takeBlock(pending.size()));
+    }
+
+    private void addExcludedRecord(int length) {
+        Entry last = pending.peekLast();
+        if (last != null
+                && last.weight() == 0
+                && last.recordCount() < MAX_RUN_RECORDS
+                && last.length() + length <= targetWeight) {
+            pending.removeLast();
+            pending.add(new Entry(last.length() + length, last.recordCount() + 1, 0, 0, NO_FIELDS));
+        } else {
+            pending.add(new Entry(length, 1, 0, 0, NO_FIELDS));
+        }
     }
 
     /** A row with a withheld text weighs as much as the last row without one, whose size the untrusted pool sees. */
-    private RecordLabels estimateWithheldTexts(LabeledRecords batch) {
-        RecordLabels.Builder labels = batch.labels().toBuilder();
-        int field = 0;
-        for (int record = 0; record < labels.getLengthsCount(); record++) {
-            boolean withholdsText = false;
-            for (int end = field + labels.getWithheldCounts(record); field < end; field++) {
-                int column = WithholdingReason.getColumnIndex(labels.getWithheldFields(field));
-                withholdsText |= !batch.records().schema().getColumn(column).isPublic();
-            }
-            if (withholdsText) {
-                labels.setWeights(record, Math.max(labels.getWeights(record), lastVisibleWeight));
-            } else if (labels.getWeights(record) > 0) {
-                lastVisibleWeight = labels.getWeights(record);
+    private int estimateWeight(int weight, int[] withheldFields) {
+        for (int field : withheldFields) {
+            if (!schema.getColumn(WithholdingReason.getColumnIndex(field)).isPublic()) {
+                return Math.max(weight, lastVisibleWeight);
             }
         }
-        return labels.build();
+        lastVisibleWeight = weight;
+        return weight;
     }
 
-    private static long getUpperWeight(long target) {
-        return target + target / 2;
+    private long getUpperWeight() {
+        return targetWeight + targetWeight / 2L;
     }
 
-    private int chooseRecordCount() {
-        long target = targetWeight;
-        while (target > 0 && getUpperWeight(target) >= pendingWeight) {
-            target /= 2;
-        }
+    private int chooseEntryCount() {
         long weight = 0;
         long bestHash = Long.MIN_VALUE;
         int bestCount = 0;
         int count = 0;
-        for (Cursor batch : batches) {
-            for (int record = batch.record; record < batch.labels.getLengthsCount(); record++) {
-                if (++count > pendingRecords) {
-                    return pendingRecords;
-                }
-                int rowWeight = batch.labels.getWeights(record);
-                if (rowWeight <= 0) {
-                    continue;
-                }
-                weight += rowWeight;
-                if (weight > getUpperWeight(target)) {
-                    return bestCount > 0 ? bestCount : count;
-                }
-                if (weight >= target - target / 2 && batch.labels.getHashes(record) > bestHash) {
-                    bestHash = batch.labels.getHashes(record);
-                    bestCount = count;
-                }
+        for (Entry entry : pending) {
+            count++;
+            weight += entry.weight();
+            if (weight > getUpperWeight()) {
+                break;
+            }
+            if (entry.weight() > 0 && weight >= targetWeight - targetWeight / 2 && entry.hash() > bestHash) {
+                bestHash = entry.hash();
+                bestCount = count;
             }
         }
-        return pendingRecords;
+        return bestCount > 0 ? bestCount : count;
     }
 
-    private LabeledRecords takeBlock(int recordCount) {
-        Cursor first = batches.getFirst();
-        int preambleBytes = first.record == 0 ? first.records.preambleBytes() : 0;
-        RecordLabels.Builder labels = RecordLabels.newBuilder();
-        List<ByteBuffer> pieces = new ArrayList<>();
-        int byteCount = 0;
-        while (labels.getLengthsCount() < recordCount) {
-            Cursor batch = batches.getFirst();
-            int start = batch.offset;
-            while (labels.getLengthsCount() < recordCount && batch.record < batch.labels.getLengthsCount()) {
-                takeRecord(batch, labels);
+    private List<RecordLabels> takeBlock(int entryCount) {
+        List<RecordLabels> parts = new ArrayList<>();
+        RecordLabels.Builder part = RecordLabels.newBuilder();
+        long byteCount = 0;
+        int recordCount = 0;
+        for (int index = 0; index < entryCount; index++) {
+            Entry entry = pending.removeFirst();
+            if (recordCount > 0
+                    && (byteCount + entry.length() > (long) PART_SIZE_RATIO * targetWeight
+                            || recordCount + entry.recordCount() > BlockLimits.MAX_ROWS)) {
+                parts.add(part.build());
+                part.clear();
+                byteCount = 0;
+                recordCount = 0;
             }
-            pieces.add(ByteBuffer.wrap(batch.records.bytes(), start, batch.offset - start));
-            byteCount += batch.offset - start;
-            if (batch.record == batch.labels.getLengthsCount()) {
-                batches.removeFirst();
+            part.addLengths(entry.length()).addWeights(entry.weight()).addWithheldCounts(entry.withheldFields().length);
+            for (int field : entry.withheldFields()) {
+                part.addWithheldFields(field);
             }
+            byteCount += entry.length();
+            recordCount += entry.recordCount();
+            pendingWeight -= entry.weight();
         }
-        pendingRecords -= recordCount;
-        pendingBytes -= byteCount;
-        ByteBuffer bytes = ByteBuffer.allocate(byteCount);
-        pieces.forEach(bytes::put);
-        return new LabeledRecords(
-                new Records(first.records.schema(), bytes.array(), byteCount, preambleBytes), labels.build());
-    }
-
-    private void takeRecord(Cursor batch, RecordLabels.Builder labels) {
-        int record = batch.record++;
-        int withheldCount = batch.labels.getWithheldCounts(record);
-        labels.addLengths(batch.labels.getLengths(record))
-                .addWeights(batch.labels.getWeights(record))
-                .addWithheldCounts(withheldCount);
-        for (int index = 0; index < withheldCount; index++) {
-            labels.addWithheldFields(batch.labels.getWithheldFields(batch.withheldField++));
-        }
-        batch.offset += batch.labels.getLengths(record);
-        pendingWeight -= Math.max(0, batch.labels.getWeights(record));
+        parts.add(part.build());
+        return parts;
     }
 }

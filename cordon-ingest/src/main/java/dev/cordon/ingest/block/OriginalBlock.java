@@ -115,16 +115,19 @@ public final class OriginalBlock implements OriginalView {
 
     @Override
     public ColumnFacts getFacts(int columnIndex) {
-        ColumnFacts visible = sanitized.getFacts(columnIndex);
-        ColumnFacts withheld = table.getColumn(columnIndex).getFacts();
+        return mergeFacts(
+                sanitized.getFacts(columnIndex), table.getColumn(columnIndex).getFacts());
+    }
+
+    static ColumnFacts mergeFacts(ColumnFacts first, ColumnFacts second) {
         return new ColumnFacts(
                 false,
-                visible.ascii() && withheld.ascii(),
-                visible.hasEmpty() || withheld.hasEmpty(),
-                visible.hasOuterWhitespace() || withheld.hasOuterWhitespace(),
-                visible.hasQuote() || withheld.hasQuote(),
-                visible.hasDelimiter() || withheld.hasDelimiter(),
-                visible.hasLineBreak() || withheld.hasLineBreak());
+                first.ascii() && second.ascii(),
+                first.hasEmpty() || second.hasEmpty(),
+                first.hasOuterWhitespace() || second.hasOuterWhitespace(),
+                first.hasQuote() || second.hasQuote(),
+                first.hasDelimiter() || second.hasDelimiter(),
+                first.hasLineBreak() || second.hasLineBreak());
     }
 
     @Override
@@ -156,6 +159,11 @@ public final class OriginalBlock implements OriginalView {
     }
 
     @Override
+    public List<byte[]> readParts() {
+        return List.of(readBytes());
+    }
+
+    /** The bytes of the file that this block holds. */
     public byte[] readBytes() {
         check(fileBytes <= BlockLimits.MAX_COLUMN_BYTES, "the block is too large");
         byte[] bytes = new byte[fileBytes];
@@ -181,6 +189,19 @@ public final class OriginalBlock implements OriginalView {
             System.arraycopy(field.array, field.offset, bytes, position, field.length);
         }
         return bytes;
+    }
+
+    /** The column's withheld fields, in row order. */
+    ColumnTable.Column getWithheldColumn(int columnIndex) {
+        return table.getColumn(columnIndex);
+    }
+
+    SanitizedBlock getSanitizedBlock() {
+        return sanitized;
+    }
+
+    FrameReader openLayout() {
+        return new FrameReader(layoutBytes);
     }
 
     private ColumnTable.Column getExtraColumn(Extra extra) {

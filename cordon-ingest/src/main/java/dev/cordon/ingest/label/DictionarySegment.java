@@ -20,7 +20,7 @@ public final class DictionarySegment {
     /** "CRDD". */
     private static final int MAGIC = 0x43524444;
 
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final int OVERHEAD_BYTES = 12;
 
     private DictionarySegment() {}

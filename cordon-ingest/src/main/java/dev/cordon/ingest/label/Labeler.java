@@ -14,10 +14,8 @@ public final class Labeler {
     private static final int ROW_WEIGHT = 128;
     /** Stands for a withheld text, whose true length must not move a block boundary. */
     private static final int WITHHELD_TEXT_WEIGHT = 256;
-    /** A row's least weight for each sensitive column, which bounds a block of mostly sensitive columns. */
+    /** A row's least weight for each sensitive column, so that a block of mostly sensitive columns fits one blob. */
     private static final int SENSITIVE_FIELD_WEIGHT = 40;
-    /** The same for each of the policy's long_values. */
-    private static final int LONG_FIELD_WEIGHT = 22_000;
 
     private static final int HASHED_FIELD_BYTES = 32;
 
@@ -43,9 +41,7 @@ public final class Labeler {
         withheldFields = new int[schema.getColumnCount()];
         minimumWeight = IntStream.range(0, schema.getColumnCount())
                 .mapToObj(schema::getColumn)
-                .mapToInt(column -> schema.getPolicy().longValues().contains(column.name())
-                        ? LONG_FIELD_WEIGHT
-                        : column.isSensitive() ? SENSITIVE_FIELD_WEIGHT : 0)
+                .mapToInt(column -> column.isSensitive() ? SENSITIVE_FIELD_WEIGHT : 0)
                 .sum();
     }
 
@@ -130,7 +126,7 @@ public final class Labeler {
             if (valuesForPublic.occursIn(text)) {
                 return WithholdingReason.OWN_RECORD;
             }
-            return dictionary.containsEntry(text.hashValue()) ? WithholdingReason.DICTIONARY : null;
+            return text.equalsValue(dictionary) ? WithholdingReason.DICTIONARY : null;
         }
         if (valuesForScan.occursIn(text)) {
             return WithholdingReason.OWN_RECORD;

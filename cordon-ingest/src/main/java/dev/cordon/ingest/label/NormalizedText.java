@@ -30,8 +30,10 @@ final class NormalizedText {
 
     private static final int LETTER = 1;
     private static final int DIGIT = 2;
-    /** For each ASCII byte: its kind in the high byte, and its lower case in the low byte. */
-    private static final short[] ASCII_TABLE = createAsciiTable();
+    private static final long ONES = 0x0101010101010101L;
+    private static final long HIGH_BITS = ONES << 7;
+    /** The low bits of an entry: bit 0 makes it nonzero, and this one says that it covers at most 6 bytes. */
+    private static final long SHORT_ENTRY_BIT = 2;
 
     /** Has a spare word after the text, so that a hash may read whole words. */
     private byte[] bytes = new byte[64];
@@ -52,31 +54,57 @@ final class NormalizedText {
 
     void setText(byte[] text, int offset, int count, Charset encoding) {
         reserve(count);
-        byte[] output = bytes;
-        int[] tokenStarts = starts;
         int size = 0;
         int tokens = 0;
-        int previousKind = 0;
-        int allBits = 0;
-        // Without branches, since word lengths are unpredictable.
-        for (int index = offset; index < offset + count; index++) {
-            int value = text[index];
-            allBits |= value;
-            int entry = ASCII_TABLE[value & 0x7F];
-            int kind = entry >> 8;
-            output[size] = (byte) entry;
-            tokenStarts[tokens] = size;
-            tokens += ((kind & ~previousKind) + 1) >> 1;
-            size += (kind + 1) >> 1;
-            previousKind = kind;
+        long previousLetters = 0;
+        long previousDigits = 0;
+        long allBits = 0;
+        int end = offset + count;
+        // Eight bytes at a time and without branches, since word lengths are unpredictable.
+        for (int index = offset; index < end; ) {
+            int chunkStart = size;
+            long startBits = 0;
+            for (int chunkEnd = Math.min(end, index + Long.SIZE); index < chunkEnd; index += Long.BYTES) {
+                long word = readWord(text, index, end);
+                long lowerCase = word | (0x20 * ONES);
+                long letters = matchRange(lowerCase, 'a', 'z');
+                long digits = matchRange(word, '0', '9');
+                long kept = letters | digits;
+                long firsts = (letters & ~(letters << 8 | previousLetters >>> 56))
+                        | (digits & ~(digits << 8 | previousDigits >>> 56));
+                LONGS.set(bytes, size, Long.compress(lowerCase, (kept >>> 7) * 0xFF));
+                startBits |= Long.compress(firsts, kept) << (size - chunkStart);
+                size += Long.bitCount(kept);
+                allBits |= word;
+                previousLetters = letters;
+                previousDigits = digits;
+            }
+            for (; startBits != 0; startBits &= startBits - 1) {
+                starts[tokens++] = chunkStart + Long.numberOfTrailingZeros(startBits);
+            }
         }
         length = size;
         tokenCount = tokens;
-        ascii = allBits >= 0;
+        ascii = (allBits & HIGH_BITS) == 0;
         if (!ascii) {
             setUnicodeText(new String(text, offset, count, encoding));
         }
         starts[tokenCount] = length;
+    }
+
+    /** The eight bytes from {@code index}, with zeros from {@code end} on. */
+    private static long readWord(byte[] text, int index, int end) {
+        if (end - index >= Long.BYTES) {
+            return (long) LONGS.get(text, index);
+        }
+        return index + Long.BYTES <= text.length
+                ? (long) LONGS.get(text, index) & ((1L << (8 * (end - index))) - 1)
+                : (long) LONGS.get(Arrays.copyOf(Arrays.copyOfRange(text, index, end), Long.BYTES), 0);
+    }
+
+    /** The high bit of each byte from {@code first} to {@code last}, if all of {@code word} is ASCII. */
+    private static long matchRange(long word, char first, char last) {
+        return (word + (0x80 - first) * ONES) & ~(word + (0x7F - last) * ONES) & HIGH_BITS;
     }
 
     private void setUnicodeText(String text) {
@@ -204,6 +232,12 @@ final class NormalizedText {
         }
     }
 
+    /** For a distinctive text. */
+    boolean equalsValue(Dictionary dictionary) {
+        return (length < DISTINCTIVE_LENGTH || hasMarker(0, DISTINCTIVE_LENGTH, dictionary))
+                && dictionary.containsEntry(hashValue());
+    }
+
     boolean containsValue(Dictionary dictionary) {
         for (int token = 0; token < tokenCount; token++) {
             int start = starts[token];
@@ -261,7 +295,12 @@ final class NormalizedText {
             hash = mix(hash ^ (long) LONGS.get(bytes, position));
         }
         long tail = (long) LONGS.get(bytes, position) & ((1L << (8 * (count & 7))) - 1);
-        return mix(hash ^ tail) | 1;
+        return (mix(hash ^ tail) & ~SHORT_ENTRY_BIT) | (count <= DISTINCTIVE_LENGTH ? SHORT_ENTRY_BIT : 0) | 1;
+    }
+
+    /** Whether the entry is of the few that a search probes for every token. */
+    static boolean isShortEntry(long entry) {
+        return (entry & SHORT_ENTRY_BIT) != 0;
     }
 
     /** A bijection in which every input bit affects every output bit. */
@@ -276,14 +315,5 @@ final class NormalizedText {
             bytes = new byte[count + count / 2 + Long.BYTES];
             starts = new int[bytes.length];
         }
-    }
-
-    private static short[] createAsciiTable() {
-        short[] table = new short[128];
-        for (char value = 0; value < table.length; value++) {
-            int kind = Character.isDigit(value) ? DIGIT : Character.isLetter(value) ? LETTER : 0;
-            table[value] = (short) (kind << 8 | Character.toLowerCase(value));
-        }
-        return table;
     }
 }

@@ -29,8 +29,7 @@ public record Policy(
         Set<String> optionalColumns,
         List<Pattern> patterns,
         Set<String> matchWords,
-        Set<String> commonValues,
-        Set<String> longValues) {
+        Set<String> commonValues) {
 
     public enum Format {
         CSV,

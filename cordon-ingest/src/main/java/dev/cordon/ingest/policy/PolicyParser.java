@@ -37,7 +37,6 @@ public final class PolicyParser {
             "patterns",
             "match_words",
             "common_values",
-            "long_values",
             "delimiter",
             "encoding",
             "header");
@@ -108,8 +107,7 @@ public final class PolicyParser {
                 parseColumnList("optional"),
                 parsePatterns(),
                 parseColumnList("match_words"),
-                parseColumnList("common_values"),
-                parseColumnList("long_values"));
+                parseColumnList("common_values"));
     }
 
     private Format parseFormat() throws InvalidInputException {

@@ -12,7 +12,11 @@ final class ByteSearch {
     private ByteSearch() {}
 
     static int findQuote(byte[] bytes, int start, int end) {
-        return findAny(bytes, start, end, '"', '"', '"', '"');
+        int index = start;
+        while (index <= end - Long.BYTES && match((long) LONGS.get(bytes, index), '"') == 0) {
+            index += Long.BYTES;
+        }
+        return findAny(bytes, index, end, '"', '"', '"', '"');
     }
 
     static int findLineEnd(byte[] bytes, int start, int end) {

@@ -79,7 +79,6 @@ final class HeaderReader {
         Stream.ofNullable(policy.labelColumn()).forEach(required::add);
         required.addAll(policy.matchWords());
         required.addAll(policy.commonValues());
-        required.addAll(policy.longValues());
         required.removeAll(policy.optionalColumns());
         return required;
     }
@@ -175,8 +174,7 @@ final class HeaderReader {
                     + "; list a column under 'optional' if it may be absent");
         }
         Set<String> names = new LinkedHashSet<>(policy.columns().keySet());
-        Stream.of(policy.matchWords(), policy.commonValues(), policy.longValues())
-                .forEach(names::addAll);
+        Stream.of(policy.matchWords(), policy.commonValues()).forEach(names::addAll);
         Stream.ofNullable(policy.labelColumn()).forEach(names::add);
         names.addAll(members);
         return List.copyOf(names);

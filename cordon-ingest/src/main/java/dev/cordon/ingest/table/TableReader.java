@@ -16,6 +16,7 @@ public final class TableReader {
     private final InputStream input;
     private final int batchBytes;
     private final Schema schema;
+    private final int filePreambleBytes;
     private int preambleBytes;
     private byte[] remainder;
     private long offset;
@@ -28,6 +29,7 @@ public final class TableReader {
         HeaderReader.Header header = new HeaderReader(policy, encoding, remainder).readHeader();
         schema = header.schema();
         preambleBytes = header.preambleBytes();
+        filePreambleBytes = preambleBytes;
         if (preambleBytes == DEFAULT_BATCH_BYTES) {
             throw new InvalidInputException("the header exceeds the limit of " + DEFAULT_BATCH_BYTES + " bytes");
         }
@@ -35,6 +37,11 @@ public final class TableReader {
 
     public Schema getSchema() {
         return schema;
+    }
+
+    /** The bytes of the file's byte-order mark, title and header. */
+    public int getPreambleBytes() {
+        return filePreambleBytes;
     }
 
     /** Returns null at the end of the stream. */

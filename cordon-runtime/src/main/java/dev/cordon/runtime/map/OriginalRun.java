@@ -99,7 +99,11 @@ final class OriginalRun {
 
     /** Maps the block's bytes record by record, which needs no rewritten classes. */
     MapSummary mapBytes() throws Throwable {
-        mapFragment(view.readBytes(), 0);
+        long offsetInBlock = 0;
+        for (byte[] part : view.readParts()) {
+            mapFragment(part, offsetInBlock);
+            offsetInBlock += part.length;
+        }
         return finishRun(0, 0, 0);
     }
 

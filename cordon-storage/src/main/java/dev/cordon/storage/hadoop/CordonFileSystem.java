@@ -5,6 +5,7 @@ import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.storage.BlobOutputStream;
 import dev.cordon.storage.CatalogClient;
+import dev.cordon.storage.FileBlocks;
 import dev.cordon.storage.Replication;
 import dev.cordon.storage.StorageClient;
 import java.io.FileNotFoundException;
@@ -14,6 +15,7 @@ import java.net.URI;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
@@ -172,10 +174,19 @@ public final class CordonFileSystem extends FileSystem {
 
     @Override
     public FSDataInputStream open(Path path, int bufferSize) throws IOException {
+        return openVersion(path, UnaryOperator.identity());
+    }
+
+    /** Opens the bytes of the file's table, which differ from the file's if ingest converted it. */
+    public FSDataInputStream openConverted(Path path) throws IOException {
+        return openVersion(path, FileBlocks::getConvertedFile);
+    }
+
+    private FSDataInputStream openVersion(Path path, UnaryOperator<FileEntry> selector) throws IOException {
         Installation current = getInstallation();
         FileEntry file = current.storage.catalog().getFile(resolveCatalogPath(path), jobId);
         current.listener.onFileOpened(file);
-        return new FSDataInputStream(current.storage.openFile(file));
+        return new FSDataInputStream(current.storage.openFile(selector.apply(file)));
     }
 
     @Override

@@ -211,6 +211,33 @@ class LeakTest {
         assertThat(outputs.get("retried/part-r-00000")).isNotEmpty().isEqualTo(outputs.get("patients/part-r-00000"));
     }
 
+    /** The leak is a policy that calls a column of canaries public. */
+    @Test
+    @Order(6)
+    void plantedLeakIsFoundOnEachPath() throws Exception {
+        Files.writeString(directory.resolve("leaked.csv"), "patient,diagnosis,ward\n1,2,ZQCANARYLEAKED\n");
+        Files.writeString(directory.resolve("leaking.yaml"), "format: csv\ncolumns: {ward: public}\n");
+        cordon.run("ingest", "--wait", "--policy", "leaking.yaml", "leaked.csv", "/zqcanarydata/leaked")
+                .assertSuccess();
+        runBatch(List.of(formatEntry("leaked", "wards", "leaked"))).assertSuccess();
+
+        StringBuilder files = new StringBuilder();
+        StringBuilder heaps = new StringBuilder();
+        for (String workerId : HONEST_IDS) {
+            files.append(decodeFiles(workerId));
+            heaps.append(dumpHeap(workerId));
+        }
+        assertThat(List.of(readLink(), files.toString(), heaps.toString()).stream()
+                        .map(CanaryTable::findCanaries))
+                .allMatch(canaries ->
+                        !canaries.isEmpty() && canaries.stream().allMatch(text -> text.startsWith("zqcanaryleaked")));
+        assertThat(files).doesNotContain("PRIVATE KEY");
+    }
+
+    private static String readLink() {
+        return relay.getRecordings().stream().map(LinkRecording::getText).collect(Collectors.joining());
+    }
+
     /** Returns well-formed results that lack one ward. */
     private static final class WrongJob implements MapJob {
         private final SanitizedJob job;
@@ -238,7 +265,7 @@ class LeakTest {
     private static void assertNoCanaryOutside() throws IOException {
         assertOnlyPlanted(
                 "link",
-                relay.getRecordings().stream().map(LinkRecording::getText).collect(Collectors.joining()),
+                readLink(),
                 "LinkService/Lead",
                 "PLANTEDFIELD",
                 "PLANTEDSETTING",

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cordon.client.ingest.Ingester;
 import dev.cordon.client.ingest.LocalSources;
 import dev.cordon.client.ingest.Progress;
@@ -16,14 +17,22 @@ import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.node.Role;
+import dev.cordon.storage.FileBlocks;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -36,6 +45,8 @@ class IngestTest {
     private static final int NOTE = 1;
     /** Reads of a file before the one that sanitizes it, when no public field is labeled. */
     private static final int SCAN_READ_COUNT = 1;
+
+    private static final int SANITIZING_READ_COUNT = 2;
 
     private static EmbeddedCluster cluster;
     private static Ingester ingester;
@@ -172,7 +183,72 @@ class IngestTest {
         ingester.ingestFiles(List.of(source), PLAIN);
 
         assertThat(readWithheldNotes("/overlap/a.csv")).containsExactly(0);
-        assertThat(readCount).hasValue(SCAN_READ_COUNT + 2);
+        assertThat(readCount).hasValue(SCAN_READ_COUNT + 2 * SANITIZING_READ_COUNT);
+    }
+
+    @Test
+    void slowIngestsAnnounceTheirValuesAndMissNoneOfEachOthers() throws Exception {
+        CountDownLatch hasFastScanEnded = new CountDownLatch(1);
+        Source slow = createSource("/waiting/b.csv", () -> {
+            Uninterruptibles.awaitUninterruptibly(hasFastScanEnded);
+            return "Selma Slowscan,x\n";
+        });
+        AtomicInteger readCount = new AtomicInteger();
+        Source fast = createSource("/waiting/a.csv", () -> {
+            while (readCount.get() == 0 && !hasAnnouncements(2)) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+            }
+            readCount.incrementAndGet();
+            return "Al,met Selma Slowscan\n";
+        });
+        try (Ingester other = createIngester(1);
+                ExecutorService threads = Executors.newCachedThreadPool()) {
+            Future<?> slowIngest = threads.submit(() -> other.ingestFiles(List.of(slow), PLAIN));
+            Future<?> fastIngest = threads.submit(() -> ingester.ingestFiles(List.of(fast), PLAIN));
+            while (!fastIngest.isDone() && (readCount.get() == 0 || !hasAnnouncements(1))) {
+                Thread.sleep(50);
+            }
+            hasFastScanEnded.countDown();
+            slowIngest.get();
+            fastIngest.get();
+        }
+
+        assertThat(readWithheldNotes("/waiting/a.csv")).containsExactly(0);
+        assertThat(hasAnnouncements(0)).isTrue();
+    }
+
+    private static boolean hasAnnouncements(int count) throws IOException {
+        return cluster.catalog.findStatus("/.cordon/scans").isPresent()
+                && cluster.catalog.listStatus("/.cordon/scans", false, false).size() == count;
+    }
+
+    @Test
+    void reloadsStoreEachValueOnceAndKeepItWhileAVersionNeedsIt() throws IOException {
+        String patients = IntStream.range(0, 1_000)
+                .mapToObj(index -> "Reloaded " + index + ",x\n")
+                .collect(Collectors.joining());
+        Ingester.Options replace = new Ingester.Options(false, true, "");
+        long initialBytes = measureDictionaryBytes();
+        ingest("/reload/a.csv", patients, PLAIN);
+        long loadedBytes = measureDictionaryBytes();
+        for (int night = 0; night < Integer.getInteger("cordon.reloadNights", 5); night++) {
+            ingest("/reload/a.csv", patients + "Reloaded 0,night " + night + "\n", replace);
+        }
+        assertThat(measureDictionaryBytes()).isEqualTo(loadedBytes);
+
+        cluster.catalog.renamePath("/reload/a.csv", "/renamed.csv", false);
+        cluster.catalog.purgePath("/reload");
+        assertThat(measureDictionaryBytes()).isEqualTo(loadedBytes);
+        cluster.catalog.purgePath("/renamed.csv");
+        assertThat(measureDictionaryBytes()).isEqualTo(initialBytes).isLessThan(loadedBytes);
+    }
+
+    private static long measureDictionaryBytes() throws IOException {
+        long byteCount = 0;
+        for (String path : cluster.catalog.listFilePaths(DictionarySegment.DIRECTORY)) {
+            byteCount += cluster.catalog.getFile(path).getLength();
+        }
+        return byteCount;
     }
 
     @Test
@@ -190,7 +266,7 @@ class IngestTest {
     }
 
     @Test
-    void aDirectoryOfCompressedUtf16FilesIsStoredAsUtf8(@TempDir Path directory) throws IOException {
+    void aCompressedUtf16FileKeepsItsBytesAndHasAUtf8Table(@TempDir Path directory) throws IOException {
         Files.writeString(directory.resolve("_SUCCESS"), "");
         Path file = Files.createDirectory(directory.resolve("day=1")).resolve("a.csv.gz");
         try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
@@ -202,8 +278,14 @@ class IngestTest {
 
         ingester.ingestFiles(sources.getSources(), PLAIN);
 
-        assertThat(cluster.catalog.listFilePaths("/tree")).containsExactly("/tree/day=1/a.csv");
-        assertThat(readText("/tree/day=1/a.csv")).isEqualTo("name,note\nZoë,é\n");
+        ingester.relabelFiles("/tree", null);
+
+        assertThat(cluster.catalog.listFilePaths("/tree")).containsExactly("/tree/day=1/a.csv.gz");
+        FileEntry stored = cluster.catalog.getFile("/tree/day=1/a.csv.gz");
+        assertThat(cluster.readFile(stored)).isEqualTo(Files.readAllBytes(file));
+        assertThat(cluster.readFile(FileBlocks.getConvertedFile(stored)))
+                .asString(UTF_8)
+                .isEqualTo("name,note\nZoë,é\n");
     }
 
     @Test

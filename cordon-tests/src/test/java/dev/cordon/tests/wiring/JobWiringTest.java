@@ -96,6 +96,11 @@ class JobWiringTest {
     }
 
     @TestFactory
+    Stream<DynamicTest> convertedFilesAndJoinedBlocks() throws IOException {
+        return new StoredForms(directory.resolve("forms")).run(cordon);
+    }
+
+    @TestFactory
     Stream<DynamicTest> publishedProgramsEqualHadoopsLocalRunner() throws IOException {
         String options = " -Dmapreduce.framework.name=FRAMEWORK -Dmapreduce.client.completion.pollinterval=20 ";
         // Hadoop orders the values of a key arbitrarily, so no two of Grep's matches have the same count.

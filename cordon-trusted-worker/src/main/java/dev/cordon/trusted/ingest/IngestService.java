@@ -1,7 +1,11 @@
 package dev.cordon.trusted.ingest;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cordon.format.BlockLimits;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.block.BlockEncoder;
+import dev.cordon.ingest.block.BlockJoiner;
 import dev.cordon.ingest.block.EncodedBlock;
 import dev.cordon.ingest.block.LabeledRecords;
 import dev.cordon.ingest.block.OriginalBlock;
@@ -11,7 +15,9 @@ import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.ingest.IngestServiceGrpc;
+import dev.cordon.protocol.ingest.JoinBlocksRequest;
 import dev.cordon.protocol.ingest.RecordBatch;
+import dev.cordon.protocol.ingest.RecordBatchHeader;
 import dev.cordon.protocol.ingest.RecordLabels;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.GuardedService;
@@ -21,6 +27,7 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 
 /** Labels batches of records, and encodes and stores blocks, for ingesting clients. */
@@ -39,6 +46,10 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
         T compute() throws IOException;
     }
 
+    private interface BatchFunction<T> {
+        T apply(RecordBatchHeader header, Records records) throws IOException;
+    }
+
     private IngestService(WorkerContext context, WorkerDictionary dictionary) {
         blobs = context.getStorage().blobs();
         this.dictionary = dictionary;
@@ -52,35 +63,45 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
     }
 
     @Override
-    public void labelRecords(RecordBatch batch, StreamObserver<RecordLabels> response) {
-        sendResult(response, () -> {
-            Dictionary current = dictionary.getDictionary(batch.getHeader().getDictionaryVersion());
-            return computeOnCore(() -> Labeler.labelRecords(readRecords(batch), current));
+    public StreamObserver<RecordBatch> labelRecords(StreamObserver<RecordLabels> response) {
+        return new BatchReceiver<>(response, (header, records) -> {
+            Dictionary current = dictionary.getDictionary(header.getDictionaryVersion());
+            return computeOnCore(() -> Labeler.labelRecords(records, current));
         });
     }
 
     @Override
-    public void storeBlock(RecordBatch batch, StreamObserver<Block> response) {
-        sendResult(response, () -> {
-            EncodedBlock encoded = computeOnCore(() -> BlockEncoder.encodeBlock(
-                    new LabeledRecords(readRecords(batch), batch.getHeader().getLabels())));
-            return blobs
-                    .writeBlob(
-                            ByteBuffer.wrap(encoded.originalBytes()),
-                            batch.getHeader().getWriterTag())
-                    .toBuilder()
-                    .mergeFrom(encoded.block())
-                    .build();
-        });
+    public StreamObserver<RecordBatch> storeBlock(StreamObserver<Block> response) {
+        return new BatchReceiver<>(
+                response,
+                (header, records) -> writeBlock(
+                        computeOnCore(() -> BlockEncoder.encodeBlock(new LabeledRecords(records, header.getLabels()))),
+                        header.getWriterTag()));
     }
 
-    private static Records readRecords(RecordBatch batch) throws InvalidInputException {
-        byte[] bytes = batch.getData().toByteArray();
-        return new Records(
-                Schema.parse(batch.getHeader().getTable()),
-                bytes,
-                bytes.length,
-                batch.getHeader().getPreambleBytes());
+    @Override
+    public void joinBlocks(JoinBlocksRequest request, StreamObserver<Block> response) {
+        if (admitRequest(response)) {
+            sendResult(
+                    response,
+                    () -> writeBlock(computeOnCore(() -> joinParts(request.getPartsList())), request.getWriterTag()));
+        }
+    }
+
+    private EncodedBlock joinParts(List<Block> parts) throws IOException {
+        checkArgument(!parts.isEmpty(), "parts is empty");
+        BlockJoiner joiner = new BlockJoiner(OriginalBlock.open(blobs.readBlob(parts.getFirst())));
+        for (Block part : parts.subList(1, parts.size())) {
+            joiner.addPart(OriginalBlock.open(blobs.readBlob(part)));
+        }
+        return joiner.finishBlock();
+    }
+
+    private Block writeBlock(EncodedBlock encoded, String writerTag) throws IOException {
+        return blobs.writeBlob(ByteBuffer.wrap(encoded.originalBytes()), writerTag).toBuilder()
+                .clearLength()
+                .mergeFrom(encoded.block())
+                .build();
     }
 
     private <T> T computeOnCore(Step<T> step) throws IOException {
@@ -92,12 +113,17 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
         }
     }
 
-    private <T> void sendResult(StreamObserver<T> response, Step<T> step) {
-        if (!requests.tryAcquire()) {
+    private boolean admitRequest(StreamObserver<?> response) {
+        boolean isAdmitted = requests.tryAcquire();
+        if (!isAdmitted) {
             response.onError(
                     Status.ABORTED.withDescription("the ingest queue is full").asException());
-            return;
         }
+        return isAdmitted;
+    }
+
+    /** Ends an admitted request. */
+    private <T> void sendResult(StreamObserver<T> response, Step<T> step) {
         try {
             response.onNext(step.compute());
             response.onCompleted();
@@ -108,6 +134,71 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
             response.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asException());
         } finally {
             requests.release();
+        }
+    }
+
+    /** Copies each chunk straight into the batch's array. A refusal comes before the client has sent most of them. */
+    private final class BatchReceiver<T> implements StreamObserver<RecordBatch> {
+        private final StreamObserver<T> response;
+        private final BatchFunction<T> function;
+        private RecordBatchHeader header = RecordBatchHeader.getDefaultInstance();
+        private ByteBuffer bytes = ByteBuffer.allocate(0);
+        private long receivedBytes;
+        private boolean holdsPermit;
+
+        BatchReceiver(StreamObserver<T> response, BatchFunction<T> function) {
+            this.response = response;
+            this.function = function;
+            holdsPermit = admitRequest(response);
+        }
+
+        @Override
+        public void onNext(RecordBatch chunk) {
+            if (holdsPermit && chunk.hasHeader()) {
+                header = chunk.getHeader();
+                bytes = allocateBatch(header.getLength());
+            }
+            receivedBytes += chunk.getData().size();
+            if (receivedBytes <= bytes.capacity()) {
+                chunk.getData().copyTo(bytes);
+            }
+        }
+
+        /** A call whose listener throws gets no further callback. */
+        private ByteBuffer allocateBatch(int length) {
+            try {
+                return ByteBuffer.allocate(Math.clamp(length, 0, BlockLimits.MAX_COLUMN_BYTES));
+            } catch (OutOfMemoryError e) {
+                onError(e);
+                throw e;
+            }
+        }
+
+        @Override
+        public void onError(Throwable failure) {
+            if (holdsPermit) {
+                holdsPermit = false;
+                requests.release();
+            }
+        }
+
+        @Override
+        public void onCompleted() {
+            if (holdsPermit) {
+                holdsPermit = false;
+                sendResult(response, () -> {
+                    checkArgument(
+                            receivedBytes == header.getLength() && receivedBytes == bytes.capacity(),
+                            "the chunks do not have length bytes, or length exceeds the limit");
+                    return function.apply(
+                            header,
+                            new Records(
+                                    Schema.parse(header.getTable()),
+                                    bytes.array(),
+                                    bytes.capacity(),
+                                    header.getPreambleBytes()));
+                });
+            }
         }
     }
 }

@@ -8,6 +8,8 @@ import dev.cordon.trusted.WorkerContext;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,13 +38,15 @@ public final class WorkerDictionary {
         List<String> paths = storage.catalog().listFilePaths(DictionarySegment.DIRECTORY);
         version = "";
         dropOutdatedIndex(paths);
-        for (String path : paths) {
-            if (!indexedPaths.contains(path)) {
-                try (InputStream segment = storage.openFile(storage.catalog().getFile(path))) {
-                    index = index.addEntries(DictionarySegment.decode(segment.readAllBytes()));
-                }
-                indexedPaths.add(path);
+        List<String> missingPaths = new ArrayList<>(paths);
+        missingPaths.removeIf(indexedPaths::contains);
+        // All workers load at once, and in one order they would all ask the same three replicas.
+        Collections.shuffle(missingPaths);
+        for (String path : missingPaths) {
+            try (InputStream segment = storage.openFile(storage.catalog().getFile(path))) {
+                index = index.addEntries(DictionarySegment.decode(segment.readAllBytes()));
             }
+            indexedPaths.add(path);
         }
         version = DictionarySegment.computeVersion(paths);
         return index;

@@ -1,11 +1,13 @@
 package dev.cordon.trusted.plan;
 
 import dev.cordon.analysis.mapper.MapperAnalyzer;
+import dev.cordon.protocol.files.Conversion;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.protocol.job.Split;
 import dev.cordon.protocol.untrusted.MapperTraits;
+import dev.cordon.storage.FileBlocks;
 import java.util.List;
 import java.util.Optional;
 import org.apache.hadoop.mapreduce.lib.input.LineRecordReader;
@@ -35,7 +37,13 @@ final class BlockSlicing {
                         input.getPath() + " has no label policy, so it is wholly sensitive, as every job output is",
                         "ingest the file with a policy");
             }
-            if (input.getBlocksCount() == 0 && (traits.getHasSplitEffects() || !wiring.hasReducer())) {
+            if (!readsTable(wiring, input)) {
+                return Reasons.create(
+                        "a line reader gets other bytes from " + input.getPath() + " than its ingested table has",
+                        "read it with RowInputFormat; end a file's name with .gz only if it is gzip");
+            }
+            if (FileBlocks.getConvertedFile(input).getBlocksCount() == 0
+                    && (traits.getHasSplitEffects() || !wiring.hasReducer())) {
                 return Reasons.create(input.getPath() + " is empty but needs a map task", "leave it out of the input");
             }
         }
@@ -62,11 +70,22 @@ final class BlockSlicing {
                 && findPartitionerState(wiring, analyzer).isEmpty();
     }
 
+    /** Hadoop chooses a codec by the file's current name, and decodes no character set. */
+    private static boolean readsTable(JobWiring wiring, FileEntry input) {
+        boolean isDecompressed = input.getPath().endsWith(".gz");
+        return wiring.readsRows()
+                ? FileBlocks.isConverted(input) || !isDecompressed
+                : input.getConversion() == (isDecompressed ? Conversion.CONVERSION_GZIP : Conversion.CONVERSION_NONE);
+    }
+
     private static boolean coversWholeFiles(List<Split> splits, List<FileEntry> inputs) {
         long[] coveredBytes = new long[inputs.size()];
         for (Split split : splits) {
             int fileIndex = split.getFileIndex();
             if (fileIndex < 0 || !split.getClassName().isEmpty() || split.getStart() != coveredBytes[fileIndex]) {
+                return false;
+            }
+            if (split.getStart() > 0 && FileBlocks.isConverted(inputs.get(fileIndex))) {
                 return false;
             }
             coveredBytes[fileIndex] += split.getLength();

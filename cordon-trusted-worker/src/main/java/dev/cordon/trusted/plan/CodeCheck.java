@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class CodeCheck {
     private static final Pattern ITEM_SEPARATOR = Pattern.compile("[,;|=:()\\t\\r\\n]+");
     private static final Pattern WORD_SEPARATOR = Pattern.compile("[^\\p{L}\\p{N}.'-]+");
+    private static final Pattern URL_ESCAPE = Pattern.compile("%\\p{XDigit}{2}");
     private static final Pattern BOOLEAN = Pattern.compile("(?i)true|false|yes|no");
 
     private final Provenance provenance;
@@ -87,16 +88,26 @@ final class CodeCheck {
         } catch (IOException e) {
             return Reasons.create("the dictionary is unavailable: " + e.getMessage(), "submit the job again");
         }
-        if (constants.stream().anyMatch(text -> dictionary.matchesText(text) || listsShortValue(text, dictionary))) {
+        if (constants.stream().anyMatch(text -> containsValue(text, dictionary) || listsShortValue(text, dictionary))) {
             return Reasons.create(
                     "a constant of the code or a setting that it reads contains a labeled value",
                     "keep labeled values out of the mapper and its settings");
         }
-        return names.stream().anyMatch(dictionary::matchesText)
+        return names.stream().anyMatch(name -> containsValue(name, dictionary))
                 ? Reasons.create(
                         "the name of a class, method, field or setting contains a labeled value",
                         "keep labeled values out of names")
                 : Optional.empty();
+    }
+
+    /** Programs join words without a separator, as in rowsOfAdaObi, and escape them in URLs. */
+    private static boolean containsValue(String text, Dictionary dictionary) {
+        return Stream.of(
+                        text,
+                        CodeConstants.separateCamelCase(text),
+                        URL_ESCAPE.matcher(text).replaceAll(" "))
+                .distinct()
+                .anyMatch(dictionary::matchesText);
     }
 
     /** Whatever parser a mapper uses, a filter needs the value, alone or in a list or an alternation. */

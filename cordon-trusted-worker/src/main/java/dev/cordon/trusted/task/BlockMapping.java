@@ -34,7 +34,7 @@ final class BlockMapping extends Task {
     private boolean isVerificationDue;
 
     /** The block of a running task, and its bytes, which are rebuilt only for an unmodified mapper. */
-    private record OpenBlock(OriginalView view, Supplier<byte[]> bytes) {}
+    private record OpenBlock(OriginalView view, Supplier<List<byte[]>> bytes) {}
 
     BlockMapping(TaskServices services, MapTask message, JobTable jobs) {
         this.services = services;
@@ -67,7 +67,7 @@ final class BlockMapping extends Task {
     void run() throws IOException {
         long startNanos = readThreadCpuNanos();
         OriginalView view = services.files().openOriginal(message.getBlock());
-        OpenBlock block = new OpenBlock(view, Suppliers.memoize(view::readBytes));
+        OpenBlock block = new OpenBlock(view, Suppliers.memoize(view::readParts));
         long sharedNanos = (readThreadCpuNanos() - startNanos) / writers.size();
         for (SliceWriter writer : writers) {
             isVerificationDue |= writer.getSlice().getVerify();

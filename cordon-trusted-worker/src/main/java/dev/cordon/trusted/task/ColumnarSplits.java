@@ -15,6 +15,7 @@ import dev.cordon.runtime.LoadedJob;
 import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.hadoop.TaskCounters;
 import dev.cordon.runtime.map.ColumnarSplitMapper;
+import dev.cordon.storage.FileBlocks;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.List;
@@ -53,7 +54,7 @@ final class ColumnarSplits {
             return null;
         }
         FileEntry file = loadInputs().get(split.getFileIndex());
-        if (!file.hasTable() || split.getLength() == 0) {
+        if (!file.hasTable() || FileBlocks.isConverted(file) || split.getLength() == 0) {
             return null;
         }
         ColumnarSplitMapper mapper = new ColumnarSplitMapper(splitJob);
@@ -62,7 +63,7 @@ final class ColumnarSplits {
         EmissionBatch batch = new EmissionBatch();
         boolean hasOutput = false;
         long offset = 0;
-        for (Block block : file.getBlocksList()) {
+        for (Block block : FileBlocks.listContentBlocks(file)) {
             long end = offset + block.getLength();
             if (end > split.getStart() && offset <= lastOffset) {
                 OriginalView view = read(() -> files.openOriginal(block));

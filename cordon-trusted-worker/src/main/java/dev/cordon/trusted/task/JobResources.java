@@ -114,7 +114,7 @@ final class JobResources {
     }
 
     MapSummary mapUnmodified(
-            byte[] block, Supplier<List<String>> columnNames, BlockContext location, EmissionBatch output)
+            List<byte[]> block, Supplier<List<String>> columnNames, BlockContext location, EmissionBatch output)
             throws Exception {
         return unmodifiedMappers.mapBlock(block, columnNames, location, output);
     }
@@ -180,8 +180,9 @@ final class JobResources {
     private Map<String, List<SplitRange>> indexSplits() {
         Map<String, List<SplitRange>> index = new HashMap<>();
         for (Split split : getSpec().getSplitsList()) {
+            long length = definition.getPlan().getConvertedLengthsOrDefault(split.getFileIndex(), split.getLength());
             index.computeIfAbsent(getSpec().getInputFiles(split.getFileIndex()).getPath(), _ -> new ArrayList<>())
-                    .add(new SplitRange(split.getStart(), split.getLength(), split.getTaskIndex()));
+                    .add(new SplitRange(split.getStart(), length, split.getTaskIndex()));
         }
         return index;
     }

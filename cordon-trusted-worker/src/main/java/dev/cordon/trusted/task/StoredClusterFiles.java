@@ -1,9 +1,12 @@
 package dev.cordon.trusted.task;
 
 import dev.cordon.format.OriginalView;
+import dev.cordon.ingest.block.JoinedBlock;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.files.BlockKind;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.storage.BlobOutputStream;
 import dev.cordon.storage.StorageClient;
 import dev.cordon.storage.hadoop.CordonFileSystem;
@@ -12,6 +15,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 
@@ -33,7 +37,21 @@ record StoredClusterFiles(StorageClient storage) implements ClusterFiles {
 
     @Override
     public OriginalView openOriginal(Block block) throws IOException {
-        return OriginalBlock.open(storage.blobs().readBlob(block));
+        OriginalBlock original = OriginalBlock.open(storage.blobs().readBlob(block));
+        return block.getKind() == BlockKind.BLOCK_KIND_JOINED
+                ? new JoinedBlock(original, block.getPartsList(), this::openPart)
+                : original;
+    }
+
+    /** Called from job code, which may catch any exception, so a failure also aborts the attempt. */
+    private OriginalBlock openPart(Block part) {
+        try {
+            return OriginalBlock.open(storage.blobs().readBlob(part));
+        } catch (IOException e) {
+            TaskException failure = TaskException.classify(e, FailureKind.FAILURE_KIND_TRANSIENT);
+            Optional.ofNullable(Attempt.findCurrent()).ifPresent(attempt -> attempt.abort(failure));
+            throw failure;
+        }
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.cordon.trusted.task;
 
+import dev.cordon.api.RowLayout;
+import dev.cordon.storage.hadoop.CordonFileSystem;
 import java.io.BufferedOutputStream;
 import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
@@ -11,6 +13,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
@@ -23,6 +26,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathIOException;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
 import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.hadoop.fs.impl.OpenFileParameters;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.util.Progressable;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +101,16 @@ public final class TaskFileSystem extends FileSystem {
             disk.initialize(URI.create("file:///"), getConf());
             return disk.open(new Path(local.toUri()), bufferSize);
         }));
+    }
+
+    @Override
+    protected CompletableFuture<FSDataInputStream> openFileWithOptions(Path path, OpenFileParameters parameters)
+            throws IOException {
+        if (parameters.getMandatoryKeys().contains(RowLayout.CONVERTED) && cluster instanceof CordonFileSystem files) {
+            return CompletableFuture.completedFuture(
+                    barrier.guardInput(barrier.call(() -> files.openConverted(makeQualified(path)))));
+        }
+        return super.openFileWithOptions(path, parameters);
     }
 
     @Override

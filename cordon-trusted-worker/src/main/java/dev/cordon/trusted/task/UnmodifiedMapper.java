@@ -12,6 +12,8 @@ import dev.cordon.runtime.hadoop.TaskCounters;
 import dev.cordon.runtime.map.RowSettings;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.hadoop.fs.Path;
@@ -43,7 +45,11 @@ final class UnmodifiedMapper extends MapperContext {
     /** Null for a mapper of lines. */
     private @Nullable RowRecordReader rowReader;
 
+    private Iterator<byte[]> parts;
+    /** The current part, and its offset in the file. */
     private byte[] bytes;
+
+    private long partOffset;
     private BlockContext location;
     private EmissionBatch output;
     private SplitRange split;
@@ -68,12 +74,14 @@ final class UnmodifiedMapper extends MapperContext {
     }
 
     MapSummary mapBlock(
-            byte[] blockBytes,
+            List<byte[]> blockParts,
             Supplier<List<String>> columnNames,
             BlockContext blockLocation,
             EmissionBatch blockOutput)
             throws Exception {
-        bytes = blockBytes;
+        parts = blockParts.iterator();
+        bytes = parts.next();
+        partOffset = blockLocation.offsetInFile();
         location = blockLocation;
         output = blockOutput;
         nextLineStart = 0;
@@ -93,6 +101,7 @@ final class UnmodifiedMapper extends MapperContext {
             }
         }
         bytes = BYTE_ORDER_MARK;
+        parts = Collections.emptyIterator();
         rowReader = null;
         counters.getCounter(TaskCounter.MAP_INPUT_RECORDS).increment(recordCount);
         counters.getCounter(TaskCounter.MAP_OUTPUT_RECORDS).increment(output.getSize());
@@ -111,10 +120,14 @@ final class UnmodifiedMapper extends MapperContext {
             recordCount++;
             return true;
         }
+        if ((rowReader != null || nextLineStart == bytes.length) && parts.hasNext()) {
+            openNextPart();
+            return nextKeyValue();
+        }
         // As in Hadoop, a split owns the line that starts at its end offset.
         if (rowReader != null
                 || nextLineStart == bytes.length
-                || location.offsetInFile() + nextLineStart > split.start() + split.length()) {
+                || partOffset + nextLineStart > split.start() + split.length()) {
             if (!isInCleanup) {
                 isInCleanup = true;
                 mark();
@@ -169,6 +182,15 @@ final class UnmodifiedMapper extends MapperContext {
         }
     }
 
+    private void openNextPart() throws IOException {
+        partOffset += bytes.length;
+        bytes = parts.next();
+        nextLineStart = 0;
+        if (rowReader != null) {
+            rowReader.openFragment(bytes, partOffset);
+        }
+    }
+
     /** Returns false for a file that holds only a byte order mark, in which Hadoop finds no line. */
     private boolean readLine() {
         int start = nextLineStart;
@@ -178,7 +200,7 @@ final class UnmodifiedMapper extends MapperContext {
         }
         boolean endsWithCrLf = end + 1 < bytes.length && bytes[end] == '\r' && bytes[end + 1] == '\n';
         nextLineStart = Math.min(bytes.length, end + (endsWithCrLf ? 2 : 1));
-        lineOffset.set(location.offsetInFile() + start);
+        lineOffset.set(partOffset + start);
         int markLength = BYTE_ORDER_MARK.length;
         if (lineOffset.get() == 0
                 && Arrays.equals(bytes, 0, Math.min(end, markLength), BYTE_ORDER_MARK, 0, markLength)) {

@@ -19,7 +19,8 @@ final class UnmodifiedMappers {
         this.job = job;
     }
 
-    MapSummary mapBlock(byte[] bytes, Supplier<List<String>> columnNames, BlockContext location, EmissionBatch output)
+    MapSummary mapBlock(
+            List<byte[]> bytes, Supplier<List<String>> columnNames, BlockContext location, EmissionBatch output)
             throws Exception {
         UnmodifiedMapper idle = idleMappers.poll();
         UnmodifiedMapper mapper =

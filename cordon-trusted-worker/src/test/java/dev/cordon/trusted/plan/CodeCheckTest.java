@@ -112,6 +112,12 @@ class CodeCheckTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"rowsOfAdaObi", "cohortPT900042", "id=PT%20900042"})
+    void joinedLabeledSettingKeepsCodeInside(String filter) throws IOException {
+        assertKeptInside(planJob(TokenizingMapper.class, filter, DIAGNOSES), "a constant of the code");
+    }
+
+    @ParameterizedTest
     @CsvSource({"flu", "ICU", "100", "none", "archive"})
     void otherSettingLeaves(String filter) throws IOException {
         assertThat(planJob(TokenizingMapper.class, filter, DIAGNOSES).hasUntrustedCode())
