@@ -2,6 +2,7 @@ package dev.cordon.runtime.hadoop;
 
 import dev.cordon.runtime.EmissionColumn;
 import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Assigns dense IDs, in order of first occurrence, to the distinct entries of one kind. Not thread-safe.
@@ -17,6 +18,10 @@ import java.util.Arrays;
  */
 public final class EntryTable {
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    /** Keys may come from the untrusted pool, which must not be able to choose ones that collide. IDs ignore it. */
+    private static final long SECRET = ThreadLocalRandom.current().nextLong() | 1;
+
     private static final int INITIAL_CAPACITY = 64;
     private static final int CACHED_ENTRY_COUNT = 1 << 12;
     private static final int GROUP_SIZE = 64;
@@ -234,14 +239,14 @@ public final class EntryTable {
     }
 
     private int findHomeSlot(long head, long tail) {
-        return (int) (mix(head ^ Long.rotateLeft(tail * MULTIPLIER, 32)) >>> 32) & (slots.length - 2);
+        return (int) (mix(head ^ Long.rotateLeft((tail + 1) * SECRET, 32)) >>> 32) & (slots.length - 2);
     }
 
     private static long computeHead(byte[] source, int offset, int length) {
         if (length <= MAX_INLINE_BYTES) {
             return IdSorter.readWord(source, offset, length);
         }
-        long hash = length;
+        long hash = length ^ SECRET;
         for (int index = 0; index < length; index += Long.BYTES) {
             hash = mix(hash ^ IdSorter.readWord(source, offset + index, length - index));
         }

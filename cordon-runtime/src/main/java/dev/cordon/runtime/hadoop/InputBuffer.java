@@ -65,12 +65,18 @@ public final class InputBuffer extends InputStream {
         throw new EOFException("Truncated or overlong varint");
     }
 
-    /** Reads {@code count} varints into the start of {@code values}, with no branch that depends on a short one. */
+    /** Reads {@code count} varints into the start of {@code values}, a word at a time. */
     public void readVarints(long[] values, int count) throws IOException {
         for (int index = 0; index < count; index++) {
             long word = limit - position >= Long.BYTES ? (long) WORDS.get(bytes, position) : -1;
             long lastBytes = ~word & CONTINUATION_BITS;
-            if (lastBytes == 0) {
+            if (lastBytes == CONTINUATION_BITS && index <= count - Long.BYTES) {
+                for (int offset = 0; offset < Long.BYTES; offset++) {
+                    values[index + offset] = word >>> (Byte.SIZE * offset) & 0xFF;
+                }
+                index += Long.BYTES - 1;
+                position += Long.BYTES;
+            } else if (lastBytes == 0) {
                 values[index] = readVarint();
             } else {
                 values[index] = Long.compress(word & (lastBytes ^ (lastBytes - 1)), ~CONTINUATION_BITS);

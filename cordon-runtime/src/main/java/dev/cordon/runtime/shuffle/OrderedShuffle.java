@@ -19,6 +19,8 @@ import org.apache.hadoop.mapred.JobConf;
 
 /** Gives the unmodified reducer every value of a key, in input order. */
 public final class OrderedShuffle implements Shuffle {
+    private static final ThreadLocal<EmissionBatch> MERGED = ThreadLocal.withInitial(EmissionBatch::new);
+
     private final LoadedJob job;
     private final EntryKind keyKind;
     private final EntryKind valueKind;
@@ -102,13 +104,14 @@ public final class OrderedShuffle implements Shuffle {
         }
     }
 
-    /** Returns the emissions of both parts of a block in position order; possibly one of the parts itself. */
+    /** Returns the emissions of both parts of a block in position order; valid until the thread's next call. */
     public EmissionBatch mergeParts(Partial partial, EmissionBatch remainder) {
         EmissionBatch first = ((Emissions) partial).batch();
         if (first.getSize() == 0 || remainder.getSize() == 0) {
             return first.getSize() == 0 ? remainder : first;
         }
-        EmissionBatch merged = new EmissionBatch();
+        EmissionBatch merged = MERGED.get();
+        merged.clear();
         merged.resize(first.getSize() + remainder.getSize());
         merged.getKeys().addSymbols(first.getKeys());
         merged.getValues().addSymbols(first.getValues());

@@ -23,6 +23,7 @@ import java.util.Arrays;
  * partial   = 'O' version:byte payloadLength:varint zstdFrame(payload, with checksum)
  * payload   = sliceIndex count rowDelta* ordinalDelta* column(keys) column(values)    all varints
  * column    = zigzag(entry)*                                   for a fixed-width kind; nothing for NULL
+ *           | scale zigzag(entry * 10^scale)*                  for DOUBLE; see {@link DecimalEntries}
  *           | symbolCount length* bytes* symbolReference*      for symbols, distinct and in order of first use
  * </pre>
  *
@@ -31,7 +32,7 @@ import java.util.Arrays;
  */
 public record PartialCodec(EntryKind keyKind, EntryKind valueKind) {
     private static final int MAGIC = 'O';
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     public static final int MAX_EMISSION_COUNT = 1 << 21;
     /** Limits the payload, and also each column with its symbols expanded. */
     public static final int MAX_BYTES = 32 << 20;
@@ -104,8 +105,13 @@ public record PartialCodec(EntryKind keyKind, EntryKind valueKind) {
     /** Appends the first {@code count} entries of {@code column} in the column format. */
     public static void writeColumn(EntryKind kind, EmissionColumn column, int count, OutputBuffer output) {
         if (!kind.hasSymbols()) {
+            int scale = DecimalEntries.RAW_SCALE;
+            if (kind == EntryKind.DOUBLE) {
+                scale = DecimalEntries.findScale(column.getEntries(), count);
+                output.writeVarint(scale);
+            }
             for (int index = 0; kind != EntryKind.NULL && index < count; index++) {
-                output.writeSignedVarint(column.getEntries()[index]);
+                output.writeSignedVarint(DecimalEntries.scaleEntry(column.getEntries()[index], scale));
             }
             return;
         }
@@ -136,9 +142,11 @@ public record PartialCodec(EntryKind keyKind, EntryKind valueKind) {
                 Arrays.fill(entries, 0, count, 0);
                 return;
             }
+            int scale =
+                    kind == EntryKind.DOUBLE ? readCount(input, DecimalEntries.RAW_SCALE) : DecimalEntries.RAW_SCALE;
             input.readVarints(entries, count);
             for (int index = 0; index < count; index++) {
-                entries[index] = InputBuffer.decodeZigzag(entries[index]);
+                entries[index] = DecimalEntries.restoreEntry(InputBuffer.decodeZigzag(entries[index]), scale);
                 check(kind.isValidEntry(entries[index]), "entry");
             }
             return;
@@ -194,8 +202,10 @@ public record PartialCodec(EntryKind keyKind, EntryKind valueKind) {
 
     private static void readPositions(InputBuffer input, long[] positions, int count) throws IOException {
         long row = 0;
+        input.readVarints(positions, count);
         for (int index = 0; index < count; index++) {
-            row += readCount(input, (int) (MAX_ROW - row));
+            check(positions[index] >= 0 && positions[index] <= MAX_ROW - row, "row index");
+            row += positions[index];
             positions[index] = row << EmissionBatch.ORDINAL_BITS;
         }
         for (int index = 0; index < count; index++) {

@@ -31,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 public final class SortBuffer implements Closeable {
     /** A stage of this size sorts within the processor's caches. */
     private static final long SMALL_STAGE_BYTES = 12 << 20;
+    /** With so many records for each key, merging a run costs almost nothing, and one block's records suffice for it. */
+    private static final int AMPLE_RECORDS_PER_KEY = 128;
+
+    private static final int MIN_STAGE_RECORDS = 1 << 15;
+
     /** With fewer records for each key, sorting the keys dominates, and a larger stage sorts each of them less often. */
     private static final int MIN_RECORDS_PER_KEY = 32;
 
@@ -175,6 +180,8 @@ public final class SortBuffer implements Closeable {
         long sortBytes = stageBytes + (hasNaturalOrder ? 0 : (long) DECODED_KEY_BYTES * stage.getKeyCount());
         boolean isFull = sortBytes > MAX_STAGE_BYTES
                 || spillSpace.shouldSpill(sortBytes)
+                || (stage.getRecordCount() > MIN_STAGE_RECORDS
+                        && stage.getRecordCount() / AMPLE_RECORDS_PER_KEY > stage.getKeyCount())
                 || (stageBytes > SMALL_STAGE_BYTES
                         && stage.getRecordCount() / MIN_RECORDS_PER_KEY > stage.getKeyCount());
         return isFull ? takeStage() : null;

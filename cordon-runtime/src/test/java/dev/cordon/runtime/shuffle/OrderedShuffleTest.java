@@ -13,6 +13,7 @@ import dev.cordon.runtime.SpillSpace;
 import dev.cordon.runtime.StorageException;
 import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.hadoop.EmissionCodec;
+import dev.cordon.runtime.hadoop.EntryKind;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.hadoop.KeyPartitioner;
@@ -165,6 +166,28 @@ class OrderedShuffleTest {
             }
         }
         assertThat(rejectedCount).isGreaterThan(encoded.size() * 7);
+    }
+
+    @Test
+    void restoresDoublesBitForBit() throws Exception {
+        double[] unusual = {
+            -0.0, Double.NaN, Double.POSITIVE_INFINITY, Double.MIN_VALUE, 0x1p63, 0x1p53 - 1, 0.1 + 0.2, 0
+        };
+        PartialCodec codec = new PartialCodec(EntryKind.NULL, EntryKind.DOUBLE);
+        Random random = new Random(1);
+        for (int digitCount = 0; digitCount < 9; digitCount++) {
+            for (double first : unusual) {
+                EmissionBatch batch = new EmissionBatch();
+                for (int index = 0; index < 100; index++) {
+                    double value =
+                            index == 0 ? first : (random.nextInt() >> random.nextInt(32)) / Math.pow(10, digitCount);
+                    batch.add(index, 0, Double.doubleToLongBits(value));
+                }
+
+                assertThat(codec.decode(0, codec.encode(0, batch)).getValues().getEntries())
+                        .isEqualTo(batch.getValues().getEntries());
+            }
+        }
     }
 
     @Test
