@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A thread's reused copy of one ASCII text as bytes, which can be read a word at a time. */
 final class AsciiBuffer {
-    /** This many bytes of arbitrary content follow the text. */
+    /** This many bytes of arbitrary ASCII follow the text. */
     static final int PADDING_BYTES = 32;
 
     private static final int MAX_LENGTH = 1 << 20;
@@ -23,6 +23,7 @@ final class AsciiBuffer {
     private char[] characters = new char[0];
     private byte[] bytes = new byte[0];
     private int[] indexes = new int[0];
+    private long[] marks = new long[0];
 
     /** Returns the thread's buffer with {@code text} in it; null if the text is not ASCII or is too long. */
     static @Nullable AsciiBuffer loadText(String text) {
@@ -43,12 +44,18 @@ final class AsciiBuffer {
         return indexes;
     }
 
+    /** Scratch space with a byte for each character. It is all zeros, and must be left so. */
+    long[] getMarks() {
+        return marks;
+    }
+
     private boolean copyText(String text) {
         int length = text.length();
         if (length >= characters.length) {
             characters = new char[length + length / 2 + 1];
             bytes = new byte[characters.length + PADDING_BYTES];
             indexes = new int[characters.length];
+            marks = new long[characters.length / Long.BYTES + 1];
         }
         // Both steps are vectorized by the JDK, and together they check every character.
         text.getChars(0, length, characters, 0);

@@ -93,7 +93,7 @@ public final class BlockCache {
 
     /** Returns an equal string for a table to keep. A long text is kept and charged once for all tables. */
     String retainText(String text) {
-        String retained = text.length() < MIN_LONG_TEXT_LENGTH ? null : longTexts.putIfAbsent(text, text);
+        String retained = longTexts.putIfAbsent(text, text);
         if (retained != null) {
             return retained;
         }

@@ -32,6 +32,10 @@ public final class FilteredMatcher implements MatchResult {
 
     private String text = "";
     private @Nullable Prefilter prefilter;
+    /** All anchors of the text, if the prefilter lists them, and the index of the first one that no search has passed. */
+    private int @Nullable [] anchors;
+
+    private int anchorIndex;
     private int findCount;
     private boolean hasMatch;
     /** The searches before the last reset, on which {@code hitEnd} and {@code requireEnd} still report. */
@@ -76,6 +80,8 @@ public final class FilteredMatcher implements MatchResult {
     public boolean find() {
         if (filters && findCount == 0) {
             prefilter = profile.getAnalysis(text).prefilter();
+            anchors = prefilter == null ? null : prefilter.listAnchors(text);
+            anchorIndex = 0;
         }
         if (!filters || prefilter == null || (findCount > 0 && !hasMatch)) {
             previousFindCount = 0;
@@ -90,9 +96,9 @@ public final class FilteredMatcher implements MatchResult {
     private boolean search(Prefilter filter, int from) {
         int attemptCount = 0;
         int start = from;
-        for (int anchor = filter.findAnchor(text, start);
+        for (int anchor = findAnchor(filter, start);
                 anchor != Prefilter.NO_ANCHOR;
-                anchor = filter.findAnchor(text, start)) {
+                anchor = findAnchor(filter, start)) {
             Matcher matcher = getDelegate();
             if (!hasOpenBounds) {
                 matcher.useTransparentBounds(true).useAnchoringBounds(false);
@@ -113,6 +119,16 @@ public final class FilteredMatcher implements MatchResult {
             }
         }
         return false;
+    }
+
+    private int findAnchor(Prefilter filter, int from) {
+        if (anchors == null) {
+            return filter.findAnchor(text, from);
+        }
+        while (anchorIndex < anchors.length && anchors[anchorIndex] < from) {
+            anchorIndex++;
+        }
+        return anchorIndex < anchors.length ? anchors[anchorIndex] : Prefilter.NO_ANCHOR;
     }
 
     private Matcher getDelegate() {

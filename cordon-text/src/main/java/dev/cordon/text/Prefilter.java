@@ -32,13 +32,27 @@ final class Prefilter {
 
     private static final double MAX_EXPECTED_LEAD = 1000;
 
+    /** Past these limits, the scan is faster than the probes. */
+    private static final int MAX_PROBE_COUNT = 16;
+
+    private static final double MAX_PROBE_FREQUENCY = 0.01;
+    private static final int MIN_PROBED_LENGTH = 256;
+    private static final long[] ZEROS = new long[4096];
+
     private record Cut(Expression lead, Set<Prefix> anchors, double attemptRate) {}
 
     private final long[] masks = new long[LAST_ENTRY + 1];
     private final boolean[] leadCharacters = new boolean[LAST_ENTRY + 1];
     private final int maxLeadLength;
 
-    private Prefilter(CharacterSet[][] buckets, Expression lead) {
+    /** One of them holds at each anchor. Empty if they are too many or too frequent. */
+    private final Probe[] probes;
+
+    private Prefilter(CharacterSet[][] buckets, List<Prefix> anchors, Expression lead) {
+        Probe[] distinct = anchors.stream().map(Probe::create).distinct().toArray(Probe[]::new);
+        boolean areSelective = distinct.length <= MAX_PROBE_COUNT
+                && Arrays.stream(distinct).mapToDouble(Probe::estimateFrequency).sum() <= MAX_PROBE_FREQUENCY;
+        probes = areSelective ? distinct : new Probe[0];
         maxLeadLength = lead.getMaxLength();
         CharacterSet leadAlphabet = lead.getAlphabet();
         Arrays.fill(leadCharacters, true);
@@ -65,7 +79,7 @@ final class Prefilter {
         Expression lead = new Alternation(leads);
         double frequency =
                 Arrays.stream(buckets).mapToDouble(Prefilter::estimateFrequency).sum();
-        return frequency * estimateAttempts(lead) > MAX_ATTEMPT_RATE ? null : new Prefilter(buckets, lead);
+        return frequency * estimateAttempts(lead) > MAX_ATTEMPT_RATE ? null : new Prefilter(buckets, anchors, lead);
     }
 
     private static Cut chooseCut(List<Expression> items) {
@@ -130,6 +144,46 @@ final class Prefilter {
             frequency *= set.estimateFrequency();
         }
         return frequency;
+    }
+
+    /** Returns every index at which an anchor may start, in order; null where only {@link #findAnchor} applies. */
+    int @Nullable [] listAnchors(String text) {
+        if (probes.length == 0
+                || text.length() < MIN_PROBED_LENGTH
+                || !(AsciiBuffer.loadText(text) instanceof AsciiBuffer buffer)) {
+            return null;
+        }
+        byte[] bytes = buffer.getBytes();
+        long[] marks = buffer.getMarks();
+        int[] anchors = buffer.getIndexes();
+        int wordCount = Math.ceilDiv(text.length(), Long.BYTES);
+        int anchorCount = 0;
+        for (Probe probe : probes) {
+            probe.markStarts(bytes, marks, wordCount);
+        }
+        for (int word = 0; word < wordCount; ) {
+            int count = Math.min(wordCount - word, ZEROS.length);
+            int skipped = Arrays.mismatch(marks, word, word + count, ZEROS, 0, count);
+            word += skipped < 0 ? count : skipped;
+            if (skipped >= 0) {
+                for (long bits = marks[word]; bits != 0; bits &= bits - 1) {
+                    int index = word * Long.BYTES + Long.numberOfTrailingZeros(bits) / 8;
+                    if (index < text.length() && matchesWindow(bytes, index)) {
+                        anchors[anchorCount++] = index;
+                    }
+                }
+                marks[word++] = 0;
+            }
+        }
+        return Arrays.copyOf(anchors, anchorCount);
+    }
+
+    private boolean matchesWindow(byte[] bytes, int start) {
+        long excludedBuckets = 0;
+        for (int offset = 0; offset < WINDOW; offset++) {
+            excludedBuckets |= masks[bytes[start + offset]] >>> 8 * (WINDOW - 1 - offset);
+        }
+        return (byte) excludedBuckets != -1;
     }
 
     /** Returns the first index from {@code from} on at which an anchor may start, or a negative constant. */

@@ -16,6 +16,7 @@ final class ResultTable {
     /** After this many short arguments, the table is disabled unless they repeat. */
     private static final int SAMPLE_ARGUMENT_COUNT = 512;
 
+    private static final int SHORT_SLOT_COUNT = 1 << 15;
     private static final int MAX_MISSES_PER_HIT = 8;
     /** After this many tokens, the table is disabled if most of them were new to the dictionary. */
     private static final int SAMPLE_TOKEN_COUNT = 16_384;
@@ -23,6 +24,9 @@ final class ResultTable {
     final Object operation;
     private final BlockCache cache;
     private final Map<String, Object> results = new HashMap<>();
+    /** Pairs of a short argument and its result. A new pair replaces the one in its slot. */
+    private @Nullable Object @Nullable [] shortResults;
+
     private long hitCount;
     private long shortMissCount;
     private long tokenCount;
@@ -46,11 +50,15 @@ final class ResultTable {
     /** Returns null when no result is stored. */
     @Nullable
     Object findResult(String argument) {
-        Object stored = results.get(argument);
+        Object stored =
+                argument.length() < BlockCache.MIN_LONG_TEXT_LENGTH ? findShortResult(argument) : results.get(argument);
         if (stored == null) {
             return null;
         }
         hitCount++;
+        if (stored instanceof Number) {
+            return stored;
+        }
         if (stored instanceof TokenSequence tokens) {
             return tokens.toArray();
         }
@@ -72,7 +80,7 @@ final class ResultTable {
             case String string when string == argument -> new Unchanged(argument);
             case String string -> {
                 // An equal text that is retained already is another object, so the result needs its own memory.
-                if (cache.retainText(string) != string) {
+                if (string.length() >= BlockCache.MIN_LONG_TEXT_LENGTH && cache.retainText(string) != string) {
                     cache.chargeBytes(string.length());
                 }
                 yield string;
@@ -110,6 +118,25 @@ final class ResultTable {
         return tokens;
     }
 
+    /** Returns the dictionary's string for the first {@code length} of at least 24 Latin-1 {@code bytes}, or null. */
+    @Nullable
+    String findToken(byte[] bytes, int length) {
+        if (disabled || length > TokenDictionary.MAX_PACKED_LENGTH || !cache.hasBudget()) {
+            return null;
+        }
+        TokenDictionary dictionary = cache.getDictionary();
+        int previousSize = dictionary.getSize();
+        int code = dictionary.encodeToken(bytes, 0, length);
+        countTokens(1, dictionary.getSize() - previousSize);
+        return dictionary.getTokens()[code];
+    }
+
+    private void countTokens(int count, int newCount) {
+        tokenCount += count;
+        newTokenCount += newCount;
+        disabled |= tokenCount > SAMPLE_TOKEN_COUNT && 2 * newTokenCount > tokenCount;
+    }
+
     private @Nullable TokenSequence encodeTokens(String argument, List<?> elements) {
         TokenDictionary dictionary = cache.getDictionary();
         int previousSize = dictionary.getSize();
@@ -128,18 +155,33 @@ final class ResultTable {
 
     private TokenSequence createSequence(int[] codes, int previousDictionarySize) {
         TokenDictionary dictionary = cache.getDictionary();
-        tokenCount += codes.length;
-        newTokenCount += dictionary.getSize() - previousDictionarySize;
-        disabled |= tokenCount > SAMPLE_TOKEN_COUNT && 2 * newTokenCount > tokenCount;
+        countTokens(codes.length, dictionary.getSize() - previousDictionarySize);
         cache.chargeBytes((long) Integer.BYTES * codes.length);
         return new TokenSequence(dictionary, codes);
     }
 
     private void putResult(String argument, Object stored) {
-        results.put(cache.retainText(argument), stored);
-        cache.chargeBytes(ENTRY_BYTES);
-        if (argument.length() < BlockCache.MIN_LONG_TEXT_LENGTH) {
-            disabled |= ++shortMissCount > SAMPLE_ARGUMENT_COUNT && shortMissCount > MAX_MISSES_PER_HIT * hitCount;
+        if (argument.length() >= BlockCache.MIN_LONG_TEXT_LENGTH) {
+            results.put(cache.retainText(argument), stored);
+            cache.chargeBytes(ENTRY_BYTES);
+            return;
         }
+        if (shortResults == null) {
+            shortResults = new Object[2 * SHORT_SLOT_COUNT];
+            cache.chargeBytes((long) SHORT_SLOT_COUNT * ENTRY_BYTES);
+        }
+        int index = getShortIndex(argument);
+        shortResults[index] = argument;
+        shortResults[index + 1] = stored;
+        disabled |= ++shortMissCount > SAMPLE_ARGUMENT_COUNT && shortMissCount > MAX_MISSES_PER_HIT * hitCount;
+    }
+
+    private @Nullable Object findShortResult(String argument) {
+        int index = getShortIndex(argument);
+        return shortResults != null && argument.equals(shortResults[index]) ? shortResults[index + 1] : null;
+    }
+
+    private static int getShortIndex(String argument) {
+        return 2 * ((argument.hashCode() * 0x9e3779b9 >>> 16) & (SHORT_SLOT_COUNT - 1));
     }
 }

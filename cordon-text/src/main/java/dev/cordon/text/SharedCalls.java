@@ -1,6 +1,7 @@
 package dev.cordon.text;
 
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +37,17 @@ public final class SharedCalls {
     }
 
     public static String toLowerCase(String text, Locale locale) {
-        return text.length() < BlockCache.MIN_LONG_TEXT_LENGTH
-                ? text.toLowerCase(locale)
-                : computeOnce(new LowerCase(locale), text, () -> text.toLowerCase(locale));
+        if (text.length() >= BlockCache.MIN_LONG_TEXT_LENGTH) {
+            return computeOnce(new LowerCase(locale), text, () -> text.toLowerCase(locale));
+        }
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character >= CharacterSet.SIZE || (char) (character - 'A') <= 'Z' - 'A') {
+                return text.toLowerCase(locale);
+            }
+        }
+        Objects.requireNonNull(locale);
+        return text;
     }
 
     /** Returns the tokens that a {@code StringTokenizer} gives, or null if they are not shared. */

@@ -3,8 +3,6 @@ package dev.cordon.text;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +34,9 @@ final class TokenDictionary {
     }
 
     private final BlockCache cache;
-    private final Map<String, Integer> codesByString = new HashMap<>();
+    /** The first tokens, by code. Once it is unusable, equal tokens may get several codes. */
+    private final StringTable codes = new StringTable();
+
     private String[] tokens = new String[INITIAL_CAPACITY];
     private @Nullable String[] internedTokens = new String[INITIAL_CAPACITY];
     /** Each packed token's bytes, with its length in the last byte; zero for any other token. */
@@ -49,7 +49,7 @@ final class TokenDictionary {
     TokenDictionary(BlockCache cache) {
         this.cache = cache;
         tokens[EMPTY_CODE] = "";
-        codesByString.put("", EMPTY_CODE);
+        codes.add("");
     }
 
     int getSize() {
@@ -62,9 +62,9 @@ final class TokenDictionary {
     }
 
     int encodeToken(String token) {
-        Integer code = codesByString.get(token);
+        int code = codes.findIndex(token);
         // The copy is never a literal, so == on it is known to be in doubt.
-        return code != null ? code : addToken(new String(token));
+        return code >= 0 ? code : addToken(new String(token));
     }
 
     /** Whether job code cannot tell {@code token} from the entry {@code code} by comparing it with a literal. */
@@ -121,7 +121,9 @@ final class TokenDictionary {
         }
         cache.chargeBytes(TOKEN_BYTES + token.length());
         tokens[size] = token;
-        codesByString.put(token, size);
+        if (codes.isUsable()) {
+            codes.add(token);
+        }
         return size++;
     }
 

@@ -13,6 +13,8 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DifferentialTest {
     private static final int PATTERN_COUNT = Integer.getInteger("patternCount", 15_000);
     private static final String PADDING = "-".repeat(30);
+    private static final Pattern NON_ASCII = Pattern.compile("\\P{ASCII}");
     private static final String[] ATOMS =
             ("a b c A ab bc abc 1 _ \\? é \\. . \\d \\w \\W \\s \\S [ab] [^a] [a-c&&[^b]] "
                             + "[^\\w] \\p{Lu} \\x61 \\u0062 \\n \\Qa.\\E \\b \\B ^ $ \\A \\z \\Z \\G \\1 \\R (?i) (?-i) (?m) (?s) ] }")
@@ -58,7 +61,8 @@ class DifferentialTest {
     void findsWhatTheJdkFinds(String regex, String text) {
         Pattern pattern = Pattern.compile(regex);
         analyzeNow(pattern);
-        for (String padded : List.of(text + PADDING, PADDING + text)) {
+        for (String padded :
+                List.of(text + PADDING, PADDING + text, text + PADDING.repeat(9), PADDING.repeat(9) + text)) {
             compareFindLoop(pattern, padded);
         }
     }
@@ -87,6 +91,9 @@ class DifferentialTest {
             for (int j = 0; j < 8; j++) {
                 compareFindLoop(pattern, generateText());
             }
+            // Long ASCII text is searched by the probes.
+            String longText = Stream.generate(this::generateText).limit(12).collect(Collectors.joining());
+            compareFindLoop(pattern, NON_ASCII.matcher(longText).replaceAll(""));
             compareCallSequence(pattern);
             compareStringCalls(pattern.pattern());
         }

@@ -3,6 +3,7 @@ package dev.cordon.analysis.rewrite;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.rewrite.MethodRewriter.Caller;
 import dev.cordon.text.FunctionSharing;
+import dev.cordon.text.Substitutions;
 import dev.cordon.text.TextRewriter;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +39,10 @@ public final class SymbolicRewriter {
         ClassNode node = Objects.requireNonNull(code.readClass(internalName));
         FunctionSharing sharing =
                 new FunctionSharing(node, name -> code.findClassFile(name) == null ? null : code.readClass(name));
+        // The guards of containers know only the library's own collections and builders.
+        if (!runtime.allowsContainers()) {
+            Substitutions.substituteClasses(node);
+        }
         guardClass(node);
         sharing.wrapFunctions(
                 runtime.createGuardCall("findRealString", Bridges.getDescriptor(String.class, String.class)));

@@ -3,6 +3,7 @@ package dev.cordon.runtime.symbolic;
 import dev.cordon.analysis.rewrite.Model;
 import dev.cordon.runtime.symbolic.Transform.Kind;
 import dev.cordon.text.SharedCalls;
+import dev.cordon.text.Substitutions;
 import dev.cordon.text.TextCalls;
 import java.util.Locale;
 import java.util.Objects;
@@ -217,7 +218,8 @@ public final class StringModels {
         boolean isSubstitute = type == SymbolicText.class
                 || type == OffsetKey.class
                 || type == SymbolicTokenizer.class
-                || type == SymbolicReader.class;
+                || type == SymbolicReader.class
+                || Substitutions.isSubstitute(type);
         return isSubstitute ? type.getSuperclass() : type;
     }
 

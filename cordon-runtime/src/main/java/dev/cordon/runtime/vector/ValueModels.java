@@ -17,6 +17,8 @@ import dev.cordon.runtime.vector.Expression.LayoutCheck;
 import dev.cordon.runtime.vector.Expression.Literal;
 import dev.cordon.runtime.vector.Expression.Split;
 import dev.cordon.runtime.vector.TracedPath.Marker;
+import dev.cordon.text.FilteredHashMap;
+import dev.cordon.text.FilteredHashSet;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
@@ -48,6 +50,8 @@ final class ValueModels {
             HashSet.class,
             LinkedHashSet.class,
             HashMap.class,
+            FilteredHashSet.class,
+            FilteredHashMap.class,
             ArrayList.class,
             Arrays.asList().getClass(),
             List.of().getClass(),
