@@ -4,6 +4,7 @@ import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -17,7 +18,7 @@ import java.util.Map;
 import org.lanford.reports.Columns;
 
 /**
- * Each short column as one uncompressed file of 32-bit codes, with one dictionary for the whole table. The files are
+ * Each short column as uncompressed 32-bit integers, and as codes of one dictionary for the whole table. The files are
  * written once and not timed; a job reads them anew.
  */
 final class ColumnFiles {
@@ -45,29 +46,38 @@ final class ColumnFiles {
     }
 
     Column readColumn(int index) throws IOException {
-        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(directory.resolve(index + ".codes")));
-        int[] codes = new int[bytes.remaining() / Integer.BYTES];
-        bytes.asIntBuffer().get(codes);
-        return new Column(codes, Files.readAllLines(directory.resolve(index + ".entries")));
+        return new Column(readFile(index + ".codes"), Files.readAllLines(directory.resolve(index + ".entries")));
     }
 
-    /** Reads an integer column, whose codes are its values. */
     int[] readIntegers(int index) throws IOException {
-        return readColumn(index).codes();
+        return readFile(index + ".integers");
+    }
+
+    private int[] readFile(String name) throws IOException {
+        IntBuffer buffer =
+                ByteBuffer.wrap(Files.readAllBytes(directory.resolve(name))).asIntBuffer();
+        int[] values = new int[buffer.remaining()];
+        buffer.get(values);
+        return values;
     }
 
     private static void writeColumn(ResultSet rows, Path directory, int index) throws IOException, SQLException {
         boolean isInteger = ParquetTable.getType(index).equals("INTEGER");
-        Map<String, Integer> codes = new LinkedHashMap<>();
-        try (DataOutputStream output = new DataOutputStream(
-                new BufferedOutputStream(Files.newOutputStream(directory.resolve(index + ".codes"))))) {
+        Map<String, Integer> codesByField = new LinkedHashMap<>();
+        try (DataOutputStream codes = createFile(directory.resolve(index + ".codes"));
+                DataOutputStream integers = createFile(directory.resolve(index + ".integers"))) {
             while (rows.next()) {
-                output.writeInt(
-                        isInteger
-                                ? rows.getInt(1)
-                                : codes.computeIfAbsent(String.valueOf(rows.getString(1)), _ -> codes.size()));
+                codes.writeInt(
+                        codesByField.computeIfAbsent(String.valueOf(rows.getString(1)), _ -> codesByField.size()));
+                if (isInteger) {
+                    integers.writeInt(rows.getInt(1));
+                }
             }
         }
-        Files.write(directory.resolve(index + ".entries"), codes.keySet());
+        Files.write(directory.resolve(index + ".entries"), codesByField.keySet());
+    }
+
+    private static DataOutputStream createFile(Path file) throws IOException {
+        return new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)));
     }
 }

@@ -222,9 +222,7 @@ record LoopPeer(ColumnFiles columns) implements Peer {
 
     private IntFunction<String> readFields(int columnIndex) throws IOException {
         Column column = columns.readColumn(columnIndex);
-        return column.entries().isEmpty()
-                ? row -> Integer.toString(column.codes()[row])
-                : row -> column.entries().get(column.codes()[row]);
+        return row -> column.entries().get(column.codes()[row]);
     }
 
     private Column readMonths() throws IOException {

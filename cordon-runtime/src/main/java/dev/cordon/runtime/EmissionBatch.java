@@ -20,6 +20,11 @@ public final class EmissionBatch {
     private long[] positions = new long[keys.getEntries().length];
     private int size;
 
+    /** The position of a row's first emission. */
+    public static long getRowPosition(int rowIndex) {
+        return (long) rowIndex << ORDINAL_BITS | FIRST_ROW_ORDINAL;
+    }
+
     public int getSize() {
         return size;
     }
@@ -62,6 +67,13 @@ public final class EmissionBatch {
             grow(newSize);
         }
         size = newSize;
+    }
+
+    /** Makes the arrays long enough for {@code count} more emissions. */
+    public void reserveCapacity(int count) {
+        if (count > positions.length - size) {
+            grow(Math.max(size + count, positions.length * 2));
+        }
     }
 
     private void grow(int capacity) {

@@ -25,7 +25,7 @@ final class Emitter {
     }
 
     void beginRow(int rowIndex) {
-        advanceTo((long) rowIndex << EmissionBatch.ORDINAL_BITS | EmissionBatch.FIRST_ROW_ORDINAL);
+        advanceTo(EmissionBatch.getRowPosition(rowIndex));
         rowStartIndex = output.getSize();
     }
 
@@ -62,10 +62,6 @@ final class Emitter {
         } else {
             output.add(nextPosition++, keyEntry, valueEntry);
         }
-    }
-
-    void emitEntries(long keyEntry, long valueEntry) {
-        output.add(nextPosition++, keyEntry, valueEntry);
     }
 
     private void moveRowToResidue(LateEmissions target) {

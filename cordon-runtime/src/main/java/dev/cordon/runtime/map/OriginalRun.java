@@ -225,12 +225,10 @@ final class OriginalRun {
                 resolveLateRows(rowIndex);
             }
             emitter.beginRow(rowIndex);
-            int emissionCount = vector == null ? VectorRun.REJECTED : vector.takeRow(rowIndex);
-            if (vector != null && emissionCount != VectorRun.REJECTED) {
-                recordCount++;
-                for (int ordinal = 0; ordinal < emissionCount; ordinal++) {
-                    emitter.emitEntries(vector.getKeyEntry(ordinal), vector.getValueEntry(ordinal));
-                }
+            int tracedCount = vector == null ? 0 : vector.emitRows(rowIndex, toIndex);
+            if (tracedCount > 0) {
+                recordCount += tracedCount;
+                rowIndex += tracedCount - 1;
             } else {
                 mapRow(rowIndex, checksLineBreaks);
             }
@@ -396,7 +394,8 @@ final class OriginalRun {
         mapper.drainCounters(totals);
         totals.getCounter(TaskCounter.MAP_INPUT_RECORDS).increment(untrustedRowCount + recordCount);
         totals.getCounter(TaskCounter.MAP_OUTPUT_RECORDS).increment(untrustedEmissionCount + output.getSize());
-        if (scope.isAbandoned()) {
+        // Traced rows keep their own positions, which an overflowing record has also used.
+        if (scope.isAbandoned() || (vector != null && emitter.hasOverflowed())) {
             throw RowScope.abandonRun();
         }
         return new MapSummary(untrustedRowCount, recordCount, deferredCount, totals, splitStarts);

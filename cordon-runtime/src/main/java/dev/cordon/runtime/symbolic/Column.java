@@ -143,7 +143,13 @@ public final class Column {
 
     /** Whether a visible field equals {@code text}, or starts with it. */
     public boolean matchesText(int rowIndex, String text, boolean isPrefix) {
-        return test(rowIndex, isPrefix ? TextTest.STARTS_WITH : TextTest.EQUALS, text, 0);
+        return evaluate(rowIndex, isPrefix ? TextTest.STARTS_WITH : TextTest.EQUALS, text, 0);
+    }
+
+    /** Whether {@link #matchesText} is false for every visible field. The jobs of a block share the answer. */
+    public boolean matchesNoField(String text, boolean isPrefix) {
+        TextTest test = isPrefix ? TextTest.STARTS_WITH : TextTest.EQUALS;
+        return hasUsualAnswer(test, text, 0) || isFalseForAllFields(test, text);
     }
 
     /** Tests a visible field, where possible without decoding it or creating its string. */
@@ -167,11 +173,15 @@ public final class Column {
             repeatedTest = test;
             repetitionCount = 0;
         } else if (++repetitionCount == REPETITIONS_BEFORE_SCAN) {
-            isAlwaysFalse = scope.shape.falseTests.computeIfAbsent(
+            isAlwaysFalse = isFalseForAllFields(test, text);
+        }
+    }
+
+    private boolean isFalseForAllFields(TextTest test, String text) {
+        return scope.shape.falseTests.computeIfAbsent(
                     List.of(index, test, text),
                     _ -> IntStream.range(0, scope.getView().getRowCount())
                             .noneMatch(rowIndex -> !isWithheld(rowIndex) && evaluate(rowIndex, test, text, 0)));
-        }
     }
 
     /** As {@link #test}, for a caller that visits the rows only once. */

@@ -23,18 +23,18 @@ final class CodeMemo {
     }
 
     long[] getValues(Selection selection, Function<Selection, long[]> compute) {
-        int[] keys = combineCodes(selection);
-        long[] results = new long[keys.length];
+        long[] keys = combineCodes(selection);
+        long[] results = selection.tile.takeArray();
         boolean isComplete = true;
-        for (int index = 0; index < keys.length; index++) {
-            results[index] = values[keys[index]];
-            isComplete &= states[keys[index]] == KNOWN;
+        for (int index = 0; index < selection.size; index++) {
+            results[index] = values[(int) keys[index]];
+            isComplete &= states[(int) keys[index]] == KNOWN;
         }
         if (!isComplete) {
             computeMissingValues(selection, keys, compute);
-            for (int index = 0; index < keys.length; index++) {
-                results[index] = values[keys[index]];
-                if (states[keys[index]] != KNOWN) {
+            for (int index = 0; index < selection.size; index++) {
+                results[index] = values[(int) keys[index]];
+                if (states[(int) keys[index]] != KNOWN) {
                     selection.rejectRow(index);
                 }
             }
@@ -42,29 +42,29 @@ final class CodeMemo {
         return results;
     }
 
-    private void computeMissingValues(Selection selection, int[] keys, Function<Selection, long[]> compute) {
-        Selection misses = selection.createEmptySubset();
-        for (int index = 0; index < keys.length; index++) {
-            if (states[keys[index]] == UNKNOWN && !selection.isRejected(index)) {
-                states[keys[index]] = PENDING;
+    private void computeMissingValues(Selection selection, long[] keys, Function<Selection, long[]> compute) {
+        Selection misses = selection.beginSubset();
+        for (int index = 0; index < selection.size; index++) {
+            if (states[(int) keys[index]] == UNKNOWN && !selection.isRejected(index)) {
+                states[(int) keys[index]] = PENDING;
                 misses.addRow(selection.rows[index], selection.lanes[index]);
             }
         }
         long[] computed = compute.apply(misses);
-        int[] missingKeys = combineCodes(misses);
+        long[] missingKeys = combineCodes(misses);
         for (int index = 0; index < misses.size; index++) {
-            values[missingKeys[index]] = computed[index];
-            states[missingKeys[index]] = misses.isRejected(index) ? REJECTED : KNOWN;
+            values[(int) missingKeys[index]] = computed[index];
+            states[(int) missingKeys[index]] = misses.isRejected(index) ? REJECTED : KNOWN;
         }
     }
 
-    private int[] combineCodes(Selection selection) {
-        int[] keys = new int[selection.size];
+    private long[] combineCodes(Selection selection) {
+        long[] keys = selection.repeatValue(0);
         int[] rows = selection.rows;
         for (ColumnVector column : columns) {
             int[] codes = column.getCodes();
             int radix = column.getDictionarySize();
-            for (int index = 0; index < keys.length; index++) {
+            for (int index = 0; index < selection.size; index++) {
                 keys[index] = keys[index] * radix + codes[rows[index]];
             }
         }

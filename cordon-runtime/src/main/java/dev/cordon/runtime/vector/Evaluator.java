@@ -37,7 +37,7 @@ final class Evaluator {
 
     private final RowScope scope;
     private final LineLayout layout;
-    private final SymbolWriter symbols;
+    private final EmissionBatch output;
     private final long blockOffset;
     private final int selectedRowCount;
     private final List<@Nullable Object> objects = new ArrayList<>();
@@ -48,7 +48,7 @@ final class Evaluator {
         this.blockOffset = blockOffset;
         this.selectedRowCount = selectedRowCount;
         layout = LineLayout.fromScope(scope);
-        symbols = new SymbolWriter(output);
+        this.output = output;
     }
 
     void beginTile() {
@@ -60,6 +60,30 @@ final class Evaluator {
 
     /** Returns a value for each index of {@code selection}, and rejects the rows for which there is none. */
     long[] evaluate(Expression expression, Selection selection) {
+        int takenCount = selection.tile.getTakenCount();
+        return selection.tile.releaseOtherArrays(takenCount, dispatchExpression(expression, selection));
+    }
+
+    /** Returns the value that the expression has in every row of this block, if that is known without a loop. */
+    @Nullable
+    Long findUniformValue(Expression expression) {
+        return switch (expression) {
+            case Literal literal -> literal.bits();
+            case PieceCount(Split split, int maxCount)
+            when split.separator() == layout.delimiter() && layout.getMinPieceCount(split) >= maxCount ->
+                (long) maxCount;
+            case Call call
+            when findColumn(call.operands().getFirst()) instanceof Column column
+                    && FieldFunctions.isAlwaysFalse(call, column) -> 0L;
+            case Arithmetic(int opcode, Expression left, Expression right)
+            when !Operations.isIntegerDivision(opcode)
+                    && findUniformValue(left) instanceof Long first
+                    && findUniformValue(right) instanceof Long second -> Operations.apply(opcode, first, second);
+            default -> null;
+        };
+    }
+
+    private long[] dispatchExpression(Expression expression, Selection selection) {
         return switch (expression) {
             case Literal literal -> selection.repeatValue(literal.bits());
             case Constant constant -> selection.repeatValue(addObject(constant.object()));
@@ -67,7 +91,7 @@ final class Evaluator {
             case RowOffset _ -> readOffsets(selection);
             case PieceCount count -> countPieces(count.split(), count.maxCount(), selection);
             case PieceCheck check -> checkPiece(check, selection);
-            case LayoutCheck check -> check.test().test(layout) ? new long[0] : selection.rejectAllRows();
+            case LayoutCheck check -> check.test().test(layout) ? selection.tile.takeArray() : selection.rejectAllRows();
             case Arithmetic arithmetic -> applyOperation(arithmetic, selection);
             case Call call -> evaluateCall(call, selection);
             case Concatenation _, Symbol _ -> evaluateMemoized(expression, selection);
@@ -96,7 +120,10 @@ final class Evaluator {
 
     private long[] evaluateCall(Call call, Selection selection) {
         Column column = findColumn(call.operands().getFirst());
-        long[] values = column == null ? null : FieldFunctions.tryEvaluate(call, column, selection);
+        boolean comparesCodes = column != null
+                && call.method().getReturnType() == boolean.class
+                && memos.computeIfAbsent(call, this::createMemo).isPresent();
+        long[] values = column == null || comparesCodes ? null : FieldFunctions.tryEvaluate(call, column, selection);
         return values != null ? values : evaluateMemoized(call, selection);
     }
 
@@ -140,7 +167,7 @@ final class Evaluator {
 
     private long[] computeValues(Expression expression, Selection selection) {
         if (expression instanceof Symbol symbol) {
-            return symbols.addSymbols(symbol, selection, this);
+            return selection.tile.symbols.addSymbols(symbol, selection, this, symbol.isKey() ? output.getKeys() : output.getValues());
         }
         long[][] operands = new long[expression.operands().size()][];
         for (int index = 0; index < operands.length; index++) {
@@ -155,8 +182,8 @@ final class Evaluator {
         Class<?>[] types = method.getParameterTypes();
         int receiverCount = Modifier.isStatic(method.getModifiers()) ? 0 : 1;
         @Nullable Object[] arguments = new Object[types.length];
-        long[] results = new long[selection.size];
-        for (int index = 0; index < results.length; index++) {
+        long[] results = selection.tile.takeArray();
+        for (int index = 0; index < selection.size; index++) {
             if (selection.isRejected(index)) {
                 continue;
             }
@@ -184,8 +211,8 @@ final class Evaluator {
     }
 
     private long[] concatenate(long[][] parts, Selection selection) {
-        long[] results = new long[selection.size];
-        for (int index = 0; index < results.length; index++) {
+        long[] results = selection.tile.takeArray();
+        for (int index = 0; index < selection.size; index++) {
             if (!selection.isRejected(index)) {
                 StringBuilder text = new StringBuilder();
                 for (long[] part : parts) {
@@ -201,9 +228,12 @@ final class Evaluator {
         int opcode = arithmetic.opcode();
         long[] left = evaluate(arithmetic.left(), selection);
         long[] right = evaluate(arithmetic.right(), selection);
-        boolean isDivision = Operations.isIntegerDivision(opcode);
-        for (int index = 0; index < left.length; index++) {
-            if (isDivision && (right[index] == 0 || selection.isRejected(index))) {
+        if (!Operations.isIntegerDivision(opcode)) {
+            Operations.applyToArrays(opcode, left, right, selection.size);
+            return left;
+        }
+        for (int index = 0; index < selection.size; index++) {
+            if (right[index] == 0 || selection.isRejected(index)) {
                 selection.rejectRow(index);
             } else {
                 left[index] = Operations.apply(opcode, left[index], right[index]);
@@ -217,8 +247,8 @@ final class Evaluator {
         if (column == null) {
             return selection.rejectAllRows();
         }
-        long[] values = new long[selection.size];
-        for (int index = 0; index < values.length; index++) {
+        long[] values = selection.tile.takeArray();
+        for (int index = 0; index < selection.size; index++) {
             if (column.readField(selection.rows[index]).length > MAX_FIELD_BYTES) {
                 selection.rejectRow(index);
             } else {
@@ -229,8 +259,8 @@ final class Evaluator {
     }
 
     private long[] readOffsets(Selection selection) {
-        long[] values = new long[selection.size];
-        for (int index = 0; index < values.length; index++) {
+        long[] values = selection.tile.takeArray();
+        for (int index = 0; index < selection.size; index++) {
             values[index] = blockOffset + ((OriginalView) scope.getView()).getRowOffset(selection.rows[index]);
         }
         return values;
@@ -243,13 +273,13 @@ final class Evaluator {
         }
         if (check.index() >= layout.getMinPieceCount(split)) {
             long[] counts = countPieces(split, check.index() + 1, selection);
-            for (int index = 0; index < counts.length; index++) {
+            for (int index = 0; index < selection.size; index++) {
                 if (counts[index] <= check.index()) {
                     selection.rejectRow(index);
                 }
             }
         }
-        return new long[0];
+        return selection.tile.takeArray();
     }
 
     private long[] countPieces(Split split, int maxCount, Selection selection) {
@@ -259,7 +289,7 @@ final class Evaluator {
             return selection.rejectAllRows();
         }
         long[] counts = selection.repeatValue(Math.min(minCount, maxCount));
-        for (int index = 0; minCount < maxCount && index < counts.length; index++) {
+        for (int index = 0; minCount < maxCount && index < selection.size; index++) {
             int count = layout.columnCount();
             while (count > minCount && scope.getColumn(count - 1).readField(selection.rows[index]).length == 0) {
                 count--;

@@ -13,17 +13,13 @@ final class FieldFunctions {
     /** Returns null for any other call. The first operand of {@code call} is the field of {@code column}. */
     static long @Nullable [] tryEvaluate(Call call, Column column, Selection selection) {
         String name = call.method().getName();
-        if (call.operands().size() == 2) {
-            return (name.equals("equals") || name.equals("startsWith"))
-                            && call.operands().getLast() instanceof Constant(String text)
-                    ? compareText(column, text, name.equals("startsWith"), selection)
-                    : null;
+        if (findComparedText(call) instanceof String text) {
+            return compareText(column, text, name.equals("startsWith"), selection);
         }
         if (call.operands().size() != 1) {
             return null;
         }
         return switch (name) {
-            case "isEmpty" -> compareText(column, "", false, selection);
             case "parseInt", "parseLong" ->
                 column.getVector().getDecimalScale() == 0
                         ? readIntegers(column, name.equals("parseInt"), selection)
@@ -33,9 +29,24 @@ final class FieldFunctions {
         };
     }
 
+    /** Whether the call compares the field with a constant, and is false in every row, as a header test is. */
+    static boolean isAlwaysFalse(Call call, Column column) {
+        return findComparedText(call) instanceof String text
+                && column.matchesNoField(text, call.method().getName().equals("startsWith"));
+    }
+
+    private static @Nullable String findComparedText(Call call) {
+        return switch (call.method().getName()) {
+            case "isEmpty" -> "";
+            case "equals", "startsWith" ->
+                call.operands().size() == 2 && call.operands().getLast() instanceof Constant(String text) ? text : null;
+            default -> null;
+        };
+    }
+
     private static long[] compareText(Column column, String text, boolean isPrefix, Selection selection) {
-        long[] results = new long[selection.size];
-        for (int index = 0; index < results.length; index++) {
+        long[] results = selection.tile.takeArray();
+        for (int index = 0; index < selection.size; index++) {
             results[index] = column.matchesText(selection.rows[index], text, isPrefix) ? 1 : 0;
         }
         return results;
@@ -43,8 +54,8 @@ final class FieldFunctions {
 
     private static long[] readIntegers(Column column, boolean isInt, Selection selection) {
         long[] values = column.getVector().getUnscaledValues();
-        long[] results = new long[selection.size];
-        for (int index = 0; index < results.length; index++) {
+        long[] results = selection.tile.takeArray();
+        for (int index = 0; index < selection.size; index++) {
             long value = values[selection.rows[index]];
             results[index] = value;
             if (isInt && value != (int) value) {
@@ -57,7 +68,7 @@ final class FieldFunctions {
     private static long[] readDoubles(Column column, Selection selection) {
         int scale = column.getVector().getDecimalScale();
         long[] results = readIntegers(column, false, selection);
-        for (int index = 0; index < results.length; index++) {
+        for (int index = 0; index < selection.size; index++) {
             if (NumberModels.isExactDouble(results[index])) {
                 results[index] = Double.doubleToRawLongBits(NumberModels.toDouble(results[index], scale));
             } else {

@@ -46,6 +46,25 @@ final class Operations implements Opcodes {
         };
     }
 
+    /** Replaces the first {@code count} elements of {@code left}. Comparisons get a loop without a dispatch. */
+    static void applyToArrays(int opcode, long[] left, long[] right, int count) {
+        if (opcode >= IF_ICMPEQ && opcode <= IF_ICMPLE) {
+            long ifLess = apply(opcode, 0, 1);
+            long ifEqual = apply(opcode, 0, 0);
+            long ifGreater = apply(opcode, 1, 0);
+            // Both operands are ints, so their difference does not overflow.
+            for (int index = 0; index < count; index++) {
+                long isLess = (left[index] - right[index]) >>> 63;
+                long isGreater = (right[index] - left[index]) >>> 63;
+                left[index] = (isLess & ifLess) | (isGreater & ifGreater) | (~(isLess | isGreater) & ifEqual);
+            }
+        } else {
+            for (int index = 0; index < count; index++) {
+                left[index] = apply(opcode, left[index], right[index]);
+            }
+        }
+    }
+
     static Object box(Class<?> type, long bits) {
         return switch (type.descriptorString().charAt(0)) {
             case 'Z' -> bits != 0;

@@ -1,24 +1,18 @@
 package dev.cordon.runtime.vector;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** Some rows of one tile. Index {@code i} selects a row of the block and that row's <em>lane</em> in the tile. */
+/** Some rows of a tile. Index {@code i} selects a row of the block and that row's <em>lane</em> in the tile. */
 final class Selection {
-    final int[] rows;
-    final int[] lanes;
+    final Tile tile;
+    final int[] rows = new int[Tile.MAX_ROWS];
+    final int[] lanes = new int[Tile.MAX_ROWS];
     int size;
-    /** By lane, and shared by all selections of the tile. The values of a rejected row are meaningless. */
-    private final boolean[] rejections;
+    private @Nullable Selection subset;
 
-    /** Creates the empty selection of a new tile. */
-    Selection(int capacity) {
-        this(capacity, new boolean[capacity]);
-    }
-
-    private Selection(int capacity, boolean[] rejections) {
-        rows = new int[capacity];
-        lanes = new int[capacity];
-        this.rejections = rejections;
+    Selection(Tile tile) {
+        this.tile = tile;
     }
 
     void addRow(int rowIndex, int lane) {
@@ -26,29 +20,36 @@ final class Selection {
         lanes[size++] = lane;
     }
 
-    Selection createEmptySubset() {
-        return new Selection(size, rejections);
-    }
-
-    /** The rows that are not rejected, and whose condition is nonzero or is zero. */
-    Selection filterRows(long[] conditions, boolean selectsNonzero) {
-        Selection subset = createEmptySubset();
-        int count = 0;
-        for (int index = 0; index < size; index++) {
-            subset.rows[count] = rows[index];
-            subset.lanes[count] = lanes[index];
-            count += (conditions[index] != 0) == selectsNonzero && !isRejected(index) ? 1 : 0;
+    /** Returns an empty selection, which replaces this one's previous subset. */
+    Selection beginSubset() {
+        if (subset == null) {
+            subset = new Selection(tile);
         }
-        subset.size = count;
+        subset.size = 0;
         return subset;
     }
 
+    /** Returns the subset whose condition is nonzero, or is zero. */
+    Selection filterRows(long[] conditions, boolean selectsNonzero) {
+        Selection filtered = beginSubset();
+        int count = 0;
+        for (int index = 0; index < size; index++) {
+            filtered.rows[count] = rows[index];
+            filtered.lanes[count] = lanes[index];
+            count += (conditions[index] != 0) == selectsNonzero ? 1 : 0;
+        }
+        filtered.size = count;
+        return filtered;
+    }
+
+    /** The values of a rejected row are meaningless. */
     boolean isRejected(int index) {
-        return rejections[lanes[index]];
+        return tile.hasRejections && tile.rejections[lanes[index]];
     }
 
     void rejectRow(int index) {
-        rejections[lanes[index]] = true;
+        tile.hasRejections = true;
+        tile.rejections[lanes[index]] = true;
     }
 
     /** Returns meaningless values for the rejected rows. */
@@ -56,12 +57,12 @@ final class Selection {
         for (int index = 0; index < size; index++) {
             rejectRow(index);
         }
-        return new long[size];
+        return tile.takeArray();
     }
 
     long[] repeatValue(long value) {
-        long[] values = new long[size];
-        Arrays.fill(values, value);
+        long[] values = tile.takeArray();
+        Arrays.fill(values, 0, size, value);
         return values;
     }
 }

@@ -114,6 +114,10 @@ final class ValueModels {
                         && (!isStatic || owner == Math.class || IMMUTABLE_TYPES.contains(owner))
                         && (isStatic || !(operands.getFirst() instanceof Constant(Locale _)))
                         && (IMMUTABLE_TYPES.contains(type.wrap().returnType()))));
+        if (owner == String.class && call.name.equals("equals") && expressions.getLast() instanceof Field) {
+            // Equality is symmetric, and a field that comes first is compared without a string.
+            expressions = expressions.reversed();
+        }
         return applyMethod(path, owner.getMethod(call.name, type.parameterArray()), expressions);
     }
 

@@ -4,32 +4,27 @@ import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.hadoop.TaskCounters;
 import dev.cordon.runtime.symbolic.RowScope;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
 /** Evaluates a {@link VectorMapper} on some rows of one original block, a tile at a time, as the caller reaches them. */
 public final class VectorRun {
-    /** The result of {@link #takeRow} for a row that the job's own code must map. */
-    public static final int REJECTED = -1;
+    /** The emission count of a row that the job's own code must map. */
+    static final int REJECTED = -1;
 
-    private static final int TILE_ROWS = 1024;
+    private static final ThreadLocal<Tile> TILES = ThreadLocal.withInitial(Tile::new);
 
     private final VectorMapper mapper;
     private final BitSet rows;
     private final TaskCounters counters;
     private final Evaluator evaluator;
-    private final int tileCapacity;
-    /** The arrays are indexed by lane. */
-    private final int[] emissionCounts;
-
-    private final long[][] entries = new long[HadoopModels.MAX_ENTRIES_PER_ROW][];
-    private Selection tile = new Selection(0);
+    private final Tile tile = TILES.get();
+    private final EmissionBatch output;
     private int nextLane;
     private int mappedRowCount;
 
     /**
-     * Creates a run that adds symbols to {@code output} and counts to {@code counters}.
+     * Creates a run that adds emissions to {@code output} and counts to {@code counters}. It ends the thread's previous run.
      *
      * @param rows each is one physical line that does not start its file
      */
@@ -43,65 +38,98 @@ public final class VectorRun {
         this.mapper = mapper;
         this.rows = rows;
         this.counters = counters;
-        int rowCount = rows.cardinality();
-        evaluator = new Evaluator(scope, blockOffset, rowCount, output);
-        tileCapacity = Math.min(rowCount, TILE_ROWS);
-        emissionCounts = new int[tileCapacity];
+        this.output = output;
+        evaluator = new Evaluator(scope, blockOffset, rows.cardinality(), output);
+        tile.allRows.size = 0;
     }
 
-    /** Returns the row's emission count, or {@link #REJECTED}. Call once for each of the rows, in ascending order. */
-    public int takeRow(int rowIndex) {
-        if (nextLane == tile.size) {
-            evaluateTile(rowIndex);
+    /**
+     * Emits consecutive rows of the run from {@code firstRowIndex} on, at their own positions, and returns how many. It stops before
+     * {@code endRowIndex}, before a rejected row, or earlier; zero means that the job's own code must map the first row.
+     * The caller goes through the rows in ascending order.
+     */
+    public int emitRows(int firstRowIndex, int endRowIndex) {
+        Selection selection = tile.allRows;
+        if (nextLane == selection.size) {
+            evaluateTile(firstRowIndex);
         }
-        return nextLane < tile.size && tile.rows[nextLane] == rowIndex ? emissionCounts[nextLane++] : REJECTED;
+        int firstLane = nextLane;
+        if (firstLane == selection.size || selection.rows[firstLane] != firstRowIndex) {
+            return 0;
+        }
+        int endLane = firstLane;
+        int emissionCount = 0;
+        for (; endLane < selection.size && selection.rows[endLane] < endRowIndex; endLane++) {
+            boolean followsGap = endLane > firstLane && selection.rows[endLane] != selection.rows[endLane - 1] + 1;
+            if (tile.emissionCounts[endLane] == REJECTED || followsGap) {
+                break;
+            }
+            emissionCount += tile.emissionCounts[endLane];
+        }
+        if (endLane == firstLane) {
+            nextLane++;
+            return 0;
+        }
+        copyEntries(firstLane, endLane, emissionCount);
+        nextLane = endLane;
+        return endLane - firstLane;
     }
 
-    /** The key of one emission of the row that was last taken. */
-    public long getKeyEntry(int ordinal) {
-        return entries[2 * ordinal][nextLane - 1];
-    }
-
-    public long getValueEntry(int ordinal) {
-        return entries[2 * ordinal + 1][nextLane - 1];
+    private void copyEntries(int firstLane, int endLane, int emissionCount) {
+        int target = output.getSize();
+        output.reserveCapacity(emissionCount + 1);
+        long[] positions = output.getPositions();
+        long[] keys = output.getKeys().getEntries();
+        long[] values = output.getValues().getEntries();
+        long[] firstKeys = tile.entries[0];
+        long[] firstValues = tile.entries[1];
+        for (int lane = firstLane; lane < endLane; lane++) {
+            int count = tile.emissionCounts[lane];
+            long position = EmissionBatch.getRowPosition(tile.allRows.rows[lane]);
+            // The first emission is stored without a branch; the next row overwrites it if there is none.
+            positions[target] = position;
+            keys[target] = firstKeys[lane];
+            values[target] = firstValues[lane];
+            for (int ordinal = 1; ordinal < count; ordinal++) {
+                positions[target + ordinal] = position + ordinal;
+                keys[target + ordinal] = tile.entries[2 * ordinal][lane];
+                values[target + ordinal] = tile.entries[2 * ordinal + 1][lane];
+            }
+            target += count;
+        }
+        output.resize(target);
     }
 
     private void evaluateTile(int firstRowIndex) {
         JobExecution.checkCancellation();
-        tile = new Selection(tileCapacity);
-        for (int start = rows.nextSetBit(firstRowIndex); start >= 0 && tile.size < tileCapacity; ) {
-            int end = Math.min(rows.nextClearBit(start), start + tileCapacity - tile.size);
-            for (int rowIndex = start; rowIndex < end; rowIndex++) {
-                tile.addRow(rowIndex, tile.size);
-            }
-            start = rows.nextSetBit(end);
-        }
+        tile.loadRows(rows, firstRowIndex);
         nextLane = 0;
-        Arrays.fill(emissionCounts, REJECTED);
         MapPlan plan = mapper.takePlan();
         if (plan != MapPlan.REJECTION) {
             mappedRowCount = 0;
             evaluator.beginTile();
-            executePlan(plan, tile);
-            mapper.recordTile(tile.size, mappedRowCount);
+            executePlan(plan, tile.allRows);
+            mapper.recordTile(tile.allRows.size, mappedRowCount);
         }
     }
 
     private void executePlan(MapPlan plan, Selection selection) {
+        int takenCount = tile.getTakenCount();
         if (selection.size > 0 && plan instanceof MapPlan.Branch branch) {
-            long[] conditions = evaluator.evaluate(branch.condition(), selection);
-            int nonzeroCount = 0;
-            for (long condition : conditions) {
-                nonzeroCount += condition != 0 ? 1 : 0;
-            }
-            if (nonzeroCount == 0 || nonzeroCount == selection.size) {
-                executePlan(nonzeroCount == 0 ? branch.ifZero() : branch.ifNonzero(), selection);
-            } else {
-                executePlan(branch.ifNonzero(), selection.filterRows(conditions, true));
-                executePlan(branch.ifZero(), selection.filterRows(conditions, false));
-            }
+            executeBranch(branch, selection);
         } else if (selection.size > 0 && plan instanceof MapPlan.Return effects) {
             applyEffects(effects, selection);
+        }
+        tile.releaseArrays(takenCount);
+    }
+
+    private void executeBranch(MapPlan.Branch branch, Selection selection) {
+        if (evaluator.findUniformValue(branch.condition()) instanceof Long condition) {
+            executePlan(condition != 0 ? branch.ifNonzero() : branch.ifZero(), selection);
+        } else {
+            long[] conditions = evaluator.evaluate(branch.condition(), selection);
+            executePlan(branch.ifNonzero(), selection.filterRows(conditions, true));
+            executePlan(branch.ifZero(), selection.filterRows(conditions, false));
         }
     }
 
@@ -122,7 +150,7 @@ public final class VectorRun {
         int acceptedCount = 0;
         for (int index = 0; index < selection.size; index++) {
             if (!selection.isRejected(index)) {
-                emissionCounts[selection.lanes[index]] = emissionCount;
+                tile.emissionCounts[selection.lanes[index]] = emissionCount;
                 acceptedCount++;
             }
         }
@@ -133,18 +161,15 @@ public final class VectorRun {
     }
 
     private void storeEntries(int entryIndex, long[] values, Selection selection) {
-        if (entries[entryIndex] == null) {
-            entries[entryIndex] = new long[tileCapacity];
-        }
-        long[] target = entries[entryIndex];
-        for (int index = 0; index < values.length; index++) {
+        long[] target = tile.entries[entryIndex];
+        for (int index = 0; index < selection.size; index++) {
             target[selection.lanes[index]] = values[index];
         }
     }
 
     private void addAmounts(MapPlan.Counter counter, long[] amounts, Selection selection) {
         long total = 0;
-        for (int index = 0; index < amounts.length; index++) {
+        for (int index = 0; index < selection.size; index++) {
             total += selection.isRejected(index) ? 0 : amounts[index];
         }
         counters.getCounter(counter.group(), counter.name()).increment(total);

@@ -133,7 +133,7 @@ final class BlockRunner {
         try (RowScope scope = RowScope.open(block, false)) {
             VectorRun run = new VectorRun(mapper, scope, 0, rows, new EmissionBatch(), new TaskCounters());
             return rows.stream()
-                    .map(rowIndex -> run.takeRow(rowIndex) == VectorRun.REJECTED ? 0 : 1)
+                    .map(rowIndex -> run.emitRows(rowIndex, rowIndex + 1))
                     .average()
                     .orElseThrow();
         }
