@@ -19,6 +19,7 @@ record HadoopPeer(Path data, Path work, int threadCount) implements Peer {
         configuration.setInt("mapreduce.client.completion.pollinterval", 20);
         configuration.setInt("mapreduce.client.progressmonitor.pollinterval", 20);
         configuration.setLong("fs.local.block.size", 128 << 20);
+        configuration.set("fs.file.impl", ForkFreeFileSystem.class.getName());
         String[] arguments = Stream.concat(
                         Stream.of(data.resolve("encounters").toString(), output.toString()), parameters.stream())
                 .toArray(String[]::new);

@@ -21,6 +21,8 @@ final class SparkPeer implements Peer {
                 .config("spark.local.dir", work.resolve("spark").toString())
                 .config("spark.serializer", "org.apache.spark.serializer.KryoSerializer")
                 .config("spark.kryo.referenceTracking", false)
+                .config("spark.hadoop.fs.file.impl", ForkFreeFileSystem.class.getName())
+                .config("spark.hadoop.mapreduce.fileoutputcommitter.algorithm.version", 2)
                 .config("spark.default.parallelism", 2L * threadCount)
                 .getOrCreate();
         ports = new SparkPorts(session.read().parquet(table.toString()), data.resolve("facilities"));

@@ -179,9 +179,9 @@ public final class Column {
 
     private boolean isFalseForAllFields(TextTest test, String text) {
         return scope.shape.falseTests.computeIfAbsent(
-                    List.of(index, test, text),
-                    _ -> IntStream.range(0, scope.getView().getRowCount())
-                            .noneMatch(rowIndex -> !isWithheld(rowIndex) && evaluate(rowIndex, test, text, 0)));
+                List.of(index, test, text),
+                _ -> IntStream.range(0, scope.getView().getRowCount())
+                        .noneMatch(rowIndex -> !isWithheld(rowIndex) && evaluate(rowIndex, test, text, 0)));
     }
 
     /** As {@link #test}, for a caller that visits the rows only once. */

@@ -91,7 +91,8 @@ final class Evaluator {
             case RowOffset _ -> readOffsets(selection);
             case PieceCount count -> countPieces(count.split(), count.maxCount(), selection);
             case PieceCheck check -> checkPiece(check, selection);
-            case LayoutCheck check -> check.test().test(layout) ? selection.tile.takeArray() : selection.rejectAllRows();
+            case LayoutCheck check ->
+                check.test().test(layout) ? selection.tile.takeArray() : selection.rejectAllRows();
             case Arithmetic arithmetic -> applyOperation(arithmetic, selection);
             case Call call -> evaluateCall(call, selection);
             case Concatenation _, Symbol _ -> evaluateMemoized(expression, selection);
@@ -167,7 +168,8 @@ final class Evaluator {
 
     private long[] computeValues(Expression expression, Selection selection) {
         if (expression instanceof Symbol symbol) {
-            return selection.tile.symbols.addSymbols(symbol, selection, this, symbol.isKey() ? output.getKeys() : output.getValues());
+            return selection.tile.symbols.addSymbols(
+                    symbol, selection, this, symbol.isKey() ? output.getKeys() : output.getValues());
         }
         long[][] operands = new long[expression.operands().size()][];
         for (int index = 0; index < operands.length; index++) {
