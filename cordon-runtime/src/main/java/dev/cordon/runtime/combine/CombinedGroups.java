@@ -109,6 +109,10 @@ final class CombinedGroups implements Shuffle.ReduceInput, Iterator<Object> {
     /** Under the new API, Hadoop deserializes even the records that the reducer skips. */
     private void finishGroup() throws IOException {
         throwIfRejected();
+        if (combiner.site() != null && isGroupExhausted && isGroupRead && !sums.areTotalsApplied()) {
+            // For example, a library class inherits the loop, and is linked to its unmodified superclass.
+            throw reject("the reducer read its values in a loop that was not rewritten");
+        }
         if (key == null || isGroupExhausted) {
             return;
         }

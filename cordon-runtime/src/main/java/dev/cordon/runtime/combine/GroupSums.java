@@ -56,6 +56,16 @@ final class GroupSums {
         Arrays.fill(states, State.BEFORE_LOOP);
     }
 
+    /** Whether the rewritten loop has set every accumulator to its total. */
+    boolean areTotalsApplied() {
+        for (State state : states) {
+            if (state != State.AFTER_LOOP) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     void addRecord(InputBuffer record) throws IOException {
         for (int column = 0; column < columns.length; column++) {
             long addend = record.readSignedVarint();

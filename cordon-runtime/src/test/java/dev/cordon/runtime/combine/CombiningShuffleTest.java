@@ -28,13 +28,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
+import org.apache.hadoop.mapreduce.lib.reduce.LongSumReducer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -161,6 +164,28 @@ class CombiningShuffleTest {
                     .hasCauseInstanceOf(CombinerRejectedException.class);
         }
     }
+
+    @Test
+    void rejectsALoopThatALibraryClassInherits() throws Exception {
+        LoadedJob job = new ReducerCase(
+                        "Inherited", "LongWritable", Set.of("library"), "", InheritedSum.class.getName())
+                .createJob(code, 1);
+        Shuffle shuffle = CombiningShuffle.create(job);
+        SpillSpace spillSpace = new SpillSpace(directory.resolve("inherited"), 1 << 28);
+        try (Shuffle.MapOutputBuffer buffer = shuffle.createBuffer(spillSpace)) {
+            buffer.addBatch(
+                    0,
+                    ShuffleDriver.encodeBatch(
+                            job, List.of(new Emission(new Text("key"), new LongWritable(5))), _ -> true));
+
+            assertThatThrownBy(() -> ShuffleDriver.reduce(job, shuffle, List.of(buffer), spillSpace))
+                    .isInstanceOf(CombinerRejectedException.class)
+                    .hasMessageContaining("not rewritten");
+        }
+    }
+
+    /** On the worker's class path, and not one of the job's classes. */
+    public static final class InheritedSum extends LongSumReducer<Text> {}
 
     /** Other buffers hold half of its budget. */
     private static SpillSpace createContendedSpace(String name) {
