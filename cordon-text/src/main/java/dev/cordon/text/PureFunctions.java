@@ -27,7 +27,8 @@ import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Proves that a job method's result depends only on its string argument, and names it by a hash of its instructions and
- * those of its callees. Such a method reads no field, so every mutable object that it reaches is one that it created.
+ * those of its callees. Such a method reads no field but {@link ConstantTables}, and modifies only
+ * objects that it created.
  * It catches nothing, so a cancellation or an exhausted heap cannot turn into a result.
  */
 final class PureFunctions implements Opcodes {
@@ -44,6 +45,9 @@ final class PureFunctions implements Opcodes {
             "java/lang/(Integer|Long|Double)\\.(parse\\w+|valueOf|\\w+Value|toString|compare)\\(.*",
             "java/lang/Math\\.(min|max|abs|round|floor|ceil|sqrt|floorMod|floorDiv)\\(.*",
             "java/util/(List|ArrayList)\\.(<init>|add|addAll|get|set|size|isEmpty|contains|iterator|toArray)\\(.*",
+            "java/util/(Hash)?(Map|Set)\\.(get|getOrDefault|containsKey|contains|size)\\(.*",
+            "java/util/regex/Pattern\\.(matcher|split)\\(.*",
+            "java/util/regex/Matcher\\.(find|matches|lookingAt|group|start|end)\\(.*",
             "java/util/Iterator\\.(hasNext|next)\\(.*",
             "java/util/Arrays\\.asList\\(.*",
             "java/util/StringTokenizer\\.(<init>|hasMoreTokens|nextToken|countTokens)\\(.*"));
@@ -59,6 +63,9 @@ final class PureFunctions implements Opcodes {
     private final List<Member> members = new ArrayList<>();
 
     private boolean hasLoop;
+    private boolean readsTable;
+    /** A copy of a table would expose its elements, which are not proven immutable. */
+    private boolean copiesCollection;
 
     private record Member(ClassNode owner, MethodNode method) {}
 
@@ -80,8 +87,37 @@ final class PureFunctions implements Opcodes {
     }
 
     private @Nullable String hashClosure(MethodNode method) {
+        ClassWriter writer = createWriter();
+        if (!writeClosure(method, writer) || !hasLoop) {
+            return null;
+        }
+        if (readsTable) {
+            MethodNode initializer = ConstantTables.findInitializer(
+                    root,
+                    jobClasses,
+                    reader -> new PureFunctions(jobClasses, root).writeClosure(reader, createWriter()));
+            if (initializer == null) {
+                return null;
+            }
+            MethodVisitor output = writer.visitMethod(ACC_STATIC, initializer.name, initializer.desc, null, null);
+            initializer.instructions.forEach(instruction -> writeInstruction(instruction, output));
+            initializer.instructions.resetLabels();
+        }
+        try {
+            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(writer.toByteArray()));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("The JDK lacks SHA-256", e);
+        }
+    }
+
+    private static ClassWriter createWriter() {
         ClassWriter writer = new ClassWriter(0);
         writer.visit(V1_5, 0, "Closure", null, "java/lang/Object", null);
+        return writer;
+    }
+
+    /** Writes {@code method} and its callees; returns false if one of them is not pure. */
+    private boolean writeClosure(MethodNode method, ClassWriter writer) {
         members.add(new Member(root, method));
         for (int index = 0; index < members.size(); index++) {
             MethodNode member = members.get(index).method();
@@ -90,16 +126,15 @@ final class PureFunctions implements Opcodes {
             // A label keeps its offset in the class that it was written to.
             member.instructions.resetLabels();
             if (!isPure) {
-                return null;
+                return false;
             }
         }
-        try {
-            return hasLoop
-                    ? HexFormat.of()
-                            .formatHex(MessageDigest.getInstance("SHA-256").digest(writer.toByteArray()))
-                    : null;
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("The JDK lacks SHA-256", e);
+        return !(readsTable && copiesCollection);
+    }
+
+    private static void writeInstruction(AbstractInsnNode instruction, MethodVisitor output) {
+        if (!(instruction instanceof LineNumberNode || instruction instanceof FrameNode)) {
+            instruction.accept(output);
         }
     }
 
@@ -114,11 +149,15 @@ final class PureFunctions implements Opcodes {
                     members.add(callee);
                 }
                 output.visitMethodInsn(INVOKESTATIC, "Closure", "m" + members.indexOf(callee), call.desc, false);
-            } else if (!isPure(method, instruction)) {
+            } else if (ConstantTables.isTableRead(root, instruction)) {
+                readsTable = true;
+                writeInstruction(instruction, output);
+            } else if (isPure(method, instruction)) {
+                writeInstruction(instruction, output);
+            } else {
                 return false;
-            } else if (!(instruction instanceof LineNumberNode || instruction instanceof FrameNode)) {
-                instruction.accept(output);
             }
+            copiesCollection |= instruction instanceof MethodInsnNode call && call.desc.contains("/Collection;");
             hasLoop |= instruction instanceof JumpInsnNode jump
                     && method.instructions.indexOf(jump.label) < method.instructions.indexOf(jump);
         }

@@ -1,14 +1,13 @@
 package dev.cordon.text;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** The immutable tokens of one text, as dictionary codes: the collector copies them without tracing references. */
 public final class TokenSequence {
     private final String[] tokensByCode;
     private final int[] codes;
-    /** Written so that the compiler keeps the loads of {@link #prefetchTokens}. */
+    /** Written so that the compiler keeps the loads of {@link #prefetchTokens}, which the copying methods repeat. */
     @SuppressWarnings("UnusedVariable")
     private int characterCount;
 
@@ -38,20 +37,26 @@ public final class TokenSequence {
     }
 
     String[] toArray() {
-        prefetchTokens();
         String[] array = new String[codes.length];
+        int length = 0;
         for (int index = 0; index < array.length; index++) {
-            array[index] = tokensByCode[codes[index]];
+            String token = tokensByCode[codes[index]];
+            length += token.length();
+            array[index] = token;
         }
+        characterCount = length;
         return array;
     }
 
     List<Object> toList() {
-        prefetchTokens();
-        Object[] array = new Object[codes.length];
-        for (int index = 0; index < array.length; index++) {
-            array[index] = tokensByCode[codes[index]];
+        List<Object> list = new ArrayList<>(codes.length);
+        int length = 0;
+        for (int code : codes) {
+            String token = tokensByCode[code];
+            length += token.length();
+            list.add(token);
         }
-        return new ArrayList<>(Arrays.asList(array));
+        characterCount = length;
+        return list;
     }
 }
