@@ -34,8 +34,41 @@ public interface BlockMapper {
      * Where a block lies in the job's input.
      *
      * @param splits the job's splits of that file which may own a record of the block, in offset order
+     * @param startsWithFirstRecord the first line is the first record of a split that starts in an earlier block; set only
+     *     for a mapper with first-record flags
      */
-    record BlockContext(String path, long offsetInFile, long length, List<SplitRange> splits) {}
+    record BlockContext(
+            String path, long offsetInFile, long length, List<SplitRange> splits, boolean startsWithFirstRecord) {
+        public BlockContext(String path, long offsetInFile, long length, List<SplitRange> splits) {
+            this(path, offsetInFile, length, splits, false);
+        }
+
+        /** The start of the split that owns the block's first line, or -1 if the block starts the file. */
+        public long findOpenSplitStart() {
+            return splits.stream()
+                    .mapToLong(SplitRange::start)
+                    .filter(start -> start < offsetInFile)
+                    .max()
+                    .orElse(-1);
+        }
+
+        /** Sets {@code startsWithFirstRecord}, given the bytes of the file that precede the block. */
+        public BlockContext withPreviousBytes(byte[] bytes) {
+            // The last line's terminator has one byte, or two.
+            int lineStart = bytes.length
+                    - (bytes.length > 1 && bytes[bytes.length - 2] == '\r' && bytes[bytes.length - 1] == '\n' ? 2 : 1);
+            while (lineStart > 0 && bytes[lineStart - 1] != '\n' && bytes[lineStart - 1] != '\r') {
+                lineStart--;
+            }
+            long splitStart = findOpenSplitStart();
+            return new BlockContext(
+                    path,
+                    offsetInFile,
+                    length,
+                    splits,
+                    splitStart > 0 && splitStart >= offsetInFile - bytes.length + lineStart);
+        }
+    }
 
     record SplitRange(long start, long length, int taskIndex) {}
 

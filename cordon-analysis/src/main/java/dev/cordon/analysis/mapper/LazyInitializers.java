@@ -31,18 +31,18 @@ import org.objectweb.asm.tree.analysis.Frame;
  * {@link StateFlow} still checks its reads, and that other reads come after it.
  */
 final class LazyInitializers implements Opcodes {
-    private final Set<Site> allSites = new HashSet<>();
+    private final Set<Site> allSites;
 
     private final Set<Location> recordWrites;
 
-    private LazyInitializers(Set<Location> recordWrites) {
+    private LazyInitializers(Set<Site> allSites, Set<Location> recordWrites) {
+        this.allSites = allSites;
         this.recordWrites = recordWrites;
     }
 
     /** Returns the locations that each block writes, by the field read that guards the block. */
-    static Map<Site, Set<Location>> findBlocks(PointsToAnalysis analysis, List<Site> entries) {
-        LazyInitializers finder = new LazyInitializers(analysis.findings.recordWrites);
-        entries.forEach(entry -> collectSites(entry, finder.allSites));
+    static Map<Site, Set<Location>> findBlocks(PointsToAnalysis analysis, Set<Site> allSites) {
+        LazyInitializers finder = new LazyInitializers(allSites, analysis.findings.recordWrites);
         Map<Site, Set<Location>> blocks = new HashMap<>();
         for (Site site : finder.allSites) {
             if (site.getPhase() == Phase.RECORD
@@ -60,27 +60,19 @@ final class LazyInitializers implements Opcodes {
         return blocks;
     }
 
-    private static void collectSites(Site site, Set<Site> sites) {
-        if (sites.add(site)) {
-            for (Map<JobMethod, Invocation> callees : List.of(site.calls, site.callbacks)) {
-                callees.values().forEach(callee -> callee.sites.values().forEach(inner -> collectSites(inner, sites)));
-            }
-        }
-    }
-
     private @Nullable Set<Location> findWrites(Site guard, JumpInsnNode jump) {
         Invocation invocation = guard.invocation;
         InsnList instructions = invocation.method.node().instructions;
         int start = instructions.indexOf(jump);
         int end = instructions.indexOf(jump.label);
         // A block that fails halfway would treat its own record differently from the later ones.
-        if (end < start || guard.mayResumeAfter(_ -> true) || !isSelfContained(invocation, start, end)) {
+        if (end < start || guard.mayResumeAfter(_ -> true) || !isSelfContained(invocation, start, end, Set.of())) {
             return null;
         }
         Set<Site> inside = new HashSet<>();
         for (int index = start; index < end; index++) {
             if (invocation.sites.get(instructions.get(index)) instanceof Site site) {
-                collectSites(site, inside);
+                inside.addAll(Site.collectSites(List.of(site)));
             }
         }
         Set<Location> writes =
@@ -107,8 +99,8 @@ final class LazyInitializers implements Opcodes {
                 : null;
     }
 
-    /** Whether control stays within the range, which uses only its own locals, the mapper and its context. */
-    private static boolean isSelfContained(Invocation invocation, int start, int end) {
+    /** Whether control stays within the range, which uses only its own locals, {@code sharedLocals}, the mapper and its context. */
+    static boolean isSelfContained(Invocation invocation, int start, int end, Set<Integer> sharedLocals) {
         Frame<BasicValue> frame;
         try {
             frame = new Analyzer<>(new BasicInterpreter())
@@ -118,6 +110,7 @@ final class LazyInitializers implements Opcodes {
         }
         InsnList instructions = invocation.method.node().instructions;
         Set<Integer> invariantLocals = findInvariantParameters(invocation);
+        invariantLocals.addAll(sharedLocals);
         for (int index = start + 1; index < end; index++) {
             boolean isAllowed = switch (instructions.get(index)) {
                 case VarInsnNode variable ->
@@ -163,7 +156,7 @@ final class LazyInitializers implements Opcodes {
         return locals;
     }
 
-    private static boolean isInvariant(Referent referent) {
+    static boolean isInvariant(Referent referent) {
         return referent instanceof HeapObject object
                 ? object.site.getPhase().outlivesRecord() && object.isSingleton()
                 : referent == Opaque.CONTEXT || referent == Opaque.CONFIGURATION;

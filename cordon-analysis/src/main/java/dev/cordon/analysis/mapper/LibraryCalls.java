@@ -42,6 +42,10 @@ final class LibraryCalls {
 
     ValueSet call(Site site, Call call, boolean isCallback) {
         site.callsLibrary = true;
+        site.hasImmutableKey &= isCallback
+                || call.getParameters().stream()
+                        .limit(1)
+                        .allMatch(key -> key.getObjects().isEmpty());
         if (FrameworkCalls.isFramework(call.owner())) {
             site.isWeak = true;
             return framework.call(site, call);

@@ -1,7 +1,11 @@
 package dev.cordon.analysis.mapper;
 
 import dev.cordon.protocol.job.PlacementReason;
+import dev.cordon.protocol.untrusted.DelegateMapper;
 import dev.cordon.protocol.untrusted.MapperTraits;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +28,33 @@ public record MapperAnalysis(
         Set<Comparison> comparisons) {
     /** A test of the field in {@code column}, which is an index or a name, against {@code operand}. */
     public record Comparison(Referent column, Referent operand, PlacementReason position) {}
+
+    /** Returns what holds for a job that runs all of {@code mappers}, which are {@code delegates}. */
+    public static MapperAnalysis merge(List<MapperAnalysis> mappers, List<DelegateMapper> delegates) {
+        MapperAnalysis merged = new MapperAnalysis(
+                MapperTraits.newBuilder()
+                        .setDeterministic(mappers.stream().allMatch(mapper -> mapper.traits.getDeterministic()))
+                        .setIndependent(mappers.stream().allMatch(mapper -> mapper.traits.getIndependent()))
+                        .setHasSplitEffects(mappers.stream().anyMatch(mapper -> mapper.traits.getHasSplitEffects()))
+                        .setHasMutableStatics(mappers.stream().anyMatch(mapper -> mapper.traits.getHasMutableStatics()))
+                        .addAllDelegates(delegates)
+                        .build(),
+                new ArrayList<>(),
+                new HashSet<>(),
+                new LinkedHashMap<>(),
+                new LinkedHashMap<>(),
+                new HashSet<>(),
+                new HashSet<>());
+        for (MapperAnalysis mapper : mappers) {
+            merged.reasons.addAll(mapper.reasons);
+            merged.reachedMethods.addAll(mapper.reachedMethods);
+            merged.settingNames.putAll(mapper.settingNames);
+            merged.settingPrefixes.putAll(mapper.settingPrefixes);
+            merged.datePatternSettings.addAll(mapper.datePatternSettings);
+            merged.comparisons.addAll(mapper.comparisons);
+        }
+        return merged;
+    }
 
     public boolean isMappableByBlock() {
         return traits.getDeterministic() && traits.getIndependent();

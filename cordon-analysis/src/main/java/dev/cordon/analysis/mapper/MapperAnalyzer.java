@@ -5,6 +5,7 @@ import dev.cordon.analysis.mapper.PointsToAnalysis.Call;
 import dev.cordon.analysis.mapper.PointsToAnalysis.GiveUpException;
 import dev.cordon.analysis.mapper.Referent.Opaque;
 import dev.cordon.protocol.job.PlacementReason;
+import dev.cordon.protocol.untrusted.FirstRecordFlag;
 import dev.cordon.protocol.untrusted.MapperTraits;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -95,6 +96,11 @@ public final class MapperAnalyzer {
         /** False for a Writable, whose fields are also read by code that is not analyzed. */
         private boolean reachesAllReaders = true;
 
+        /** Null unless the subject is a mapper. */
+        private @Nullable HeapObject mapperObject;
+
+        private final MapperTraits.Builder stateTraits = MapperTraits.newBuilder();
+
         Run(Subject subject, boolean settingsMayHoldTimeZones) {
             analysis = new PointsToAnalysis(hierarchy, subject.printsOutput(), settingsMayHoldTimeZones);
             type = toInternalName(subject.className());
@@ -125,7 +131,7 @@ public final class MapperAnalyzer {
                         "keep the code that runs for each record small and plain"));
             }
             boolean deterministic = findings.nondeterminism.isEmpty();
-            MapperTraits traits = MapperTraits.newBuilder()
+            MapperTraits traits = (deterministic && state.isEmpty() ? stateTraits : MapperTraits.newBuilder())
                     .setDeterministic(deterministic)
                     .setIndependent(deterministic && state.isEmpty())
                     .setSurvivesDeferral(deterministic && state.isEmpty() && survivesDeferral)
@@ -150,9 +156,18 @@ public final class MapperAnalyzer {
             if (reachesAllReaders) {
                 analysis.findings.recordWrites.removeIf(location -> LoggedCounts.isOnlyLogged(analysis, location));
             }
-            StateFlow flow = new StateFlow(analysis, LazyInitializers.findBlocks(analysis, entries));
+            Set<Site> sites = Site.collectSites(entries);
+            if (mapperObject != null) {
+                stateTraits.setHasCache(Caches.removeCaches(sites, analysis.findings.recordWrites));
+            }
+            StateFlow flow = new StateFlow(analysis, LazyInitializers.findBlocks(analysis, sites));
             Set<Location> emptyBetweenRecords = flow.followEntry(record);
             flow.followEntry(cleanup);
+            if (mapperObject != null) {
+                Map<Location, FirstRecordFlag> flags = FirstRecordFlags.findFlags(flow, record, mapperObject, sites);
+                stateTraits.addAllFirstRecordFlags(flags.values());
+                flow.getStaleReads().keySet().removeAll(flags.keySet());
+            }
             StateFlow asynchronous = new StateFlow(analysis, Map.of());
             asynchronous.followEntry(codec);
             analysis.initializers.values().forEach(asynchronous::followEntry);
@@ -178,6 +193,7 @@ public final class MapperAnalyzer {
 
         void callMapper() {
             ValueSet mapper = createConfigured(setup, type);
+            mapperObject = mapper.getObjects().getFirst();
             ValueSet context = ValueSet.of(Opaque.CONTEXT);
             ValueSet key = ValueSet.of(analysis.allocate(record, "key", "org/apache/hadoop/io/LongWritable"));
             HeapObject line = analysis.allocate(record, "value", "org/apache/hadoop/io/Text");

@@ -1,6 +1,9 @@
 package dev.cordon.analysis.mapper;
 
 import dev.cordon.protocol.job.PlacementReason;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -8,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.LineNumberNode;
@@ -27,6 +31,10 @@ final class Site {
 
     final Map<String, HeapObject> allocations = new HashMap<>();
     boolean callsLibrary;
+
+    /** The first parameter of each library call here is an immutable value. */
+    boolean hasImmutableKey = true;
+
     /** The instruction writes output or uses a counter. */
     boolean emits;
     /** Some target of the instruction overwrites nothing. */
@@ -37,6 +45,19 @@ final class Site {
     Site(Invocation invocation, AbstractInsnNode instruction) {
         this.invocation = invocation;
         this.instruction = instruction;
+    }
+
+    /** Returns {@code roots} and the sites of all that they may call. */
+    static Set<Site> collectSites(Collection<Site> roots) {
+        Set<Site> sites = new LinkedHashSet<>(roots);
+        Deque<Site> pending = new ArrayDeque<>(sites);
+        for (Site site = pending.poll(); site != null; site = pending.poll()) {
+            Stream.concat(site.calls.values().stream(), site.callbacks.values().stream())
+                    .flatMap(callee -> callee.sites.values().stream())
+                    .filter(sites::add)
+                    .forEach(pending::add);
+        }
+        return sites;
     }
 
     Phase getPhase() {

@@ -93,6 +93,12 @@ final class StateFlow implements Opcodes {
         return empty;
     }
 
+    /** Whether {@code flag} has {@code value} whenever the entry point returns, if it had the other at the start. */
+    boolean alwaysSetsFlag(Site entry, Location flag, boolean value) {
+        return applySite(entry, new State(Map.of(flag, !value), new Facts(Set.of(), Set.of()))).stream()
+                .allMatch(exit -> Boolean.valueOf(value).equals(exit.truths().get(flag)));
+    }
+
     private List<State> followMethod(Invocation invocation, State caller) {
         Map<Object, Boolean> fieldTruths = new HashMap<>(caller.truths());
         fieldTruths.keySet().removeIf(key -> invocation.recursive || !(key instanceof Location));

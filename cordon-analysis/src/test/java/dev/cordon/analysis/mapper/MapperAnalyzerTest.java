@@ -169,7 +169,8 @@ class MapperAnalyzerTest {
             return "stateful";
         }
         return "independent" + (traits.getSurvivesDeferral() ? "" : " reset")
-                + (traits.getHasSplitEffects() ? " effects" : "") + (traits.getHasMutableStatics() ? " statics" : "");
+                + (traits.getHasSplitEffects() ? " effects" : "") + (traits.getHasMutableStatics() ? " statics" : "")
+                + (traits.getHasCache() ? " cache" : "") + (traits.getFirstRecordFlagsCount() > 0 ? " flag" : "");
     }
 
     private static void linkClasses(List<ClassFile> classes) throws ClassNotFoundException {

@@ -145,10 +145,7 @@ final class ColumnarMapper implements BlockMapper {
             try {
                 return run.execute(scope);
             } catch (Throwable e) {
-                rewritten.discardReadyMapper();
-                withStandIns.discardReadyMapper();
-                withContainers.discardReadyMapper();
-                unmodified.discardReadyMapper();
+                discardReadyMappers();
                 output.clear();
                 JobExecution.checkCancellation();
                 scope.checkReads();
@@ -161,8 +158,18 @@ final class ColumnarMapper implements BlockMapper {
                 }
             }
         } finally {
+            if (traits.getHasCache()) {
+                discardReadyMappers();
+            }
             Thread.currentThread().setContextClassLoader(contextLoader);
         }
+    }
+
+    private void discardReadyMappers() {
+        rewritten.discardReadyMapper();
+        withStandIns.discardReadyMapper();
+        withContainers.discardReadyMapper();
+        unmodified.discardReadyMapper();
     }
 
     private static String getClassName(@Nullable Throwable failure) {

@@ -1,5 +1,6 @@
 package dev.cordon.runtime.map;
 
+import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.runtime.hadoop.EmissionCodec;
 import dev.cordon.runtime.hadoop.MapperContext;
 import dev.cordon.runtime.hadoop.TaskCounters;
@@ -35,6 +36,7 @@ final class MapperInstance {
     private final Context context;
     private final Object mapper;
     private final boolean usesNewApi;
+    private @Nullable MapperFlags flags;
     private List<TaskCounters.Cell> setupCounters = List.of();
     /** Emissions are dropped while it is null. */
     private @Nullable Emitter emitter;
@@ -91,6 +93,20 @@ final class MapperInstance {
     /** Call once the mapper is set up, and use this instance for nothing else. */
     VectorMapper traceMapMethod() {
         return new VectorMapper(mapper, usesNewApi, new OutputTypes(keyCodec, valueCodec, printsText));
+    }
+
+    /** Makes the mapper, which is set up, treat each record as one that is not the first of its split. */
+    void passFirstRecord(MapperTraits traits) {
+        if (traits.getFirstRecordFlagsCount() > 0) {
+            flags = new MapperFlags(mapper, traits);
+            flags.setFirstRecord(false);
+        }
+    }
+
+    /** Null unless the first record of a split is special. */
+    @Nullable
+    MapperFlags findFlags() {
+        return flags;
     }
 
     void cleanUp() throws Throwable {

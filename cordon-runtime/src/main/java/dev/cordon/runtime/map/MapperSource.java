@@ -33,6 +33,7 @@ final class MapperSource {
     MapperInstance createReadyMapper() throws Throwable {
         MapperInstance mapper = createMapper();
         mapper.setUp();
+        mapper.passFirstRecord(job.mapperTraits());
         mapper.drainCounters(new TaskCounters());
         return mapper;
     }

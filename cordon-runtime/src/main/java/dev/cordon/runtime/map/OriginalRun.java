@@ -63,6 +63,9 @@ final class OriginalRun {
     private int nextSplitIndex;
     private long recordCount;
 
+    /** The next record is the first of its split, and the mapper treats that one differently. */
+    private boolean awaitsFirstRecord;
+
     /** {@code runsSplitMethods} says that setup or cleanup must run once for each split. */
     OriginalRun(
             RowScope scope, BlockContext context, MapperSource mappers, boolean runsSplitMethods, EmissionBatch output)
@@ -83,6 +86,7 @@ final class OriginalRun {
                     scope, RowLayout.readFrom(mapper.configuration, file).encoding(), header);
             rowReader = new RowRecordReader(file, header, mapper.getContext());
         }
+        awaitsFirstRecord = mapper.findFlags() != null && context.startsWithFirstRecord();
         splitStarts = new long[context.splits().size()];
         // The block that holds a split's first byte runs its setup, and the cleanup of the split before it.
         while (nextSplitIndex < splitStarts.length
@@ -93,7 +97,7 @@ final class OriginalRun {
 
     /** Leaves to the job's code only the rows that {@code traced} rejects. */
     OriginalRun useVectorMapper(VectorMapper traced) {
-        vectorMapper = row != null || traced.rejectsAllRows() ? null : traced;
+        vectorMapper = row != null || mapper.findFlags() != null || traced.rejectsAllRows() ? null : traced;
         return this;
     }
 
@@ -189,7 +193,7 @@ final class OriginalRun {
                     excludedIndex < excluded.size()
                             ? excluded.get(excludedIndex).nextRowIndex()
                             : rowCount);
-            gapIndex = Math.max(gapIndex, rowIndex);
+            gapIndex = awaitsFirstRecord ? rowIndex : Math.max(gapIndex, rowIndex);
             mapRows(selectedRows, rowIndex, gapIndex);
             resolveLateRows(gapIndex);
             emitter.beginGap(gapIndex);
@@ -209,7 +213,14 @@ final class OriginalRun {
             }
             // Also when the untrusted pool mapped the row, so that an overflow into its positions is seen.
             emitter.beginRow(gapIndex);
-            mapRows(selectedRows, gapIndex, gapIndex + 1);
+            if (!awaitsFirstRecord) {
+                mapRows(selectedRows, gapIndex, gapIndex + 1);
+            } else if (selectedRows == null || selectedRows.get(gapIndex)) {
+                mapRowAsLines(gapIndex);
+                emitter.beginGap(gapIndex + 1);
+            } else {
+                throw new UnusableResultException("The untrusted pool mapped the first record of a split");
+            }
             rowIndex = gapIndex + 1;
         }
     }
@@ -305,6 +316,10 @@ final class OriginalRun {
                 physicalKey.set(offset);
                 physicalLine.set(bytes, start + skipped, end - start - skipped);
                 recordCount++;
+                if (awaitsFirstRecord && mapper.findFlags() instanceof MapperFlags flags) {
+                    flags.setFirstRecord(true);
+                    awaitsFirstRecord = false;
+                }
                 mapper.map(physicalKey, physicalLine);
             }
         }
@@ -351,6 +366,7 @@ final class OriginalRun {
             }
             splitStarts[nextSplitIndex] = emitter.getNextPosition();
             runSetup();
+            awaitsFirstRecord = mapper.findFlags() != null;
         }
     }
 

@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /** Frames residues for the link, as {@code residue.proto} specifies. */
-final class Residues {
+public final class Residues {
     static final int MAX_STREAM_BYTES = 32 << 20;
 
     private static final ByteString MAGIC_AND_VERSION = ByteString.copyFrom(new byte[] {'C', 'R', 1});
@@ -32,7 +32,7 @@ final class Residues {
         return MAGIC_AND_VERSION.concat(ByteString.copyFrom(checksum)).concat(message);
     }
 
-    static Residue decode(ByteString encoded) throws IOException {
+    public static Residue decode(ByteString encoded) throws IOException {
         if (encoded.size() < HEADER_BYTES || !encoded.startsWith(MAGIC_AND_VERSION)) {
             throw new IOException("Unknown magic number or version");
         }

@@ -31,6 +31,11 @@ public final class Assumptions {
         this.scope = scope;
     }
 
+    /** Whether {@code assumption} compares a field, or an end of it, with its text. A search of the line does not. */
+    public static boolean comparesField(Assumption assumption) {
+        return assumption.getTest() <= TextTest.ENDS_WITH.ordinal();
+    }
+
     /** {@code index} is -1 for a table without labels. */
     public void setLabelColumn(int index) {
         labelColumnIndex =

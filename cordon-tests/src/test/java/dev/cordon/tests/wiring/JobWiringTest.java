@@ -6,6 +6,7 @@ import dev.cordon.tests.TestCluster;
 import dev.cordon.tests.TestJars;
 import dev.cordon.tests.wiring.jobs.CounterFile;
 import dev.cordon.tests.wiring.jobs.EdgeCaseJobs;
+import dev.cordon.tests.wiring.jobs.JoinJob;
 import dev.cordon.tests.wiring.jobs.NewApiJobs;
 import dev.cordon.tests.wiring.jobs.OldApiJobs;
 import java.io.IOException;
@@ -116,6 +117,27 @@ class JobWiringTest {
                         "-files " + input.resolve("map.sh") + options
                                 + "-input IN/records -output OUT -mapper map.sh -reducer uniq -numReduceTasks 2")
                 .run(cordon, input, "/ingested");
+    }
+
+    @TestFactory
+    Stream<DynamicTest> multipleInputsMapOutside() throws IOException {
+        writeLines("categories/titles.csv", IntStream.range(0, 13).mapToObj(row -> "c" + row + ",title" + row));
+        Path policy = Files.writeString(directory.resolve("public.yaml"), "format: csv\ndefault: public\n");
+        cordon.run("ingest", "--wait", "--policy", policy, input.resolve("categories"), "/ingested/categories")
+                .assertSuccess();
+        Path jar = TestJars.writeJar(directory.resolve("join.jar"), JoinJob.class);
+
+        Stream<DynamicTest> outputs = new Comparison()
+                .add("join", jar, JoinJob.class.getName(), "IN OUT")
+                .run(cordon, input, "/ingested");
+
+        // The second split of b.csv starts at a row, so its only block is mapped again inside.
+        assertThat(cordon.run("job", "list", "--json").parseJson())
+                .filteredOn(job -> job.get("output_path").asText().endsWith("/join")
+                        && job.get("name").asText().equals("join"))
+                .anySatisfy(job ->
+                        assertThat(job.get("rows_mapped_untrusted").asLong()).isEqualTo(699 + 12));
+        return outputs;
     }
 
     @Test

@@ -2,7 +2,6 @@ package dev.cordon.trusted.plan;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.collect.Iterables;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.closure.ClassClosure;
 import dev.cordon.analysis.closure.CodeConstants;
@@ -17,7 +16,6 @@ import dev.cordon.ingest.label.Dictionary;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.files.Table;
-import dev.cordon.protocol.files.TableColumn;
 import dev.cordon.protocol.job.JobExplanation;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.Placement;
@@ -70,6 +68,12 @@ public final class AnalyzingPlanner implements JobPlanner {
         Dictionary loadDictionary() throws IOException;
     }
 
+    private enum ProbeResult {
+        MAPS_ROWS,
+        DEFERS_ROWS,
+        FILTERS
+    }
+
     private record CodeAnalyses(MapperAnalyzer analyzer, Map<String, Optional<PlacementReason>> rewriteObstacles) {}
 
     private final Cache<JobCode, CodeAnalyses> analysesByCode = Caffeine.newBuilder()
@@ -87,7 +91,30 @@ public final class AnalyzingPlanner implements JobPlanner {
     @Override
     public JobPlan planJob(JobSpec spec, JobCode code, JobConf configuration, List<FileEntry> inputs)
             throws IOException {
-        return new Draft(spec, code, configuration, inputs).complete();
+        JobWiring wiring = new JobWiring(configuration);
+        List<MapperInputs> ownMapper = List.of(new MapperInputs(wiring, inputs));
+        if (!MapperInputs.usesMultipleInputs(wiring)) {
+            return new Draft(spec, code, inputs, ownMapper, false).complete();
+        }
+        List<MapperInputs> delegates = MapperInputs.listDelegates(spec, wiring, inputs);
+        JobPlan byBlock = delegates.isEmpty()
+                ? null
+                : new Draft(MapperInputs.removeTags(spec), code, inputs, delegates, true).complete();
+        if (byBlock != null && byBlock.getSliceKind() == SliceKind.SLICE_KIND_BLOCK) {
+            return byBlock;
+        }
+        JobPlan.Builder bySplit = new Draft(spec, code, inputs, ownMapper, false).complete().toBuilder();
+        bySplit.getExplanationBuilder()
+                .clearReasons()
+                .addAllReasons(
+                        byBlock != null
+                                ? byBlock.getExplanation().getReasonsList()
+                                : Reasons.create(
+                                                "MultipleInputs maps whole splits unless TextInputFormat reads ingested tables, and tables with equally many columns have the same mapper",
+                                                "ingest each input with a policy")
+                                        .stream()
+                                        .toList());
+        return bySplit.build();
     }
 
     /** One job's plan while it is decided. */
@@ -98,23 +125,50 @@ public final class AnalyzingPlanner implements JobPlanner {
         private final List<FileEntry> inputs;
         private final JobWiring wiring;
         private final CodeAnalyses analyses;
+        private final List<MapperInputs> mappers;
+
+        /** Holds for all of {@link #mappers}. */
         private final MapperAnalysis mapper;
+
         private final JobPlan.Builder plan = JobPlan.newBuilder();
         private final JobExplanation.Builder explanation = JobExplanation.newBuilder();
         private Map<String, String> columnSettings = Map.of();
         private ReducerAnalysis.@Nullable Decomposed combiner;
 
-        Draft(JobSpec spec, JobCode code, JobConf configuration, List<FileEntry> inputs) {
+        Draft(JobSpec spec, JobCode code, List<FileEntry> inputs, List<MapperInputs> mappers, boolean delegates) {
             this.spec = spec;
             this.code = code;
-            this.configuration = configuration;
             this.inputs = inputs;
-            wiring = new JobWiring(configuration);
+            this.mappers = mappers;
+            wiring = mappers.getFirst().wiring();
+            configuration = wiring.configuration();
             analyses = analysesByCode.get(
                     code,
                     _ -> new CodeAnalyses(
                             new MapperAnalyzer(OpenCsvStandIns.replaceLibrary(code)), new ConcurrentHashMap<>()));
-            mapper = analyses.analyzer().analyzeMapper(wiring.createSubject(wiring.getMapper()), configuration::get);
+            mapper = delegates
+                    ? MapperAnalysis.merge(
+                            mappers.stream().map(this::analyzeMapper).toList(),
+                            mappers.stream()
+                                    .flatMap(delegate ->
+                                            delegate
+                                                    .describeDelegate(analyzeMapper(delegate)
+                                                            .traits())
+                                                    .stream())
+                                    .toList())
+                    : analyzeMapper(mappers.getFirst());
+        }
+
+        private MapperAnalysis analyzeMapper(MapperInputs selected) {
+            return analyses.analyzer()
+                    .analyzeMapper(wiring.createSubject(selected.wiring().getMapper()), configuration::get);
+        }
+
+        private Optional<PlacementReason> findRewriteObstacle(String mapperName) {
+            return analyses.rewriteObstacles()
+                    .computeIfAbsent(
+                            mapperName,
+                            _ -> RewriteCheck.findObstacle(OpenCsvStandIns.replaceLibrary(code), mapperName));
         }
 
         JobPlan complete() throws IOException {
@@ -123,17 +177,16 @@ public final class AnalyzingPlanner implements JobPlanner {
                     passes(BlockSlicing.findObstacle(spec, wiring, inputs, analyses.analyzer(), mapper.traits()))
                             && mapper.isMappableByBlock();
             boolean rewritesMapper = mapsBlocks
-                    && passes(analyses.rewriteObstacles()
-                            .computeIfAbsent(
-                                    wiring.getMapper(),
-                                    name -> RewriteCheck.findObstacle(OpenCsvStandIns.replaceLibrary(code), name)));
+                    && mappers.stream()
+                            .allMatch(selected ->
+                                    passes(findRewriteObstacle(selected.wiring().getMapper())));
             if (wiring.hasReducer() && passes(findKeyState())) {
                 switch (ReducerAnalyzer.analyze(code, configuration)) {
                     case ReducerAnalysis.Decomposed decomposed -> combiner = decomposed;
                     case ReducerAnalysis.Ordered ordered -> explanation.addReasons(ordered.reason());
                 }
             }
-            if (rewritesMapper && probeMapper() && spec.getPlacement() != Placement.PLACEMENT_TRUSTED) {
+            if (rewritesMapper && probeMappers() && spec.getPlacement() != Placement.PLACEMENT_TRUSTED) {
                 addUntrustedCode();
             }
             if (!mapsBlocks && BlockSlicing.allowsColumnarSplits(wiring, analyses.analyzer())) {
@@ -191,11 +244,9 @@ public final class AnalyzingPlanner implements JobPlanner {
                     .traits();
             if (traits.getDeterministic()
                     && code.findClassFile(name.replace('.', '/')) != null
-                    && analyses.rewriteObstacles()
-                            .computeIfAbsent(
-                                    name, _ -> RewriteCheck.findObstacle(OpenCsvStandIns.replaceLibrary(code), name))
-                            .isEmpty()) {
-                plan.putColumnarMappers(name, traits);
+                    && findRewriteObstacle(name).isEmpty()) {
+                plan.putColumnarMappers(
+                        name, traits.toBuilder().clearFirstRecordFlags().build());
             }
         }
 
@@ -204,23 +255,34 @@ public final class AnalyzingPlanner implements JobPlanner {
             return obstacle.isEmpty();
         }
 
-        /** Returns whether the mapper can work without withheld content; drops a combiner that fails at once. */
-        private boolean probeMapper() throws IOException {
-            List<Table> tables =
-                    inputs.stream().map(FileEntry::getTable).distinct().toList();
-            boolean isUnfiltered = passes(FilterCheck.findFilter(mapper, configuration, tables));
-            FileEntry input = inputs.stream()
+        /** Returns whether no mapper filters on a sensitive column, and one can work without withheld content. */
+        private boolean probeMappers() throws IOException {
+            boolean isUnfiltered = true;
+            boolean mapsRows = false;
+            for (MapperInputs selected : mappers) {
+                ProbeResult result = probeMapper(selected);
+                isUnfiltered &= result != ProbeResult.FILTERS;
+                mapsRows |= result == ProbeResult.MAPS_ROWS;
+            }
+            return isUnfiltered && mapsRows;
+        }
+
+        /** Also drops a combiner that fails at once. */
+        private ProbeResult probeMapper(MapperInputs selected) throws IOException {
+            List<Table> tables = selected.listTables();
+            boolean isUnfiltered = passes(FilterCheck.findFilter(analyzeMapper(selected), configuration, tables));
+            FileEntry input = selected.files().stream()
                     .filter(file ->
                             file.getBlocksCount() > 0 && file.getBlocks(0).getRowCount() > 0)
                     .findFirst()
                     .orElse(null);
             LoadedJob job = new LoadedJob(
-                    code, wiring.readsRows() ? bindColumns(tables) : bindLabelColumn(tables), mapper.traits());
+                    code, wiring.readsRows() ? bindColumns(tables) : bindLabelColumn(inputs), mapper.traits());
             MapperProbe.Outcome outcome = input == null
                     ? null
                     : probe.runMapper(job, combiner != null, input.getBlocks(0)).orElse(null);
             if (input == null || outcome == null) {
-                return isUnfiltered;
+                return isUnfiltered ? ProbeResult.MAPS_ROWS : ProbeResult.FILTERS;
             }
             outcome.columnsRead().stream()
                     .forEach(index -> explanation.addColumnsRead(
@@ -232,16 +294,23 @@ public final class AnalyzingPlanner implements JobPlanner {
                                 + " fractions, so the reducer gets ordered values",
                         "sum whole numbers, such as cents in a long, or BigDecimal values"));
             }
-            return isUnfiltered
-                    && (!outcome.defersEveryRow()
-                            || passes(
-                                    Reasons.createAt(
-                                            PlacementReason.newBuilder()
-                                                    .setClassName(wiring.getMapper())
-                                                    .setMethodName("map")
-                                                    .build(),
-                                            "the mapper needs withheld content for each of the first rows",
-                                            "use sensitive fields only in the emitted key or value, and read the line by field")));
+            PlacementReason position = PlacementReason.newBuilder()
+                    .setClassName(selected.wiring().getMapper())
+                    .setMethodName("map")
+                    .build();
+            if (!isUnfiltered
+                    || !passes(FilterCheck.findAssumedFilter(
+                            outcome.assumptions(), position, configuration, input.getTable()))) {
+                return ProbeResult.FILTERS;
+            }
+            if (outcome.defersEveryRow()) {
+                passes(Reasons.createAt(
+                        position,
+                        "the mapper needs withheld content for each of the first rows",
+                        "use sensitive fields only in the emitted key or value"));
+                return ProbeResult.DEFERS_ROWS;
+            }
+            return ProbeResult.MAPS_ROWS;
         }
 
         /** Resolves the column names that leave anyway, as constants or settings; returns the probe's configuration. */
@@ -258,9 +327,9 @@ public final class AnalyzingPlanner implements JobPlanner {
         }
 
         /** Names the label column, if all tables have the same; returns the probe's configuration. */
-        private JobConf bindLabelColumn(List<Table> tables) {
-            Set<Integer> indexes = tables.stream()
-                    .map(table -> Iterables.indexOf(table.getColumnsList(), TableColumn::getHoldsLabels))
+        private JobConf bindLabelColumn(List<FileEntry> files) {
+            Set<Integer> indexes = files.stream()
+                    .map(file -> MapperInputs.findLabelColumn(file.getTable()))
                     .collect(Collectors.toSet());
             return indexes.size() == 1 && !indexes.contains(-1)
                     ? bindSettings(Map.of(

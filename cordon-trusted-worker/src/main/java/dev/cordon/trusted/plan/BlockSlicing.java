@@ -57,6 +57,11 @@ final class BlockSlicing {
                     "the job has no reducer, and writes through " + wiring.getOutputFormat(),
                     "write with TextOutputFormat, or add a reducer");
         }
+        if (wiring.readsRows() && traits.getFirstRecordFlagsCount() > 0) {
+            return Reasons.create(
+                    "a flag of the mapper makes a split's first row special",
+                    "remove the flag, since RowInputFormat skips the header");
+        }
         Optional<PlacementReason> obstacle =
                 wiring.readsRows() ? RowInputs.findObstacle(wiring.configuration(), inputs) : Optional.empty();
         return obstacle.or(() -> findPartitionerState(wiring, analyzer));

@@ -6,7 +6,10 @@ import dev.cordon.protocol.files.ColumnClass;
 import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.files.TableColumn;
 import dev.cordon.protocol.job.PlacementReason;
+import dev.cordon.protocol.residue.Assumption;
+import dev.cordon.runtime.symbolic.Assumptions;
 import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
@@ -22,7 +25,27 @@ final class FilterCheck {
 
     static Optional<PlacementReason> findFilter(
             MapperAnalysis mapper, JobConf configuration, Collection<Table> tables) {
-        for (MapperAnalysis.Comparison comparison : mapper.comparisons()) {
+        return findFilter(mapper.comparisons(), configuration, tables);
+    }
+
+    /** Finds a filter among what a run has assumed, whichever way the field took to the comparison. */
+    static Optional<PlacementReason> findAssumedFilter(
+            List<Assumption> assumptions, PlacementReason position, JobConf configuration, Table table) {
+        return findFilter(
+                assumptions.stream()
+                        .filter(Assumptions::comparesField)
+                        .map(assumption -> new MapperAnalysis.Comparison(
+                                new Referent.Constant(assumption.getColumnIndex()),
+                                new Referent.Constant(assumption.getText()),
+                                position))
+                        .toList(),
+                configuration,
+                List.of(table));
+    }
+
+    private static Optional<PlacementReason> findFilter(
+            Collection<MapperAnalysis.Comparison> comparisons, JobConf configuration, Collection<Table> tables) {
+        for (MapperAnalysis.Comparison comparison : comparisons) {
             String selector = resolve(comparison.column(), configuration);
             for (Table table : tables) {
                 for (int i = 0; selector != null && i < table.getColumnsCount(); i++) {

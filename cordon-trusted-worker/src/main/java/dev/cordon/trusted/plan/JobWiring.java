@@ -61,9 +61,14 @@ record JobWiring(JobConf configuration) {
         return RowSettings.readsRows(configuration);
     }
 
+    /** Whether each split names its own mapper. */
+    boolean delegatesToTags() {
+        return getMapper().equals(NEW_LIBRARY + "lib.input.DelegatingMapper");
+    }
+
     /** The mappers that may read lines: the job's own, or those that the new API's MultipleInputs delegates to. */
     List<String> listLineMappers() {
-        if (!getMapper().equals(NEW_LIBRARY + "lib.input.DelegatingMapper")) {
+        if (!delegatesToTags()) {
             return readsLines() ? List.of(getMapper()) : List.of();
         }
         return configuration.getStringCollection(MultipleInputs.DIR_MAPPERS).stream()

@@ -1,19 +1,23 @@
 package dev.cordon.trusted.plan;
 
+import com.google.protobuf.ByteString;
 import dev.cordon.format.BlockView;
 import dev.cordon.format.ColumnFacts;
 import dev.cordon.format.ColumnVector;
 import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.residue.Assumption;
 import dev.cordon.runtime.BlockMapper;
 import dev.cordon.runtime.CombinerRejectedException;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.JobRuntime;
 import dev.cordon.runtime.LoadedJob;
 import dev.cordon.runtime.hadoop.JobExecution;
+import dev.cordon.runtime.map.Residues;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -27,7 +31,7 @@ final class MapperProbe {
     private static final int ROW_COUNT = 24;
     private static final long TIMEOUT_SECONDS = 5;
 
-    record Outcome(BitSet columnsRead, boolean defersEveryRow, boolean rejectsCombiner) {}
+    record Outcome(BitSet columnsRead, boolean defersEveryRow, boolean rejectsCombiner, List<Assumption> assumptions) {}
 
     private final AnalyzingPlanner.SanitizedBlocks blocks;
     private String openBlobId = "";
@@ -62,10 +66,10 @@ final class MapperProbe {
         }
     }
 
-    private static Outcome mapRows(JobRuntime job, boolean combines, BlockView rows) {
+    private static Outcome mapRows(JobRuntime job, boolean combines, BlockView rows) throws IOException {
         BlockMapper mapper = job.acquireMapper();
         EmissionBatch batch = new EmissionBatch();
-        mapper.mapSanitized(rows, batch);
+        ByteString residue = mapper.mapSanitized(rows, batch);
         boolean rejectsCombiner = false;
         try {
             if (combines) {
@@ -74,7 +78,11 @@ final class MapperProbe {
         } catch (CombinerRejectedException e) {
             rejectsCombiner = true;
         }
-        return new Outcome(mapper.getColumnsRead(), mapper.getDeferredRowCount() == ROW_COUNT, rejectsCombiner);
+        return new Outcome(
+                mapper.getColumnsRead(),
+                mapper.getDeferredRowCount() == ROW_COUNT,
+                rejectsCombiner,
+                Residues.decode(residue).getAssumptionsList());
     }
 
     private record FirstRows(BlockView block) implements BlockView {

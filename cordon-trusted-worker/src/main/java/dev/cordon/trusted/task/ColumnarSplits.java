@@ -16,23 +16,19 @@ import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.hadoop.TaskCounters;
 import dev.cordon.runtime.map.ColumnarSplitMapper;
 import dev.cordon.storage.FileBlocks;
-import java.io.DataInputStream;
+import dev.cordon.trusted.plan.TaggedSplits;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
-import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import org.apache.hadoop.util.functional.ConsumerRaisingIOE;
 import org.jspecify.annotations.Nullable;
 
 /** Maps those of a job's splits from columns for which its plan allows that. Thread-safe. */
 final class ColumnarSplits {
-    private static final String TAGGED_SPLIT = "org.apache.hadoop.mapreduce.lib.input.TaggedInputSplit";
-
     private final ClusterFiles files;
     private final JobDefinition definition;
     private final LoadedJob job;
@@ -90,13 +86,31 @@ final class ColumnarSplits {
         return mapper.getCounters();
     }
 
+    /** Sets the context's {@code startsWithFirstRecord}. It reads the previous block if the open split starts there. */
+    BlockContext findFirstRecord(BlockContext context) {
+        FileEntry file = loadInputs().stream()
+                .filter(input -> input.getPath().equals(context.path()))
+                .findFirst()
+                .orElseThrow();
+        long offset = 0;
+        for (Block block : FileBlocks.listMapBlocks(file)) {
+            if (offset + block.getLength() == context.offsetInFile() && offset <= context.findOpenSplitStart()) {
+                return context.withPreviousBytes(
+                        read(() -> files.openOriginal(block)).readParts().getLast());
+            }
+            offset += block.getLength();
+        }
+        return context;
+    }
+
     /** Returns the job as the split's mapper sees it, or null when the plan does not list that mapper. */
     private @Nullable LoadedJob findJob(Split split) throws IOException {
         Map<String, MapperTraits> mappers = definition.getPlan().getColumnarMappersMap();
         JobConf configuration = job.configuration();
         String mapperSetting = configuration.getUseNewMapper() ? MRJobConfig.MAP_CLASS_ATTR : "mapred.mapper.class";
-        String name =
-                split.getClassName().isEmpty() ? configuration.getTrimmed(mapperSetting, "") : findLineMapper(split);
+        String name = split.getClassName().isEmpty()
+                ? configuration.getTrimmed(mapperSetting, "")
+                : TaggedSplits.findLineMapper(split);
         MapperTraits traits = mappers.get(name);
         return traits == null
                 ? null
@@ -105,16 +119,6 @@ final class ColumnarSplits {
                     copy.set(mapperSetting, name);
                     return new LoadedJob(job.code(), copy, traits);
                 });
-    }
-
-    /** A split of MultipleInputs begins with the class names of its inner split, input format and mapper. */
-    private static String findLineMapper(Split split) throws IOException {
-        if (!split.getClassName().equals(TAGGED_SPLIT)) {
-            return "";
-        }
-        DataInputStream input = new DataInputStream(split.getSerialized().newInput());
-        Text.readString(input);
-        return Text.readString(input).equals(TextInputFormat.class.getName()) ? Text.readString(input) : "";
     }
 
     private List<FileEntry> loadInputs() {

@@ -16,6 +16,7 @@ import dev.cordon.runtime.LoadedJob;
 import dev.cordon.runtime.Shuffle;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.JobConfigurations;
+import dev.cordon.runtime.map.DelegatingMapper;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -164,7 +165,10 @@ final class JobResources {
         while (to < splits.size() && splits.get(to).start() <= offset + length) {
             to++;
         }
-        return new BlockContext(path, offset, length, splits.subList(from, to));
+        BlockContext context = new BlockContext(path, offset, length, splits.subList(from, to));
+        return DelegatingMapper.hasFirstRecordFlags(getJob().mapperTraits())
+                ? columnarSplits.findFirstRecord(context)
+                : context;
     }
 
     Closeable linkSideFiles() throws InterruptedException {

@@ -2,6 +2,7 @@ package dev.cordon.trusted.task;
 
 import dev.cordon.api.RowHeader;
 import dev.cordon.api.RowRecordReader;
+import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.runtime.BlockMapper.BlockContext;
 import dev.cordon.runtime.BlockMapper.MapSummary;
 import dev.cordon.runtime.BlockMapper.SplitRange;
@@ -9,6 +10,7 @@ import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.hadoop.EmissionCodec;
 import dev.cordon.runtime.hadoop.MapperContext;
 import dev.cordon.runtime.hadoop.TaskCounters;
+import dev.cordon.runtime.map.MapperFlags;
 import dev.cordon.runtime.map.RowSettings;
 import java.io.IOException;
 import java.util.Arrays;
@@ -36,6 +38,7 @@ final class UnmodifiedMapper extends MapperContext {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
     private final JobConf configuration;
+    private final MapperTraits traits;
     private final TaskCounters counters;
     private final EmissionCodec keys;
     private final EmissionCodec values;
@@ -53,6 +56,7 @@ final class UnmodifiedMapper extends MapperContext {
     private BlockContext location;
     private EmissionBatch output;
     private SplitRange split;
+    private Object mapper;
     private InputSplit inputSplit;
     private int nextLineStart;
     private long recordCount;
@@ -61,12 +65,13 @@ final class UnmodifiedMapper extends MapperContext {
     /** The size of the output when the current setup or cleanup began. */
     private int markedSize;
 
-    UnmodifiedMapper(JobConf configuration) {
-        this(configuration, new TaskCounters());
+    UnmodifiedMapper(JobConf configuration, MapperTraits traits) {
+        this(configuration, traits, new TaskCounters());
     }
 
-    private UnmodifiedMapper(JobConf configuration, TaskCounters counters) {
+    private UnmodifiedMapper(JobConf configuration, MapperTraits traits, TaskCounters counters) {
         super(configuration, counters);
+        this.traits = traits;
         this.configuration = configuration;
         this.counters = counters;
         keys = EmissionCodec.forKeys(configuration);
@@ -114,6 +119,7 @@ final class UnmodifiedMapper extends MapperContext {
             isInSetup = false;
             if (split.start() < location.offsetInFile()) {
                 discardSinceMark();
+                new MapperFlags(mapper, traits).setFirstRecord(location.startsWithFirstRecord());
             }
         }
         if (rowReader != null && rowReader.nextKeyValue()) {
@@ -166,14 +172,15 @@ final class UnmodifiedMapper extends MapperContext {
         isInCleanup = false;
         mark();
         if (configuration.getUseNewMapper()) {
-            ((Mapper<Object, Object, Object, Object>) ReflectionUtils.newInstance(getMapperClass(), configuration))
-                    .run(this);
+            mapper = ReflectionUtils.newInstance(getMapperClass(), configuration);
+            ((Mapper<Object, Object, Object, Object>) mapper).run(this);
         } else {
             getReporter().setInputSplit((org.apache.hadoop.mapred.InputSplit) inputSplit);
-            try (org.apache.hadoop.mapred.Mapper<Object, Object, Object, Object> mapper =
+            try (org.apache.hadoop.mapred.Mapper<Object, Object, Object, Object> oldMapper =
                     ReflectionUtils.newInstance(configuration.getMapperClass(), configuration)) {
+                mapper = oldMapper;
                 while (nextKeyValue()) {
-                    mapper.map(lineOffset, line, this, getReporter());
+                    oldMapper.map(lineOffset, line, this, getReporter());
                 }
             }
         }

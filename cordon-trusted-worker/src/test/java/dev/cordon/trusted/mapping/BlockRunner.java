@@ -165,9 +165,12 @@ final class BlockRunner {
             Function<EncodedBlock, OriginalBlock> originals,
             Function<EncodedBlock, BlockView> sanitizedViews) {
         MapResult result = MapResult.createEmpty();
+        byte[] previousBytes = {};
         long offset = 0;
         for (EncodedBlock block : table.blocks()) {
             BlockContext context = createContext(table, offset, block.block().getLength());
+            context = previousBytes.length == 0 ? context : context.withPreviousBytes(previousBytes);
+            previousBytes = OriginalBlock.open(block.originalBytes()).readBytes();
             offset += block.block().getLength();
             try {
                 BlockView sanitized = hybrid ? sanitizedViews.apply(block) : null;

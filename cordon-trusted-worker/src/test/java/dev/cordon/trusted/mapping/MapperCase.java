@@ -93,8 +93,14 @@ record MapperCase(String name, Map<String, String> options, String body, String 
     }
 
     MapperTraits getTraits() {
-        return MapperTraits.newBuilder()
-                .setDeterministic(true)
+        MapperTraits.Builder traits = MapperTraits.newBuilder().setHasCache(has("cache"));
+        if (has("flag")) {
+            traits.addFirstRecordFlagsBuilder()
+                    .setClassName(name)
+                    .setFieldName(options.get("flag"))
+                    .setValue(true);
+        }
+        return traits.setDeterministic(true)
                 .setIndependent(true)
                 .setSurvivesDeferral(!has("fragile"))
                 .setHasSplitEffects(has("effects"))

@@ -63,6 +63,18 @@ class AnalyzingPlannerTest {
         }
     }
 
+    /** Filters on the sensitive column, by a way that only a run can follow. */
+    public static class MapFilterMapper extends Mapper<LongWritable, Text, Text, Text> {
+        @Override
+        protected void map(LongWritable key, Text value, Context context) throws IOException, InterruptedException {
+            Map<String, String> row = new HashMap<>();
+            row.put("first", value.toString().split(",")[0]);
+            if (!row.getOrDefault("first", "").endsWith("xy")) {
+                context.write(new Text("kept"), new Text());
+            }
+        }
+    }
+
     /** Sums the column that a setting names, by patient. */
     public static class RowMapper extends Mapper<LongWritable, Row, Text, Text> {
         @Override
@@ -189,6 +201,14 @@ class AnalyzingPlannerTest {
 
         assertThat(plan.hasUntrustedCode()).isFalse();
         assertThat(plan.getExplanation().toString()).contains(expectedReason).doesNotContain("PT9000");
+    }
+
+    @Test
+    void findsFilterThroughContainer() throws IOException {
+        JobPlan plan = planJob(spec -> spec.putSettings(MRJobConfig.MAP_CLASS_ATTR, MapFilterMapper.class.getName()));
+
+        assertThat(plan.hasUntrustedCode()).isFalse();
+        assertThat(plan.getExplanation().toString()).contains("filters on the sensitive column patient");
     }
 
     @Test
