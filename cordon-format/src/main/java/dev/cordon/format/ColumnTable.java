@@ -2,7 +2,6 @@ package dev.cordon.format;
 
 import static dev.cordon.format.CorruptBlockException.check;
 
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -17,11 +16,11 @@ public final class ColumnTable {
     private static final int MAX_DIRECTORY_BYTES = 2 * BlockLimits.MAX_COLUMNS * ColumnEntry.BYTES;
 
     private final ByteBuffer directory;
-    private final MemorySegment chunks;
+    private final StoredBytes chunks;
     private final long[] chunkOffsets;
     private final @Nullable Column[] columns;
 
-    public ColumnTable(MemorySegment bytes) {
+    public ColumnTable(StoredBytes bytes) {
         FrameReader reader = new FrameReader(bytes);
         directory = ByteBuffer.wrap(reader.readFrame(MAX_DIRECTORY_BYTES)).order(ByteOrder.LITTLE_ENDIAN);
         chunks = reader.takeRest();
@@ -31,7 +30,7 @@ public final class ColumnTable {
             int chunkBytes = directory.getInt(index * ColumnEntry.BYTES + ColumnEntry.CHUNK_BYTES_OFFSET);
             chunkOffsets[index + 1] = chunkOffsets[index] + Integer.toUnsignedLong(chunkBytes);
         }
-        check(chunkOffsets[columns.length] == chunks.byteSize(), "the chunks do not match their directory");
+        check(chunkOffsets[columns.length] == chunks.length(), "the chunks do not match their directory");
     }
 
     public int getColumnCount() {
@@ -43,7 +42,7 @@ public final class ColumnTable {
         if (column == null) {
             column = new Column(
                     ColumnEntry.read(directory, index * ColumnEntry.BYTES),
-                    chunks.asSlice(chunkOffsets[index], chunkOffsets[index + 1] - chunkOffsets[index]));
+                    chunks.slice(chunkOffsets[index], chunkOffsets[index + 1] - chunkOffsets[index]));
             columns[index] = column;
         }
         return column;
@@ -54,10 +53,10 @@ public final class ColumnTable {
         private final ColumnEntry entry;
         private final FrameReader chunk;
         private int @Nullable [] withheldRows;
-        private @Nullable MemorySegment body;
+        private @Nullable StoredBytes body;
         private @Nullable ColumnVector vector;
 
-        private Column(ColumnEntry entry, MemorySegment chunk) {
+        private Column(ColumnEntry entry, StoredBytes chunk) {
             this.entry = entry;
             this.chunk = new FrameReader(chunk);
         }

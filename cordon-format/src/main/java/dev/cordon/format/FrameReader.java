@@ -21,32 +21,32 @@ public final class FrameReader {
     /** Contexts hold native memory, so they are pooled instead of dying with a thread. */
     private static final Deque<ZstdDecompressCtx> IDLE_DECOMPRESSORS = new ConcurrentLinkedDeque<>();
 
-    private final MemorySegment frames;
+    private final StoredBytes frames;
     private long position;
 
-    public FrameReader(MemorySegment frames) {
+    public FrameReader(StoredBytes frames) {
         this.frames = frames;
     }
 
     /** Returns the next {@code length} bytes without reading them. */
-    public MemorySegment takeSlice(long length) {
-        check(length >= 0 && length <= frames.byteSize() - position, "a section exceeds its container");
+    public StoredBytes takeSlice(long length) {
+        StoredBytes slice = frames.slice(position, length);
         position += length;
-        return frames.asSlice(position - length, length);
+        return slice;
     }
 
-    public MemorySegment takeRest() {
-        return takeSlice(frames.byteSize() - position);
+    public StoredBytes takeRest() {
+        return takeSlice(frames.length() - position);
     }
 
     public byte[] readFrame(int maxLength) {
         long start = position;
-        MemorySegment header = takeSlice(FRAME_HEADER_BYTES);
+        MemorySegment header = takeSlice(FRAME_HEADER_BYTES).read();
         int rawLength = header.get(INT, 4);
         int storedLength = header.get(INT, 8);
         check(rawLength <= maxLength && storedLength <= rawLength, "a frame exceeds its limit");
         takeSlice(storedLength);
-        byte[] stored = frames.asSlice(start + 4, 8L + storedLength).toArray(ValueLayout.JAVA_BYTE);
+        byte[] stored = frames.slice(start + 4, 8L + storedLength).read().toArray(ValueLayout.JAVA_BYTE);
         CRC32C checksum = new CRC32C();
         checksum.update(stored);
         check((int) checksum.getValue() == header.get(INT, 0), "a frame fails its checksum");

@@ -2,7 +2,6 @@ package dev.cordon.format;
 
 import static dev.cordon.format.CorruptBlockException.check;
 
-import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
 /** Fields stored back to back in pages, each decompressed on first use. */
@@ -12,7 +11,7 @@ final class PlainVector extends AbstractVector {
     private final int[] offsetsInPage;
     private final int[] pageSizes;
     private final long[] storedOffsets;
-    private final MemorySegment storedPages;
+    private final StoredBytes storedPages;
     private final byte[] @Nullable [] pages;
 
     PlainVector(ColumnEntry entry, long[] withheldBits, FrameReader chunk) {
@@ -44,7 +43,7 @@ final class PlainVector extends AbstractVector {
         }
         check(byteCount <= BlockLimits.MAX_COLUMN_BYTES, "a column is too large");
         check(
-                row == rowCount && storedOffsets[rowCounts.length] == storedPages.byteSize(),
+                row == rowCount && storedOffsets[rowCounts.length] == storedPages.length(),
                 "the pages do not match their column");
     }
 
@@ -58,7 +57,7 @@ final class PlainVector extends AbstractVector {
     }
 
     private byte[] readPage(int pageIndex) {
-        byte[] page = new FrameReader(storedPages.asSlice(storedOffsets[pageIndex])).readFrame(pageSizes[pageIndex]);
+        byte[] page = new FrameReader(storedPages.slice(storedOffsets[pageIndex], storedOffsets[pageIndex + 1] - storedOffsets[pageIndex])).readFrame(pageSizes[pageIndex]);
         check(page.length == pageSizes[pageIndex], "a page is short");
         pages[pageIndex] = page;
         return page;

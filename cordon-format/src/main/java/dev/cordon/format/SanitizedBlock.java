@@ -31,7 +31,7 @@ public final class SanitizedBlock implements BlockView {
     private final int delimiter;
     private final ColumnTable table;
 
-    private SanitizedBlock(MemorySegment bytes) {
+    private SanitizedBlock(StoredBytes bytes) {
         FrameReader reader = new FrameReader(bytes);
         int[] header = reader.readExactInts(4, Integer.MAX_VALUE);
         check(header[0] == MAGIC, "not a sanitized block");
@@ -45,8 +45,12 @@ public final class SanitizedBlock implements BlockView {
     }
 
     /** The view reads {@code bytes} lazily, so they must outlive it. */
-    public static SanitizedBlock open(MemorySegment bytes) {
+    public static SanitizedBlock open(StoredBytes bytes) {
         return new SanitizedBlock(bytes);
+    }
+
+    public static SanitizedBlock open(MemorySegment bytes) {
+        return open(StoredBytes.of(bytes));
     }
 
     public static SanitizedBlock open(ByteBuffer bytes) {

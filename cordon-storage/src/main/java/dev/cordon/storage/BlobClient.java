@@ -1,5 +1,6 @@
 package dev.cordon.storage;
 
+import dev.cordon.protocol.blob.BlobRange;
 import dev.cordon.protocol.blob.BlobChunk;
 import dev.cordon.protocol.blob.BlobServiceGrpc;
 import dev.cordon.protocol.files.Block;
@@ -116,6 +117,27 @@ public final class BlobClient {
             }
         }
         return fetchBlob(block);
+    }
+
+    public boolean hasLocalReplica(Block block) {
+        return worker != null && worker.store.hasBlob(block.getBlobId());
+    }
+
+    /** Asks one other worker once, and returns empty when it does not give the range. */
+    Optional<ByteBuffer> tryFetchRange(Block block, long offset, int length) {
+        return sortByHealth(block.getReplicasList()).stream().findFirst().flatMap(workerId -> {
+            try {
+                BlobChunk chunk = BlobServiceGrpc.newBlockingV2Stub(transport.getChannel(workerId))
+                        .withDeadlineAfter(SILENCE_TIMEOUT_SECONDS.getFirst(), TimeUnit.SECONDS)
+                        .readBlobRange(BlobRange.newBuilder().setBlock(block).setOffset(offset).setLength(length).build());
+                return Optional.of(chunk.getData().asReadOnlyByteBuffer());
+            } catch (StatusException e) {
+                if (e.getStatus().getCode() != Status.Code.NOT_FOUND) {
+                    health.recordFailure(workerId);
+                }
+                return Optional.empty();
+            }
+        });
     }
 
     /** As {@link #readBlob}, but never from this worker. */

@@ -2,6 +2,7 @@ package dev.cordon.ingest.block;
 
 import static dev.cordon.format.CorruptBlockException.check;
 
+import dev.cordon.format.StoredBytes;
 import dev.cordon.format.BlockLimits;
 import dev.cordon.format.BlockView;
 import dev.cordon.format.ColumnFacts;
@@ -46,15 +47,15 @@ public final class OriginalBlock implements OriginalView {
     }
 
     private final int fileBytes;
-    private final MemorySegment sanitizedBytes;
+    private final StoredBytes sanitizedBytes;
     private final SanitizedBlock sanitized;
-    private final MemorySegment layoutBytes;
+    private final StoredBytes layoutBytes;
     private final ColumnTable table;
     private final @Nullable ColumnVector[] columns;
     private int @Nullable [] rowOffsets;
     private @Nullable List<ExcludedRecord> excludedRecords;
 
-    private OriginalBlock(MemorySegment bytes) {
+    private OriginalBlock(StoredBytes bytes) {
         FrameReader reader = new FrameReader(bytes);
         int[] header = reader.readExactInts(5, Integer.MAX_VALUE);
         check(header[0] == MAGIC, "not an original block");
@@ -69,21 +70,21 @@ public final class OriginalBlock implements OriginalView {
     }
 
     /** The view reads {@code bytes} lazily, so they must outlive it. */
-    public static OriginalBlock open(MemorySegment bytes) {
+    public static OriginalBlock open(StoredBytes bytes) {
         return new OriginalBlock(bytes);
     }
 
     public static OriginalBlock open(ByteBuffer bytes) {
-        return open(MemorySegment.ofBuffer(bytes));
+        return open(StoredBytes.of(MemorySegment.ofBuffer(bytes)));
     }
 
     public static OriginalBlock open(byte[] bytes) {
-        return open(MemorySegment.ofArray(bytes));
+        return open(StoredBytes.of(MemorySegment.ofArray(bytes)));
     }
 
     /** The only bytes of the block that may leave the trusted pool. */
     public byte[] readSanitizedBytes() {
-        return sanitizedBytes.toArray(ValueLayout.JAVA_BYTE);
+        return sanitizedBytes.read().toArray(ValueLayout.JAVA_BYTE);
     }
 
     @Override
@@ -143,6 +144,11 @@ public final class OriginalBlock implements OriginalView {
             columns[columnIndex] = column;
         }
         return column;
+    }
+
+    /** The indexes of the columns that {@link #getColumn} has returned. */
+    public int[] listDecodedColumns() {
+        return IntStream.range(0, columns.length).filter(index -> columns[index] != null).toArray();
     }
 
     @Override

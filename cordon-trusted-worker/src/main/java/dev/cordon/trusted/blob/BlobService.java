@@ -1,5 +1,7 @@
 package dev.cordon.trusted.blob;
 
+import java.util.Optional;
+import dev.cordon.protocol.blob.BlobRange;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cordon.protocol.blob.BlobChunk;
 import dev.cordon.protocol.blob.BlobServiceGrpc;
@@ -71,6 +73,23 @@ public final class BlobService extends BlobServiceGrpc.BlobServiceImplBase {
         } catch (StatusException e) {
             response.onError(e);
         }
+    }
+
+    @Override
+    public void readBlobRange(BlobRange range, StreamObserver<BlobChunk> response) {
+        Optional<ByteBuffer> content = Optional.of(range.getBlock())
+                .filter(block -> BlobNames.isValidId(block.getBlobId()))
+                .flatMap(store::mapBlob)
+                .filter(blob -> range.getOffset() >= 0
+                        && range.getLength() >= 0
+                        && range.getLength() <= Math.min(BlobClient.CHUNK_BYTES, blob.limit() - range.getOffset()));
+        if (content.isEmpty()) {
+            response.onError(Status.NOT_FOUND.withDescription("no intact replica holds the range").asException());
+            return;
+        }
+        ByteBuffer slice = content.get().slice((int) range.getOffset(), range.getLength());
+        response.onNext(BlobChunk.newBuilder().setData(UnsafeByteOperations.unsafeWrap(slice)).build());
+        response.onCompleted();
     }
 
     @Override

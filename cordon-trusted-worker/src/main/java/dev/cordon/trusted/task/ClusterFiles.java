@@ -28,6 +28,11 @@ interface ClusterFiles {
     /** Opens an original block from this worker's replica, or else from another's. */
     OriginalView openOriginal(Block block) throws IOException;
 
+    /** As {@link #openOriginal}, but copies from another worker only the parts that are decoded, when they are. */
+    OriginalView openOriginalLazily(Block block) throws IOException;
+
+    boolean hasLocalReplica(Block block);
+
     /** Opens a file that {@link #storeFile} returned. */
     InputStream openStoredFile(FileEntry file) throws IOException;
 

@@ -1,6 +1,7 @@
 package dev.cordon.trusted.task;
 
-import dev.cordon.format.OriginalView;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.ArrayList;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.Split;
@@ -33,6 +34,7 @@ final class ColumnarSplits {
     private final JobDefinition definition;
     private final LoadedJob job;
     private final Map<String, LoadedJob> jobsByMapper = new ConcurrentHashMap<>();
+    private final AtomicReference<int[]> expectedColumns = new AtomicReference<>(new int[0]);
     private volatile @Nullable List<FileEntry> inputs;
     private volatile boolean failed;
 
@@ -58,30 +60,35 @@ final class ColumnarSplits {
         long lastOffset = Math.min(split.getStart() + split.getLength(), file.getLength() - 1);
         EmissionBatch batch = new EmissionBatch();
         boolean hasOutput = false;
+        List<Block> blocks = new ArrayList<>();
         long offset = 0;
+        long blockOffset = 0;
         for (Block block : FileBlocks.listContentBlocks(file)) {
-            long end = offset + block.getLength();
-            if (end > split.getStart() && offset <= lastOffset) {
-                OriginalView view = read(() -> files.openOriginal(block));
-                try {
-                    mapper.mapBlock(
-                            view,
-                            new BlockContext(file.getPath(), offset, block.getLength(), range),
-                            end > lastOffset,
-                            batch);
-                } catch (JobFailedException e) {
-                    failed = true;
-                    if (hasOutput) {
-                        throw new TaskException(FailureKind.FAILURE_KIND_TRANSIENT, "The split must run unmodified");
-                    }
-                    return null;
-                }
-                if (batch.getSize() > 0) {
-                    hasOutput = true;
-                    sink.accept(batch);
-                }
+            long end = blockOffset + block.getLength();
+            if (end <= split.getStart()) {
+                offset = end;
+            } else if (blockOffset <= lastOffset) {
+                blocks.add(block);
             }
-            offset = end;
+            blockOffset = end;
+        }
+        BlockPrefetcher views = new BlockPrefetcher(files, blocks, expectedColumns);
+        for (Block block : blocks) {
+            BlockContext context = new BlockContext(file.getPath(), offset, block.getLength(), range);
+            offset += block.getLength();
+            try {
+                mapper.mapBlock(views.openNextBlock(), context, offset > lastOffset, batch);
+            } catch (JobFailedException e) {
+                failed = true;
+                if (hasOutput) {
+                    throw new TaskException(FailureKind.FAILURE_KIND_TRANSIENT, "The split must run unmodified");
+                }
+                return null;
+            }
+            if (batch.getSize() > 0) {
+                hasOutput = true;
+                sink.accept(batch);
+            }
         }
         return mapper.getCounters();
     }

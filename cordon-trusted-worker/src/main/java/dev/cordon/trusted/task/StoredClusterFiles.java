@@ -1,5 +1,12 @@
 package dev.cordon.trusted.task;
 
+import org.apache.hadoop.util.functional.CallableRaisingIOE;
+import dev.cordon.protocol.task.FailureKind;
+import java.util.Optional;
+import java.nio.ByteBuffer;
+import java.lang.foreign.MemorySegment;
+import dev.cordon.format.StoredBytes;
+import dev.cordon.storage.BlobRangeReader;
 import dev.cordon.format.OriginalView;
 import dev.cordon.ingest.block.JoinedBlock;
 import dev.cordon.ingest.block.OriginalBlock;
@@ -39,14 +46,31 @@ record StoredClusterFiles(StorageClient storage) implements ClusterFiles {
     public OriginalView openOriginal(Block block) throws IOException {
         OriginalBlock original = OriginalBlock.open(storage.blobs().readBlob(block));
         return block.getKind() == BlockKind.BLOCK_KIND_JOINED
-                ? new JoinedBlock(original, block.getPartsList(), this::openPart)
+                ? new JoinedBlock(original, block.getPartsList(), part -> OriginalBlock.open(readForJobCode(() -> storage.blobs().readBlob(part))))
                 : original;
     }
 
-    /** Called from job code, which may catch any exception, so a failure also aborts the attempt. */
-    private OriginalBlock openPart(Block part) {
+    @Override
+    public OriginalView openOriginalLazily(Block block) throws IOException {
+        if (hasLocalReplica(block) || block.getKind() == BlockKind.BLOCK_KIND_JOINED) {
+            return openOriginal(block);
+        }
+        BlobRangeReader ranges = new BlobRangeReader(storage.blobs(), block);
+        return OriginalBlock.open(new StoredBytes(
+                (offset, length) -> MemorySegment.ofBuffer(readForJobCode(() -> ranges.readRange(offset, (int) length))),
+                0,
+                block.getStoredBytes()));
+    }
+
+    @Override
+    public boolean hasLocalReplica(Block block) {
+        return storage.blobs().hasLocalReplica(block);
+    }
+
+    /** Job code may catch any exception, so a failure also aborts the attempt. */
+    private static ByteBuffer readForJobCode(CallableRaisingIOE<ByteBuffer> read) {
         try {
-            return OriginalBlock.open(storage.blobs().readBlob(part));
+            return read.apply();
         } catch (IOException e) {
             TaskException failure = TaskException.classify(e, FailureKind.FAILURE_KIND_TRANSIENT);
             Optional.ofNullable(Attempt.findCurrent()).ifPresent(attempt -> attempt.abort(failure));

@@ -71,6 +71,16 @@ final class LocalClusterFiles implements ClusterFiles {
     }
 
     @Override
+    public OriginalView openOriginalLazily(Block block) throws IOException {
+        return openOriginal(block);
+    }
+
+    @Override
+    public boolean hasLocalReplica(Block block) {
+        return block.getBlobId().hashCode() % 2 == 0;
+    }
+
+    @Override
     public InputStream openStoredFile(FileEntry file) {
         return new ByteArrayInputStream(readBlob(file.getBlocks(0)));
     }
