@@ -1,5 +1,7 @@
 package dev.cordon.coordinator.schedule;
 
+import dev.cordon.protocol.job.JobSpec;
+import org.jspecify.annotations.Nullable;
 import dev.cordon.protocol.task.JobDefinition;
 import dev.cordon.protocol.task.StoreState;
 import dev.cordon.protocol.task.WorkerCommand;
@@ -29,6 +31,7 @@ public final class WorkerSession {
 
     private final Map<Long, Integer> definedGenerations = new HashMap<>();
     private final Set<Long> cancelledTaskIds = new HashSet<>();
+    private @Nullable JobSpec lastDefinedSpec;
 
     public WorkerSession(String workerId, Connection connection) {
         this.workerId = workerId;
@@ -51,10 +54,14 @@ public final class WorkerSession {
     void defineJob(ScheduledJob job) {
         Integer previous = definedGenerations.put(job.id, job.plan.getGeneration());
         if (previous == null || previous != job.plan.getGeneration()) {
+            boolean repeatsInputs = lastDefinedSpec != null
+                    && job.spec.getInputFilesList().equals(lastDefinedSpec.getInputFilesList())
+                    && job.spec.getSplitsList().equals(lastDefinedSpec.getSplitsList());
+            lastDefinedSpec = job.spec;
             connection.send(WorkerCommand.newBuilder()
                     .setDefineJob(JobDefinition.newBuilder()
                             .setJobId(job.id)
-                            .setSpec(job.spec)
+                            .setSpec(repeatsInputs ? job.spec.toBuilder().clearInputFiles().clearSplits().build() : job.spec).setRepeatsInputs(repeatsInputs)
                             .setPlan(job.plan))
                     .build());
         }

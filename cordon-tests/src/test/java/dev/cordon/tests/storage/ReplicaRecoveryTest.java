@@ -7,6 +7,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cordon.storage.BlobRangeReader;
+import java.util.Random;
 import dev.cordon.coordinator.raft.CatalogDirectory;
 import dev.cordon.local.ClusterHealth;
 import dev.cordon.protocol.blob.BlobServiceGrpc;
@@ -107,6 +109,27 @@ class ReplicaRecoveryTest {
         waitUntil(
                 workerId + " is UP",
                 () -> ClusterHealth.probe(cluster.transport).getState(workerId) == NodeState.NODE_STATE_UP);
+    }
+
+    @Test
+    void readsRangesOfRemoteBlobsAlsoWhenTheFirstReplicaIsDown() throws Exception {
+        byte[] content = new byte[3 << 20];
+        Random random = new Random(1);
+        random.nextBytes(content);
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root, 1, 3)) {
+            Block block = cluster.writeFile("/file", content).getBlocks(0);
+            for (int round = 0; round < 2; round++) {
+                BlobRangeReader reader = new BlobRangeReader(cluster.storage.blobs(), block);
+                for (int index = 0, offset = 0; index < 100; index++) {
+                    int length = random.nextInt(Math.min(40_000, content.length - offset + 1));
+                    assertThat(reader.readRange(offset, length)).isEqualTo(ByteBuffer.wrap(content, offset, length));
+                    offset = random.nextBoolean() ? offset + length : random.nextInt(content.length);
+                }
+                if (round == 0) {
+                    cluster.stopNode(block.getReplicas(0));
+                }
+            }
+        }
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.cordon.trusted.task;
 
+import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.task.JobDefinition;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.StoreReference;
@@ -17,6 +18,7 @@ final class JobTable {
     private final TaskServices services;
     private final Map<Long, WorkerJob> jobs = new ConcurrentHashMap<>();
     private final Set<Long> definedInSession = ConcurrentHashMap.newKeySet();
+    private JobSpec lastDefinedSpec = JobSpec.getDefaultInstance();
 
     JobTable(TaskServices services) {
         this.services = services;
@@ -27,7 +29,15 @@ final class JobTable {
         return jobs.get(jobId);
     }
 
-    void defineJob(JobDefinition definition) {
+    void defineJob(JobDefinition received) {
+        JobDefinition definition = !received.getRepeatsInputs()
+                ? received
+                : received.toBuilder()
+                        .setSpec(received.getSpec().toBuilder()
+                                .addAllInputFiles(lastDefinedSpec.getInputFilesList())
+                                .addAllSplits(lastDefinedSpec.getSplitsList()))
+                        .build();
+        lastDefinedSpec = definition.getSpec();
         WorkerJob held = jobs.get(definition.getJobId());
         if (held == null || !isSamePlan(held.getPlan(), definition.getPlan())) {
             releaseJob(definition.getJobId());
