@@ -57,7 +57,9 @@ final class PlainVector extends AbstractVector {
     }
 
     private byte[] readPage(int pageIndex) {
-        byte[] page = new FrameReader(storedPages.slice(storedOffsets[pageIndex], storedOffsets[pageIndex + 1] - storedOffsets[pageIndex])).readFrame(pageSizes[pageIndex]);
+        byte[] page = new FrameReader(storedPages.slice(
+                        storedOffsets[pageIndex], storedOffsets[pageIndex + 1] - storedOffsets[pageIndex]))
+                .readFrame(pageSizes[pageIndex]);
         check(page.length == pageSizes[pageIndex], "a page is short");
         pages[pageIndex] = page;
         return page;

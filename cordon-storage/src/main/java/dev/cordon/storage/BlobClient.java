@@ -1,7 +1,7 @@
 package dev.cordon.storage;
 
-import dev.cordon.protocol.blob.BlobRange;
 import dev.cordon.protocol.blob.BlobChunk;
+import dev.cordon.protocol.blob.BlobRange;
 import dev.cordon.protocol.blob.BlobServiceGrpc;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
@@ -129,7 +129,11 @@ public final class BlobClient {
             try {
                 BlobChunk chunk = BlobServiceGrpc.newBlockingV2Stub(transport.getChannel(workerId))
                         .withDeadlineAfter(SILENCE_TIMEOUT_SECONDS.getFirst(), TimeUnit.SECONDS)
-                        .readBlobRange(BlobRange.newBuilder().setBlock(block).setOffset(offset).setLength(length).build());
+                        .readBlobRange(BlobRange.newBuilder()
+                                .setBlock(block)
+                                .setOffset(offset)
+                                .setLength(length)
+                                .build());
                 return Optional.of(chunk.getData().asReadOnlyByteBuffer());
             } catch (StatusException e) {
                 if (e.getStatus().getCode() != Status.Code.NOT_FOUND) {

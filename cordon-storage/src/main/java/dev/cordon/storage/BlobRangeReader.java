@@ -32,9 +32,11 @@ public final class BlobRangeReader {
             int readAheadBytes =
                     range != null && offset <= rangeEnd ? 2 * range.getValue().limit() : MIN_FETCH_BYTES;
             long fetchBytes = Math.min(
-                    block.getStoredBytes() - offset, Math.max(length, Math.min(readAheadBytes, BlobClient.CHUNK_BYTES)));
-            Optional<ByteBuffer> fetched =
-                    fetchBytes <= BlobClient.CHUNK_BYTES ? blobs.tryFetchRange(block, offset, (int) fetchBytes) : Optional.empty();
+                    block.getStoredBytes() - offset,
+                    Math.max(length, Math.min(readAheadBytes, BlobClient.CHUNK_BYTES)));
+            Optional<ByteBuffer> fetched = fetchBytes <= BlobClient.CHUNK_BYTES
+                    ? blobs.tryFetchRange(block, offset, (int) fetchBytes)
+                    : Optional.empty();
             if (fetched.isEmpty()) {
                 rangesByOffset.clear();
             }

@@ -354,6 +354,7 @@ public final class Scheduler implements UntrustedPool.Listener {
     /** A failed save is not retried: the next one, or the job's end, replaces it. */
     private void save(ScheduledJob job) {
         job.savedLinkBytes = job.getLinkBytes();
-        var unused = catalog.updateJob(job.report.clone().clearWaitingReason().clearInputPaths().build());
+        var unused = catalog.updateJob(
+                job.report.clone().clearWaitingReason().clearInputPaths().build());
     }
 }

@@ -1,7 +1,6 @@
 package dev.cordon.coordinator.schedule;
 
 import dev.cordon.protocol.job.JobSpec;
-import org.jspecify.annotations.Nullable;
 import dev.cordon.protocol.task.JobDefinition;
 import dev.cordon.protocol.task.StoreState;
 import dev.cordon.protocol.task.WorkerCommand;
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One connection of a trusted worker. A new session fences everything that an earlier one was asked to do. */
 public final class WorkerSession {
@@ -61,7 +61,14 @@ public final class WorkerSession {
             connection.send(WorkerCommand.newBuilder()
                     .setDefineJob(JobDefinition.newBuilder()
                             .setJobId(job.id)
-                            .setSpec(repeatsInputs ? job.spec.toBuilder().clearInputFiles().clearSplits().build() : job.spec).setRepeatsInputs(repeatsInputs)
+                            .setSpec(
+                                    repeatsInputs
+                                            ? job.spec.toBuilder()
+                                                    .clearInputFiles()
+                                                    .clearSplits()
+                                                    .build()
+                                            : job.spec)
+                            .setRepeatsInputs(repeatsInputs)
                             .setPlan(job.plan))
                     .build());
         }

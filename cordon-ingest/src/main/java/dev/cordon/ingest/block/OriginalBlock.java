@@ -2,7 +2,6 @@ package dev.cordon.ingest.block;
 
 import static dev.cordon.format.CorruptBlockException.check;
 
-import dev.cordon.format.StoredBytes;
 import dev.cordon.format.BlockLimits;
 import dev.cordon.format.BlockView;
 import dev.cordon.format.ColumnFacts;
@@ -13,6 +12,7 @@ import dev.cordon.format.FrameReader;
 import dev.cordon.format.OriginalView;
 import dev.cordon.format.PatchedVector;
 import dev.cordon.format.SanitizedBlock;
+import dev.cordon.format.StoredBytes;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -148,7 +148,9 @@ public final class OriginalBlock implements OriginalView {
 
     /** The indexes of the columns that {@link #getColumn} has returned. */
     public int[] listDecodedColumns() {
-        return IntStream.range(0, columns.length).filter(index -> columns[index] != null).toArray();
+        return IntStream.range(0, columns.length)
+                .filter(index -> columns[index] != null)
+                .toArray();
     }
 
     @Override

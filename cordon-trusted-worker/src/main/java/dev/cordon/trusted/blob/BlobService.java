@@ -1,9 +1,8 @@
 package dev.cordon.trusted.blob;
 
-import java.util.Optional;
-import dev.cordon.protocol.blob.BlobRange;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cordon.protocol.blob.BlobChunk;
+import dev.cordon.protocol.blob.BlobRange;
 import dev.cordon.protocol.blob.BlobServiceGrpc;
 import dev.cordon.protocol.blob.CollectOrphansRequest;
 import dev.cordon.protocol.blob.CollectOrphansResponse;
@@ -28,6 +27,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,11 +84,15 @@ public final class BlobService extends BlobServiceGrpc.BlobServiceImplBase {
                         && range.getLength() >= 0
                         && range.getLength() <= Math.min(BlobClient.CHUNK_BYTES, blob.limit() - range.getOffset()));
         if (content.isEmpty()) {
-            response.onError(Status.NOT_FOUND.withDescription("no intact replica holds the range").asException());
+            response.onError(Status.NOT_FOUND
+                    .withDescription("no intact replica holds the range")
+                    .asException());
             return;
         }
         ByteBuffer slice = content.get().slice((int) range.getOffset(), range.getLength());
-        response.onNext(BlobChunk.newBuilder().setData(UnsafeByteOperations.unsafeWrap(slice)).build());
+        response.onNext(BlobChunk.newBuilder()
+                .setData(UnsafeByteOperations.unsafeWrap(slice))
+                .build());
         response.onCompleted();
     }
 

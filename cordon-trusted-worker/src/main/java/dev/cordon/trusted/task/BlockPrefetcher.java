@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -53,13 +54,15 @@ final class BlockPrefetcher {
             previous = next.get();
             return previous;
         } catch (ExecutionException | InterruptedException e) {
-            throw TaskException.classify(e instanceof ExecutionException && e.getCause() != null ? e.getCause() : e, FailureKind.FAILURE_KIND_TRANSIENT);
+            throw TaskException.classify(
+                    e instanceof ExecutionException && e.getCause() != null ? e.getCause() : e,
+                    FailureKind.FAILURE_KIND_TRANSIENT);
         }
     }
 
     private OriginalView openBlock(Block block) throws IOException {
         OriginalView view = files.openOriginalLazily(block);
-        for (int columnIndex : expectedColumns.get()) {
+        for (int columnIndex : Objects.requireNonNull(expectedColumns.get())) {
             if (columnIndex < view.getColumnCount()) {
                 view.getColumn(columnIndex);
             }

@@ -1,7 +1,5 @@
 package dev.cordon.trusted.task;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.ArrayList;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.Split;
@@ -19,9 +17,11 @@ import dev.cordon.runtime.map.ColumnarSplitMapper;
 import dev.cordon.storage.FileBlocks;
 import dev.cordon.trusted.plan.TaggedSplits;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;

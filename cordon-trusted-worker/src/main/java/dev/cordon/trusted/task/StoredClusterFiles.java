@@ -1,13 +1,7 @@
 package dev.cordon.trusted.task;
 
-import org.apache.hadoop.util.functional.CallableRaisingIOE;
-import dev.cordon.protocol.task.FailureKind;
-import java.util.Optional;
-import java.nio.ByteBuffer;
-import java.lang.foreign.MemorySegment;
-import dev.cordon.format.StoredBytes;
-import dev.cordon.storage.BlobRangeReader;
 import dev.cordon.format.OriginalView;
+import dev.cordon.format.StoredBytes;
 import dev.cordon.ingest.block.JoinedBlock;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.protocol.files.Block;
@@ -15,16 +9,20 @@ import dev.cordon.protocol.files.BlockKind;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.storage.BlobOutputStream;
+import dev.cordon.storage.BlobRangeReader;
 import dev.cordon.storage.StorageClient;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.util.functional.CallableRaisingIOE;
 
 /** The catalog and the replicated blobs. */
 record StoredClusterFiles(StorageClient storage) implements ClusterFiles {
@@ -46,7 +44,11 @@ record StoredClusterFiles(StorageClient storage) implements ClusterFiles {
     public OriginalView openOriginal(Block block) throws IOException {
         OriginalBlock original = OriginalBlock.open(storage.blobs().readBlob(block));
         return block.getKind() == BlockKind.BLOCK_KIND_JOINED
-                ? new JoinedBlock(original, block.getPartsList(), part -> OriginalBlock.open(readForJobCode(() -> storage.blobs().readBlob(part))))
+                ? new JoinedBlock(
+                        original,
+                        block.getPartsList(),
+                        part -> OriginalBlock.open(
+                                readForJobCode(() -> storage.blobs().readBlob(part))))
                 : original;
     }
 
@@ -57,7 +59,8 @@ record StoredClusterFiles(StorageClient storage) implements ClusterFiles {
         }
         BlobRangeReader ranges = new BlobRangeReader(storage.blobs(), block);
         return OriginalBlock.open(new StoredBytes(
-                (offset, length) -> MemorySegment.ofBuffer(readForJobCode(() -> ranges.readRange(offset, (int) length))),
+                (offset, length) ->
+                        MemorySegment.ofBuffer(readForJobCode(() -> ranges.readRange(offset, (int) length))),
                 0,
                 block.getStoredBytes()));
     }

@@ -67,7 +67,9 @@ final class LocalClusterFiles implements ClusterFiles {
     @Override
     public OriginalView openOriginal(Block block) {
         return (OriginalView) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {OriginalView.class}, (_, _, _) -> readBlob(block));
+                getClass().getClassLoader(),
+                new Class<?>[] {OriginalView.class},
+                (_, _, _) -> List.of(readBlob(block)));
     }
 
     @Override
