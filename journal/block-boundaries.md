@@ -34,3 +34,24 @@ window. CPU time for each row of the block, on a heavily loaded machine:
 | File bytes over original block bytes | 2.7 | 4.3 |
 
 Short fields share pages of 128 KiB, so a sparse read of them saves nothing.
+
+## Blocks that withhold too much
+
+A block above 96 MiB was halved, so its row count showed its withheld size within a factor of two, unless the policy
+listed the long column. No public number predicts that size, so the limit had to stop moving boundaries.
+
+| Option | Verdict |
+|---|---|
+| Refuse the ingest | Independent, but refuses valid files. |
+| Blocks of 2,000 rows for every table | Multiplies a narrow table's tasks by 30, and only moves the limit. |
+| Upload the whole sanitized block, but map its parts inside as tasks of their own | Nothing offloads, and the parts shift the slice indexes of later blocks, which the pool sees. |
+| One blob of any size | Every reader, writer and replica transfer assumes a bounded blob. |
+| **Parts behind one joined block, as one task** | The runtime sees one `OriginalView`. A job whose emissions exhaust the heap already restarts by split. |
+
+The cutter now holds labels only, and a second stream reads each part behind it. That also replaced the copy that joined
+batches. A joined block's speed was not measured.
+
+The same review found that `max_result_bytes` was 16 KiB plus a rate times the block's original length, so two tasks gave
+the ratio of two withheld sizes almost exactly. An earlier review had filed that number under the timing channel. It now
+scales with sanitized bytes. What remains, the choice between that limit and 16 KiB, says whether the job is offloaded,
+as the tasks themselves do.

@@ -40,3 +40,12 @@ that, the halving remains. The tables above now have 21 and 16 blocks.
 The combiner reads no setting, and its class passes the same check. Tasks and control messages are rebuilt from numbers
 and block IDs. A block's ID is the hash of its sanitized bytes. `max_result_bytes` follows measured CPU time, and belongs to
 the timing channel that the threat model names.
+
+## Second review
+
+The joined block replaced `long_values` and the halving (`block-boundaries.md`), and `max_result_bytes` did need a change.
+
+Single characters, small and round numbers, `common_values` and parts of values are in no dictionary, so they are outside
+the scope of P1, and checking them would keep nearly every job inside. Whole distinctive values were missed in constants
+and settings that join words (`rowsOfAdaObi`) or escape them (`PT%20900042`), and are now found. The night still has 5 jobs
+inside for labeled values, all by the static check.

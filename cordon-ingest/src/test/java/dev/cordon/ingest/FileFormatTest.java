@@ -83,6 +83,7 @@ class FileFormatTest {
             {format: csv, columns: {a: secret}} | unknown class 'secret'
             {format: csv, columns: {a: public, a: sensitive}} | Duplicate field
             {format: csv, columns: {a: public, A: sensitive}} | listed twice
+            {format: csv, label_column: } | label_column is empty
             {format: xml} | format must be
             {format: csv, patterns: ['(']} | pattern 1 is invalid
             {format: csv, patterns: ["\\bx"]} | single quotes

@@ -37,8 +37,8 @@ public final class Ingester implements AutoCloseable {
     private static final long HEAP_BYTES_PER_CALL = 160 << 20;
 
     private static final int MAX_SANITIZING_ROUNDS = 8;
-    /** About how many times longer a round of sanitizing takes than the scan, and so how long waiting is worthwhile. */
-    private static final int SANITIZING_COST_RATIO = 4;
+    /** A wait may last this many times the scan: a wasted round costs 4 times, and takes workers from other ingests. */
+    private static final int MAX_WAIT_RATIO = 16;
 
     private final StorageClient storage;
     private final CatalogClient catalog;
@@ -251,7 +251,7 @@ public final class Ingester implements AutoCloseable {
         Stopwatch sanitizingTime = Stopwatch.createStarted();
         for (int roundIndex = 0; roundIndex < MAX_SANITIZING_ROUNDS; roundIndex++) {
             ScanAnnouncement.waitForScans(
-                    catalog, scanTime.multipliedBy(SANITIZING_COST_RATIO).plus(sanitizingTime.elapsed()));
+                    catalog, scanTime.multipliedBy(MAX_WAIT_RATIO).plus(sanitizingTime.elapsed()));
             List<String> paths = catalog.listFilePaths(DictionarySegment.DIRECTORY);
             segments.verifyBases(paths);
             String version = DictionarySegment.computeVersion(paths);

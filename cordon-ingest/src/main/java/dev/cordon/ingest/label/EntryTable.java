@@ -12,16 +12,20 @@ import java.nio.file.StandardOpenOption;
 
 /**
  * A set of nonzero hashes: an open-addressing table in a memory-mapped file, so it need not fit in memory, behind a
- * Bloom filter. The file is unlinked at once, so a restart leaves nothing.
+ * Bloom filter on the heap. The file is unlinked at once, so a restart leaves nothing.
  */
 final class EntryTable {
     private static final int MIN_SLOT_BITS = 16;
-    /** The filter has one word for every 8 slots, so 11 to 21 bits for each entry. */
-    private static final int SLOTS_PER_FILTER_WORD_LOG2 = 3;
+    /** The filter has one word for every 8 slots, so 11 to 21 bits for each entry, up to a 16th of the heap. */
+    private static final int SLOTS_PER_FILTER_WORD = 8;
+
+    private static final long MAX_FILTER_WORDS =
+            Math.min(1 << 30, Long.highestOneBit(Runtime.getRuntime().maxMemory() / 16 / Long.BYTES));
 
     private final Path directory;
     private final MemorySegment slots;
-    private final MemorySegment filter;
+    private final long[] filter;
+    private final int filterShift;
     private final int slotBits;
     private final long slotMask;
     private long size;
@@ -34,13 +38,13 @@ final class EntryTable {
         this.directory = directory;
         this.slotBits = slotBits;
         slotMask = (1L << slotBits) - 1;
+        filter = new long[(int) Math.min(MAX_FILTER_WORDS, (1L << slotBits) / SLOTS_PER_FILTER_WORD)];
+        filterShift = Long.SIZE - Integer.numberOfTrailingZeros(filter.length);
         Path file = Files.createTempFile(Files.createDirectories(directory), "dictionary", ".index");
         try (FileChannel channel = FileChannel.open(
                 file, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE)) {
             long slotBytes = (long) Long.BYTES << slotBits;
             slots = channel.map(FileChannel.MapMode.READ_WRITE, 0, slotBytes, Arena.ofAuto());
-            filter = channel.map(
-                    FileChannel.MapMode.READ_WRITE, slotBytes, slotBytes >> SLOTS_PER_FILTER_WORD_LOG2, Arena.ofAuto());
         }
     }
 
@@ -65,7 +69,7 @@ final class EntryTable {
 
     boolean containsEntry(long entry) {
         long mask = getFilterMask(entry);
-        return (filter.getAtIndex(JAVA_LONG, getFilterIndex(entry)) & mask) == mask
+        return (filter[(int) (entry >>> filterShift)] & mask) == mask
                 && slots.getAtIndex(JAVA_LONG, findSlot(entry)) == entry;
     }
 
@@ -76,8 +80,7 @@ final class EntryTable {
         long slot = findSlot(entry);
         if (slots.getAtIndex(JAVA_LONG, slot) == 0) {
             slots.setAtIndex(JAVA_LONG, slot, entry);
-            long index = getFilterIndex(entry);
-            filter.setAtIndex(JAVA_LONG, index, filter.getAtIndex(JAVA_LONG, index) | getFilterMask(entry));
+            filter[(int) (entry >>> filterShift)] |= getFilterMask(entry);
             size++;
         }
     }
@@ -95,10 +98,6 @@ final class EntryTable {
     /** The high bits, so that a sorted segment is inserted in one sweep over the file. */
     private long getHomeSlot(long entry) {
         return entry >>> (Long.SIZE - slotBits);
-    }
-
-    private long getFilterIndex(long entry) {
-        return getHomeSlot(entry) >>> SLOTS_PER_FILTER_WORD_LOG2;
     }
 
     private static long getFilterMask(long entry) {

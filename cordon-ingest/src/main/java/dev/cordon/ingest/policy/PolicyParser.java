@@ -82,6 +82,9 @@ public final class PolicyParser {
         Format format = parseFormat();
         SequencedMap<String, ColumnClass> columns = parseColumns();
         String labelColumn = Policy.normalizeName(getText("label_column", ""));
+        require(
+                !root.has("label_column") || !labelColumn.isEmpty(),
+                "label_column is empty; name a column or omit the key");
         JsonNode header = root.path("header");
         require(header.isMissingNode() || header.isBoolean(), "header must be true or false");
         boolean delimited = format == Format.CSV || format == Format.TSV;

@@ -169,9 +169,10 @@ final class HeaderReader {
         Set<String> missing = listRequiredColumns();
         missing.removeAll(members);
         if (!missing.isEmpty()) {
-            throw new InvalidInputException("none of the first " + SAMPLE_RECORDS
-                    + " lines is a JSON object with the policy's columns " + missing
-                    + "; list a column under 'optional' if it may be absent");
+            throw new InvalidInputException(
+                    "none of the first " + SAMPLE_RECORDS
+                            + " lines is a JSON object with the policy's columns " + missing
+                            + "; write one object on each line, not an array, and list a column under 'optional' if it may be absent");
         }
         Set<String> names = new LinkedHashSet<>(policy.columns().keySet());
         Stream.of(policy.matchWords(), policy.commonValues()).forEach(names::addAll);
