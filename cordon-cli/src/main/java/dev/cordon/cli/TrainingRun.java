@@ -1,33 +1,35 @@
 package dev.cordon.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cordon.bench.jobs.NightJobs;
-import dev.cordon.coordinator.CoordinatorMain;
-import dev.cordon.protocol.node.Member;
-import dev.cordon.protocol.node.Role;
+import dev.cordon.local.ClusterStatus;
+import dev.cordon.local.LocalCluster;
 import dev.cordon.protocol.transport.NodeProcess;
-import dev.cordon.protocol.transport.Transport;
-import dev.cordon.provision.ClusterDirectory;
-import dev.cordon.trusted.TrustedWorkerMain;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.InstantSource;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
- * Runs nodes and commands in one JVM, on a few generated rows. {@code bin/create-class-archives} records the classes
- * that this loads. The one argument is an empty scratch directory.
+ * Runs commands in this JVM against a local cluster, on a few generated rows, for {@code bin/create-aot-caches}. Each
+ * node leaves the file {@code recording} in its directory. The one argument is an empty scratch directory, in which
+ * the link {@code leader} then points to the leading coordinator's directory.
  */
 final class TrainingRun {
     private static final int JOB_STRIDE = 15;
+    private static final int RECORDING_TIMEOUT_SECONDS = 120;
 
     private TrainingRun() {}
 
     public static void main(String[] arguments) {
         try {
             NodeProcess.fixEnvironment();
-            Path scratch = Path.of(arguments[0]);
-            runCommands(startNodes(scratch.resolve("cluster")), scratch.resolve("data"));
+            recordCluster(Path.of(arguments[0]));
         } catch (IOException | RuntimeException | Error e) {
             e.printStackTrace();
             System.exit(1);
@@ -35,35 +37,68 @@ final class TrainingRun {
         System.exit(0);
     }
 
-    /** Returns the option that names the cluster. */
-    private static String startNodes(Path root) throws IOException {
-        ClusterDirectory directory = ClusterDirectory.provisionLoopback(root, 3, 0, 2, 0);
-        for (Member member : directory.readClusterConfig().members()) {
-            Transport transport = directory.openNodeTransport(member.id());
-            if (member.role() == Role.COORDINATOR) {
-                CoordinatorMain.startCoordinator(transport, InstantSource.system(), () -> System.exit(1));
-            } else {
-                TrustedWorkerMain.startWorker(transport);
-            }
+    private static void recordCluster(Path scratch) throws IOException {
+        Path directory = scratch.resolve("cluster");
+        String cluster = "--cluster=" + directory;
+        runCommand(
+                "cluster",
+                "start",
+                cluster,
+                "--untrusted=1",
+                "--java-option=-XX:AOTMode=record",
+                "--java-option=-XX:AOTConfiguration=recording");
+        try {
+            runJobs(cluster, scratch.resolve("data"));
+            ClusterStatus status = LocalCluster.open(directory).getStatus();
+            String leaderId = requireNonNull(status.leaderId(), "The cluster has no leader");
+            Files.createSymbolicLink(scratch.resolve("leader"), directory.resolve("nodes/" + leaderId));
+            terminateNodes(status, List.of(leaderId, "gateway-1", "trusted-1", "untrusted-1"));
+        } finally {
+            ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly);
         }
-        return "--cluster=" + root;
     }
 
-    private static void runCommands(String cluster, Path data) throws IOException {
-        runCommand("bench", "generate", "--profile=narrow", "--rows=100", data);
+    /** A JVM writes its recording when it exits, which takes longer than {@code cluster stop} waits. */
+    private static void terminateNodes(ClusterStatus status, List<String> nodeIds) {
+        List<ProcessHandle> processes = status.nodes().stream()
+                .filter(node -> nodeIds.contains(node.member().id()))
+                .map(ClusterStatus.Node::processId)
+                .filter(Objects::nonNull)
+                .flatMap(processId -> ProcessHandle.of(processId).stream())
+                .toList();
+        processes.forEach(ProcessHandle::destroy);
+        ProcessHandle.current()
+                .children()
+                .filter(child -> !processes.contains(child))
+                .forEach(ProcessHandle::destroyForcibly);
+        processes.forEach(process -> process.onExit()
+                .orTimeout(RECORDING_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join());
+    }
+
+    private static void runJobs(String cluster, Path data) throws IOException {
+        runCommand("bench", "generate", "--profile=narrow", "--rows=2000", data);
         var runs = NightJobs.listRuns();
         Path manifest = NightJobs.writeManifest(
                 IntStream.iterate(0, index -> index < runs.size(), index -> index + JOB_STRIDE)
                         .mapToObj(runs::get)
                         .toList(),
                 data);
-        runCommand("ingest", cluster, "--policy", data.resolve("policy.yaml"), data.resolve("encounters"), "/input");
-        Path policy = data.resolve("facilities-policy.yaml");
+        Path policy = data.resolve("policy.yaml");
+        runCommand("ingest", cluster, "--wait", "--policy", policy, data.resolve("encounters"), "/input");
+        policy = data.resolve("facilities-policy.yaml");
         runCommand("ingest", cluster, "--policy", policy, data.resolve("facilities"), "/facilities");
-        runCommand(
-                "batch", cluster, "--set=INPUT=/input", "--set=FACILITIES=/facilities", "--set=OUTPUT=/out", manifest);
-        runCommand("job", "list", cluster, "--json");
-        // This comes last, because it replaces the file system that the workers have installed.
+        for (String placement : List.of("untrusted", "trusted")) {
+            runCommand(
+                    "batch",
+                    cluster,
+                    "--placement=" + placement,
+                    "--set=INPUT=/input",
+                    "--set=FACILITIES=/facilities",
+                    "--set=OUTPUT=/out/" + placement,
+                    manifest);
+        }
+        runCommand("batch", "status", cluster);
         runCommand("fs", cluster, "-ls", "/out");
     }
 

@@ -96,7 +96,7 @@ final class NodeLauncher {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(COMMON_OPTIONS);
         command.addAll(javaOptions);
-        program.findClassArchive().ifPresent(archive -> command.add("-XX:SharedArchiveFile=" + archive));
+        program.findAotCache().ifPresent(cache -> command.add("-XX:AOTCache=" + cache));
         command.add("-Djava.io.tmpdir=" + temporaryDirectory);
         command.addAll(options.javaOptions());
         command.addAll(List.of(program.mainClassName(), directory.toString()));

@@ -3,10 +3,12 @@ package dev.cordon.local;
 import com.google.common.base.Splitter;
 import java.io.File;
 import java.io.IOException;
-import java.net.URISyntaxException;
+import java.net.URI;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** A main class, which runs on its own module's dependencies alone. */
@@ -22,25 +24,24 @@ public record Program(String moduleName, String mainClassName) {
                 .collect(Collectors.joining(File.pathSeparator));
     }
 
-    /** Finds the archive that {@code bin/create-class-archives} made from the module's jar. */
-    Optional<Path> findClassArchive() throws IOException {
+    /** Finds the cache that {@code bin/create-aot-caches} made from the module's jar. */
+    Optional<Path> findAotCache() throws IOException {
         Path module = locateModule();
-        Path archive = module.resolveSibling(moduleName + ".jsa");
+        Path cache = module.resolveSibling(moduleName + ".aot");
         boolean isCurrent = Files.isRegularFile(module)
-                && Files.exists(archive)
-                && Files.getLastModifiedTime(archive).compareTo(Files.getLastModifiedTime(module)) >= 0;
-        return isCurrent ? Optional.of(archive) : Optional.empty();
+                && Files.exists(cache)
+                && Files.getLastModifiedTime(cache).compareTo(Files.getLastModifiedTime(module)) >= 0;
+        return isCurrent ? Optional.of(cache) : Optional.empty();
     }
 
+    /** A class from an AOT cache has no valid code source once its jar has moved, so this looks up the class file. */
     private Path locateModule() throws IOException {
-        try {
-            return Path.of(Class.forName(mainClassName, false, Program.class.getClassLoader())
-                    .getProtectionDomain()
-                    .getCodeSource()
-                    .getLocation()
-                    .toURI());
-        } catch (ClassNotFoundException | URISyntaxException e) {
-            throw new IOException("Cannot locate " + mainClassName, e);
+        String resourceName = mainClassName.replace('.', '/') + ".class";
+        URL resource = Program.class.getResource("/" + resourceName);
+        if (resource == null) {
+            throw new IOException("Cannot locate " + mainClassName);
         }
+        String location = resource.toString().replaceFirst("^jar:", "");
+        return Path.of(URI.create(location.replaceFirst("!?/" + Pattern.quote(resourceName) + "$", "")));
     }
 }
