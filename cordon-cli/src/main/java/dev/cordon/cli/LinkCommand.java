@@ -1,6 +1,5 @@
 package dev.cordon.cli;
 
-import dev.cordon.protocol.pool.ChangePoolModeRequest;
 import dev.cordon.protocol.pool.LinkBytes;
 import dev.cordon.protocol.pool.PoolStatus;
 import java.io.IOException;
@@ -9,28 +8,22 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 @Command(name = "link", description = "Controls the gateways' link to the untrusted pool.")
-final class LinkCommand {
+final class LinkCommand extends PoolModeCommand {
     private static final String ROW_FORMAT = "%-16s %-8s %20s %20s%n";
-
-    @Mixin
-    ClusterOption cluster = new ClusterOption();
 
     @Command(name = "close", description = "Stops all traffic at the gateways. Jobs run in the trusted pool.")
     void closeLink(@Mixin ClusterOption option) throws IOException {
-        System.out.println(
-                PoolClient.changeMode(option, ChangePoolModeRequest.newBuilder().setLinkClosed(true)));
+        changeMode(option, change -> change.setLinkClosed(true));
     }
 
     @Command(name = "open", description = "Lets traffic cross again.")
     void openLink(@Mixin ClusterOption option) throws IOException {
-        System.out.println(
-                PoolClient.changeMode(option, ChangePoolModeRequest.newBuilder().setLinkClosed(false)));
+        changeMode(option, change -> change.setLinkClosed(false));
     }
 
     @Command(name = "status", description = "Prints the bytes that each gateway has carried, by purpose.")
     void printStatus(@Mixin ClusterOption option) throws IOException {
-        PoolStatus status = PoolClient.getStatus(option);
-        System.out.println(PoolClient.describeMode(status));
+        PoolStatus status = printMode(option);
         System.out.printf(ROW_FORMAT, "GATEWAY", "PURPOSE", "BYTES TO UNTRUSTED", "BYTES TO TRUSTED");
         new TreeMap<>(status.getUsageByGatewayMap()).forEach((gatewayId, usage) -> {
             printUsage(gatewayId, "jobs", usage.getJobs());

@@ -1,6 +1,5 @@
 package dev.cordon.cli;
 
-import dev.cordon.protocol.pool.ChangePoolModeRequest;
 import dev.cordon.protocol.pool.PoolStatus;
 import dev.cordon.protocol.pool.UntrustedWorkerStatus;
 import java.io.IOException;
@@ -8,28 +7,22 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 @Command(name = "pool", description = "Controls the untrusted pool.")
-final class PoolCommand {
+final class PoolCommand extends PoolModeCommand {
     private static final String ROW_FORMAT = "%-20s %5s  %-8s %s%n";
-
-    @Mixin
-    ClusterOption cluster = new ClusterOption();
 
     @Command(name = "suspend", description = "Stops using the untrusted pool, so that its machines can be shut down.")
     void suspendPool(@Mixin ClusterOption option) throws IOException {
-        System.out.println(
-                PoolClient.changeMode(option, ChangePoolModeRequest.newBuilder().setSuspended(true)));
+        changeMode(option, change -> change.setSuspended(true));
     }
 
     @Command(name = "resume", description = "Readmits the untrusted workers with the blocks on their disks.")
     void resumePool(@Mixin ClusterOption option) throws IOException {
-        System.out.println(
-                PoolClient.changeMode(option, ChangePoolModeRequest.newBuilder().setSuspended(false)));
+        changeMode(option, change -> change.setSuspended(false));
     }
 
     @Command(name = "status", description = "Prints each untrusted worker's group, state and gateway.")
     void printStatus(@Mixin ClusterOption option) throws IOException {
-        PoolStatus status = PoolClient.getStatus(option);
-        System.out.println(PoolClient.describeMode(status));
+        PoolStatus status = printMode(option);
         System.out.println("Blocks pending upload: " + status.getBlocksPendingUpload() + describeBacklog(status));
         System.out.printf(ROW_FORMAT, "WORKER", "GROUP", "STATE", "GATEWAY");
         for (UntrustedWorkerStatus worker : status.getWorkersList()) {

@@ -5,45 +5,25 @@ import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.fs.FSDataOutputStream;
-import org.apache.hadoop.fs.FilterFileSystem;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.fs.permission.FsPermission;
-import org.apache.hadoop.util.Progressable;
 
 /**
  * Makes {@code -put -f} and {@code -cp -f} atomic. Hadoop's shell writes a temporary file, deletes the target and
  * renames; this skips the deletion, and lets the rename replace the target.
  */
-final class ShellFileSystem extends FilterFileSystem {
+final class ShellFileSystem extends CordonFileSystem {
     private static final String TEMPORARY_SUFFIX = "._COPYING_";
 
     private final Set<Path> temporaryFiles = ConcurrentHashMap.newKeySet();
     private final Set<Path> replacedFiles = ConcurrentHashMap.newKeySet();
 
-    ShellFileSystem() {
-        super(new CordonFileSystem());
-    }
-
     @Override
-    public String getScheme() {
-        return fs.getScheme();
-    }
-
-    @Override
-    public FSDataOutputStream create(
-            Path path,
-            FsPermission permission,
-            boolean overwrite,
-            int bufferSize,
-            short replication,
-            long blockSize,
-            Progressable progress)
-            throws IOException {
+    protected FSDataOutputStream createOutput(Path path, boolean overwrite) throws IOException {
         if (path.getName().endsWith(TEMPORARY_SUFFIX)) {
             temporaryFiles.add(makeQualified(path));
         }
-        return super.create(path, permission, overwrite, bufferSize, replication, blockSize, progress);
+        return super.createOutput(path, overwrite);
     }
 
     @Override
@@ -57,6 +37,7 @@ final class ShellFileSystem extends FilterFileSystem {
     }
 
     @Override
+    @SuppressWarnings("deprecation")
     public boolean rename(Path source, Path target) throws IOException {
         temporaryFiles.remove(makeQualified(source));
         if (!replacedFiles.remove(makeQualified(target))) {

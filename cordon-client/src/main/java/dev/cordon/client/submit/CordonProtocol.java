@@ -78,7 +78,7 @@ final class CordonProtocol extends TasklessProtocol {
 
     @Override
     public String getFilesystemName() {
-        return DriverFileSystem.ROOT.toString();
+        return DriverFileSystem.ROOT_URI.toString();
     }
 
     @Override
@@ -88,7 +88,7 @@ final class CordonProtocol extends TasklessProtocol {
 
     @Override
     public String getStagingAreaDir() {
-        return DriverFileSystem.ROOT.getScheme() + ":" + StagingArea.ROOT;
+        return DriverFileSystem.ROOT_URI.getScheme() + ":" + StagingArea.ROOT;
     }
 
     /** A subclass, because Hadoop's setters are protected. */

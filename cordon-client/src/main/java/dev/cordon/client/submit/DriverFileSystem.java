@@ -1,7 +1,7 @@
 package dev.cordon.client.submit;
 
 import dev.cordon.protocol.transport.ClusterUnavailableException;
-import dev.cordon.storage.hadoop.CordonFileSystem;
+import dev.cordon.storage.hadoop.ClusterFileSystem;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,17 +13,13 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
-import org.apache.hadoop.util.Progressable;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's file system as one driver sees it. It keeps the staging area in memory, tells the session which file
  * versions the driver saw and when it read data, and drops all writes during an explanation.
  */
-public final class DriverFileSystem extends FileSystem {
-    static final URI ROOT = CordonFileSystem.ROOT_URI;
-
+public final class DriverFileSystem extends ClusterFileSystem {
     @SuppressWarnings("NullAway.Init")
     private DriverSession session;
 
@@ -32,26 +28,6 @@ public final class DriverFileSystem extends FileSystem {
         super.initialize(uri, configuration);
         setConf(configuration);
         session = DriverSession.find(configuration);
-    }
-
-    @Override
-    public String getScheme() {
-        return ROOT.getScheme();
-    }
-
-    @Override
-    public URI getUri() {
-        return ROOT;
-    }
-
-    @Override
-    public @Nullable String getCanonicalServiceName() {
-        return null;
-    }
-
-    @Override
-    public Path getHomeDirectory() {
-        return getCluster().getHomeDirectory();
     }
 
     @Override
@@ -75,15 +51,7 @@ public final class DriverFileSystem extends FileSystem {
     }
 
     @Override
-    public FSDataOutputStream create(
-            Path path,
-            FsPermission permission,
-            boolean overwrite,
-            int bufferSize,
-            short replication,
-            long blockSize,
-            Progressable progress)
-            throws IOException {
+    protected FSDataOutputStream createOutput(Path path, boolean overwrite) throws IOException {
         if (isStaged(path)) {
             return new FSDataOutputStream(session.getStaging().createFile(getAbsolutePath(path)), null);
         }
@@ -91,8 +59,7 @@ public final class DriverFileSystem extends FileSystem {
             return new FSDataOutputStream(OutputStream.nullOutputStream(), null);
         }
         recordWrite(path);
-        return call(() -> getCluster()
-                .create(makeQualified(path), permission, overwrite, bufferSize, replication, blockSize, progress));
+        return call(() -> getCluster().create(makeQualified(path), overwrite));
     }
 
     @Override
@@ -104,11 +71,6 @@ public final class DriverFileSystem extends FileSystem {
         } else {
             super.copyFromLocalFile(deleteSource && !isExplaining(), overwrite, source, target);
         }
-    }
-
-    @Override
-    public FSDataOutputStream append(Path path, int bufferSize, Progressable progress) throws IOException {
-        throw new IOException("Cannot append to " + path + ": files are immutable");
     }
 
     @Override

@@ -31,7 +31,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     /** A poll waits on the coordinator, and returns as soon as its job ends, so Hadoop need not sleep between polls. */
     static final Map<String, String> SITE_SETTINGS = Map.of(
             "mapreduce.framework.name", FRAMEWORK_NAME,
-            "fs.defaultFS", DriverFileSystem.ROOT.toString(),
+            "fs.defaultFS", DriverFileSystem.ROOT_URI.toString(),
             "fs.cordon.impl", DriverFileSystem.class.getName(),
             // Hadoop's cache is shared by the whole JVM, and a DriverFileSystem belongs to one driver.
             "fs.cordon.impl.disable.cache", "true",

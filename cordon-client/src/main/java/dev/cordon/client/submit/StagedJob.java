@@ -86,7 +86,7 @@ final class StagedJob {
     /** Returns the absolute form of an input or output path, which must be in the cluster. */
     static String getClusterPath(DriverSession session, Path path) throws IOException {
         URI uri = new Path(session.getWorkingDirectory(), path).toUri();
-        if (!DriverFileSystem.ROOT.getScheme().equals(uri.getScheme())) {
+        if (!DriverFileSystem.ROOT_URI.getScheme().equals(uri.getScheme())) {
             throw new IOException(path + " is not in the cluster; copy input there with 'ingest' or 'fs -put'");
         }
         return session.getFiles().resolveCatalogPath(new Path(uri));

@@ -21,13 +21,11 @@ import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
-import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.fs.permission.FsPermission;
-import org.apache.hadoop.util.Progressable;
 import org.apache.hadoop.util.functional.RemoteIterators;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Hadoop creates file systems by reflection, so a process calls {@link #install} first.
  */
-public final class CordonFileSystem extends FileSystem {
-    public static final URI ROOT_URI = URI.create("cordon:///");
+public class CordonFileSystem extends ClusterFileSystem {
     /** Gives Hadoop's default split size. It is unrelated to the size of stored blocks. */
     public static final long BLOCK_SIZE = 128L << 20;
 
@@ -49,7 +46,6 @@ public final class CordonFileSystem extends FileSystem {
 
     private static volatile @Nullable Installation installation;
 
-    private Path workingDirectory = new Path(ROOT_URI);
     private long jobId;
     private @Nullable Installation ownInstallation;
 
@@ -101,21 +97,6 @@ public final class CordonFileSystem extends FileSystem {
         setConf(configuration);
         // A cached instance is shared between jobs, so it never takes a job's view.
         jobId = configuration.getBoolean(DISABLE_CACHE_SETTING, false) ? configuration.getLong(JOB_ID_SETTING, 0) : 0;
-    }
-
-    @Override
-    public String getScheme() {
-        return "cordon";
-    }
-
-    @Override
-    public URI getUri() {
-        return ROOT_URI;
-    }
-
-    @Override
-    public @Nullable String getCanonicalServiceName() {
-        return null;
     }
 
     /** The absolute, normalized form of {@code path}, as the catalog names it. */
@@ -190,15 +171,7 @@ public final class CordonFileSystem extends FileSystem {
     }
 
     @Override
-    public FSDataOutputStream create(
-            Path path,
-            FsPermission permission,
-            boolean overwrite,
-            int bufferSize,
-            short replication,
-            long blockSize,
-            Progressable progress)
-            throws IOException {
+    protected FSDataOutputStream createOutput(Path path, boolean overwrite) throws IOException {
         StorageClient storage = getInstallation().storage;
         String catalogPath = resolveCatalogPath(path);
         Optional<PathStatus> existing = storage.catalog().findStatus(catalogPath);
@@ -228,11 +201,6 @@ public final class CordonFileSystem extends FileSystem {
                     }
                 },
                 statistics);
-    }
-
-    @Override
-    public FSDataOutputStream append(Path path, int bufferSize, Progressable progress) throws IOException {
-        throw new IOException("Cannot append to " + path + ": files are immutable");
     }
 
     /** As on HDFS: a source moves into an existing target directory, and a conflict returns false. */
@@ -279,21 +247,6 @@ public final class CordonFileSystem extends FileSystem {
     public boolean mkdirs(Path path, FsPermission permission) throws IOException {
         getCatalog().makeDirectory(resolveCatalogPath(path));
         return true;
-    }
-
-    @Override
-    public void setWorkingDirectory(Path directory) {
-        workingDirectory = makeQualified(directory);
-    }
-
-    @Override
-    public Path getWorkingDirectory() {
-        return workingDirectory;
-    }
-
-    @Override
-    public Path getHomeDirectory() {
-        return new Path(ROOT_URI);
     }
 
     @Override

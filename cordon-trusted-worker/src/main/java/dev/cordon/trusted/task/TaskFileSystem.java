@@ -1,6 +1,7 @@
 package dev.cordon.trusted.task;
 
 import dev.cordon.api.RowLayout;
+import dev.cordon.storage.hadoop.ClusterFileSystem;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import java.io.BufferedOutputStream;
 import java.io.FileNotFoundException;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * replaced by the attempt's own. Every operation passes through a {@link FaultBarrier}.
  */
 @SuppressWarnings("NullAway.Init")
-public final class TaskFileSystem extends FileSystem {
+public final class TaskFileSystem extends ClusterFileSystem {
     static final Map<String, String> SETTINGS = Map.of(
             FS_DEFAULT_NAME_KEY,
             ClusterFiles.ROOT.toString(),
@@ -49,7 +50,6 @@ public final class TaskFileSystem extends FileSystem {
 
     private FileSystem cluster;
     private FaultBarrier barrier;
-    private Path workingDirectory;
     private @Nullable AttemptOutput output;
 
     @Override
@@ -62,32 +62,12 @@ public final class TaskFileSystem extends FileSystem {
         cluster = attempt.getResources().getClusterFileSystem();
         barrier = new FaultBarrier(attempt);
         output = attempt.getOutput();
-        workingDirectory = attempt.getResources().getWorkingDirectory();
-    }
-
-    @Override
-    public String getScheme() {
-        return cluster.getScheme();
-    }
-
-    @Override
-    public URI getUri() {
-        return cluster.getUri();
+        setWorkingDirectory(attempt.getResources().getWorkingDirectory());
     }
 
     @Override
     public Path getHomeDirectory() {
-        return workingDirectory;
-    }
-
-    @Override
-    public Path getWorkingDirectory() {
-        return workingDirectory;
-    }
-
-    @Override
-    public void setWorkingDirectory(Path directory) {
-        workingDirectory = makeQualified(directory);
+        return getWorkingDirectory();
     }
 
     @Override
@@ -114,21 +94,10 @@ public final class TaskFileSystem extends FileSystem {
     }
 
     @Override
-    public FSDataOutputStream create(
-            Path path,
-            FsPermission permission,
-            boolean overwrite,
-            int bufferSize,
-            short replication,
-            long blockSize,
-            Progressable progress)
-            throws IOException {
+    protected FSDataOutputStream createOutput(Path path, boolean overwrite) throws IOException {
         java.nio.file.Path local = findLocalPath(path);
         if (local == null) {
-            return bufferOutput(
-                    barrier.call(() -> cluster.create(
-                            makeQualified(path), permission, overwrite, bufferSize, replication, blockSize, progress)),
-                    0);
+            return bufferOutput(barrier.call(() -> cluster.create(makeQualified(path), overwrite)), 0);
         }
         if (Files.isDirectory(local) || (!overwrite && Files.exists(local))) {
             throw new FileAlreadyExistsException(path + " already exists");

@@ -1,0 +1,43 @@
+package dev.cordon.cli;
+
+import dev.cordon.protocol.pool.ChangePoolModeRequest;
+import dev.cordon.protocol.pool.GetPoolStatusRequest;
+import dev.cordon.protocol.pool.PoolServiceGrpc;
+import dev.cordon.protocol.pool.PoolStatus;
+import dev.cordon.protocol.transport.Transport;
+import java.io.IOException;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import picocli.CommandLine.Mixin;
+
+/** The base of the {@code link} and {@code pool} commands, whose every subcommand first prints the pool's mode. */
+abstract class PoolModeCommand {
+    @Mixin
+    ClusterOption cluster = new ClusterOption();
+
+    static PoolStatus printMode(ClusterOption option) throws IOException {
+        return callAndPrintMode(option, stub -> stub.getPoolStatus(GetPoolStatusRequest.getDefaultInstance()));
+    }
+
+    static void changeMode(ClusterOption option, UnaryOperator<ChangePoolModeRequest.Builder> change)
+            throws IOException {
+        callAndPrintMode(
+                option,
+                stub -> stub.changePoolMode(
+                        change.apply(ChangePoolModeRequest.newBuilder()).build()));
+    }
+
+    private static PoolStatus callAndPrintMode(
+            ClusterOption option, Function<PoolServiceGrpc.PoolServiceBlockingStub, PoolStatus> request)
+            throws IOException {
+        try (Transport transport = option.openTransport()) {
+            PoolStatus status =
+                    transport.getCoordinator().call(channel -> request.apply(PoolServiceGrpc.newBlockingStub(channel)));
+            System.out.printf(
+                    "The link is %s, and the untrusted pool is %s.%n",
+                    status.getMode().getLinkClosed() ? "closed" : "open",
+                    status.getMode().getSuspended() ? "suspended" : "not suspended");
+            return status;
+        }
+    }
+}
