@@ -4,6 +4,7 @@ import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Handle;
+import org.objectweb.asm.Label;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -11,6 +12,8 @@ import org.objectweb.asm.Type;
 /** Redirects calls and method references that would end the JVM to {@link DriverExit}. */
 final class ExitRewriter extends MethodVisitor {
     private static final String TARGET = Type.getInternalName(DriverExit.class);
+
+    private boolean hasHandlers;
 
     private ExitRewriter(MethodVisitor next) {
         super(Opcodes.ASM9, next);
@@ -30,9 +33,16 @@ final class ExitRewriter extends MethodVisitor {
     }
 
     @Override
+    public void visitTryCatchBlock(Label start, Label end, Label handler, String type) {
+        hasHandlers = true;
+        super.visitTryCatchBlock(start, end, handler, type);
+    }
+
+    @Override
     public void visitMethodInsn(int opcode, String owner, String name, String descriptor, boolean isInterface) {
         if (isExit(owner, name)) {
-            super.visitMethodInsn(Opcodes.INVOKESTATIC, TARGET, "exit", getTargetDescriptor(owner), false);
+            String targetName = hasHandlers || opcode != Opcodes.INVOKESTATIC ? "exit" : "exitOrUnwind";
+            super.visitMethodInsn(Opcodes.INVOKESTATIC, TARGET, targetName, getTargetDescriptor(owner), false);
         } else if (owner.equals("org/apache/hadoop/util/ExitUtil") && descriptor.startsWith("(I")) {
             // Its terminate and halt take a status, and optionally a message or a cause.
             if (Type.getArgumentCount(descriptor) == 2) {

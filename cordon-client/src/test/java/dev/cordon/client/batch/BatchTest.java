@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
@@ -23,11 +24,14 @@ class BatchTest {
     @BeforeEach
     void writeJar(@TempDir Path directory) throws IOException {
         jar = directory.resolve("jobs.jar");
-        String entryName = ExitingDriver.class.getName().replace('.', '/') + ".class";
-        try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar));
-                InputStream bytecode = getClass().getClassLoader().getResourceAsStream(entryName)) {
-            output.putNextEntry(new JarEntry(entryName));
-            bytecode.transferTo(output);
+        try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar))) {
+            for (Class<?> driver : List.of(ExitingDriver.class, PlainDriver.class)) {
+                String entryName = driver.getName().replace('.', '/') + ".class";
+                try (InputStream bytecode = getClass().getClassLoader().getResourceAsStream(entryName)) {
+                    output.putNextEntry(new JarEntry(entryName));
+                    bytecode.transferTo(output);
+                }
+            }
         }
     }
 
@@ -62,6 +66,17 @@ class BatchTest {
         assertThat(results.get("return").failure()).isEqualTo("Not run, because throw failed");
     }
 
+    @Test
+    void exitFromMainEndsTheDriversThread() throws Exception {
+        var entry = new Manifest.Entry("plain", jar, PlainDriver.class.getName(), List.of(), List.of(), 0);
+        assertThat(run(entry).get("plain").failure()).endsWith("exited with status 7");
+        for (Thread thread : Thread.getAllStackTraces().keySet()) {
+            if (thread.getName().equals("plain")) {
+                assertThat(thread.join(Duration.ofMinutes(1))).isTrue();
+            }
+        }
+    }
+
     private Manifest.Entry createEntry(String behavior, int priority, String... after) {
         return new Manifest.Entry(
                 behavior, jar, ExitingDriver.class.getName(), List.of(behavior), List.of(after), priority);
@@ -70,6 +85,12 @@ class BatchTest {
     private static Map<String, DriverResult> run(Manifest.Entry... entries) throws Exception {
         try (Batch batch = new Batch(new Manifest(List.of(entries)))) {
             return batch.run(DriverRunner.REFERENCE, 1, (name, result) -> {});
+        }
+    }
+
+    public static final class PlainDriver {
+        public static void main(String[] arguments) {
+            System.exit(7);
         }
     }
 
