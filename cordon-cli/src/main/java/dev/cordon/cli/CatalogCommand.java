@@ -1,9 +1,13 @@
 package dev.cordon.cli;
 
 import dev.cordon.coordinator.raft.CatalogDirectory;
+import dev.cordon.protocol.catalog.CatalogServiceGrpc;
+import dev.cordon.protocol.catalog.CountReplicasRequest;
+import dev.cordon.protocol.catalog.ReplicaCounts;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.transport.Failures;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.DurableFiles;
@@ -31,6 +35,20 @@ final class CatalogCommand {
             var content =
                     new CatalogClient(transport.getCoordinator()).createBackup().asReadOnlyByteBufferList();
             DurableFiles.writeFile(target, Files.createTempFile(target.getParent(), "backup", ".tmp"), content);
+        }
+    }
+
+    @Command(name = "check", description = "Counts the blocks that lack a trusted replica, and fails if there are any.")
+    int checkReplicas(@Mixin ClusterOption option) throws IOException {
+        try (Transport transport = option.openTransport()) {
+            ReplicaCounts counts = transport
+                    .getCoordinator()
+                    .call(channel -> CatalogServiceGrpc.newBlockingStub(channel)
+                            .countReplicas(CountReplicasRequest.getDefaultInstance()));
+            System.out.printf(
+                    "%,d blocks: %,d under-replicated, %,d unavailable%n",
+                    counts.getBlockCount(), counts.getUnderReplicatedCount(), counts.getUnavailableCount());
+            return counts.getUnderReplicatedCount() == 0 ? 0 : Failures.EXIT_FAILURE;
         }
     }
 

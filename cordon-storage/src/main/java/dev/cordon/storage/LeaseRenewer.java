@@ -55,22 +55,28 @@ final class LeaseRenewer {
 
     private void renewLeases() {
         String clientId = UUID.randomUUID().toString();
+        boolean isRegistered = false;
         while (true) {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(RENEWAL_PERIOD_MILLIS));
             OptionalLong ageMillis = findOldestAgeMillis();
+            RenewLeaseRequest.Builder request = RenewLeaseRequest.newBuilder().setClientId(clientId);
             if (ageMillis.isEmpty()) {
+                if (isRegistered) {
+                    sendRequest(request.setReleased(true).build());
+                }
                 return;
             }
-            RenewLeaseRequest request = RenewLeaseRequest.newBuilder()
-                    .setClientId(clientId)
-                    .setAgeMillis(ageMillis.getAsLong())
-                    .build();
-            try {
-                coordinator.call(
-                        channel -> CatalogServiceGrpc.newBlockingStub(channel).renewLease(request));
-            } catch (IOException | StatusRuntimeException e) {
-                LOGGER.warn("Cannot renew leases; retrying in {} ms: {}", RENEWAL_PERIOD_MILLIS, e.getMessage());
-            }
+            sendRequest(request.setAgeMillis(ageMillis.getAsLong()).build());
+            isRegistered = true;
+        }
+    }
+
+    private void sendRequest(RenewLeaseRequest request) {
+        try {
+            coordinator.call(
+                    channel -> CatalogServiceGrpc.newBlockingStub(channel).renewLease(request));
+        } catch (IOException | StatusRuntimeException e) {
+            LOGGER.warn("Cannot renew or release leases: {}", e.getMessage());
         }
     }
 }

@@ -17,6 +17,7 @@ import dev.cordon.protocol.catalog.CatalogServiceGrpc;
 import dev.cordon.protocol.catalog.Change;
 import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.ClusterSetting;
+import dev.cordon.protocol.catalog.CountReplicasRequest;
 import dev.cordon.protocol.catalog.GetBlockRequest;
 import dev.cordon.protocol.catalog.GetJobInputsRequest;
 import dev.cordon.protocol.catalog.GetPurgeStateRequest;
@@ -29,6 +30,7 @@ import dev.cordon.protocol.catalog.PathStatuses;
 import dev.cordon.protocol.catalog.PurgeState;
 import dev.cordon.protocol.catalog.RenewLeaseRequest;
 import dev.cordon.protocol.catalog.RenewLeaseResponse;
+import dev.cordon.protocol.catalog.ReplicaCounts;
 import dev.cordon.protocol.catalog.WorkerStatuses;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.node.Role;
@@ -162,7 +164,11 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
     @Override
     public void renewLease(RenewLeaseRequest request, StreamObserver<RenewLeaseResponse> response) {
         sendResponse(response, () -> {
-            manager.getLeaderState().renewLease(request.getClientId(), request.getAgeMillis());
+            if (request.getReleased()) {
+                manager.getLeaderState().releaseLease(request.getClientId());
+            } else {
+                manager.getLeaderState().renewLease(request.getClientId(), request.getAgeMillis());
+            }
             return RenewLeaseResponse.getDefaultInstance();
         });
     }
@@ -175,6 +181,14 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
                         .addAllWorkers(
                                 manager.getLeaderState().getWorkers().statuses().values())
                         .build());
+    }
+
+    @Override
+    public void countReplicas(CountReplicasRequest request, StreamObserver<ReplicaCounts> response) {
+        sendResponse(response, () -> {
+            catalog.read(Catalog::getCatalogId).join();
+            return manager.getLeaderState().getWorkers().countReplicas(catalog.streamBlocks());
+        });
     }
 
     @Override

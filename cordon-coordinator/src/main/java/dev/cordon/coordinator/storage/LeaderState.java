@@ -69,6 +69,10 @@ final class LeaderState {
         leases.put(clientId, new LeaseRenewal(clock.millis() - Math.max(0, ageMillis), clock.millis()));
     }
 
+    synchronized void releaseLease(String clientId) {
+        leases.remove(clientId);
+    }
+
     /** Empty until this leader has led long enough to have heard of every lease. */
     synchronized OptionalLong computeHorizonMillis() {
         long nowMillis = clock.millis();

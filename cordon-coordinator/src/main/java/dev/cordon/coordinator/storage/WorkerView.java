@@ -3,12 +3,14 @@ package dev.cordon.coordinator.storage;
 import static dev.cordon.storage.Replication.TARGET_REPLICA_COUNT;
 
 import dev.cordon.protocol.catalog.NodeState;
+import dev.cordon.protocol.catalog.ReplicaCounts;
 import dev.cordon.protocol.catalog.WorkerStatus;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.storage.Replication;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The trusted workers at one moment, and which of them should hold a block. */
 record WorkerView(Map<String, WorkerStatus> statuses, Set<String> lostWorkerIds) {
@@ -21,6 +23,21 @@ record WorkerView(Map<String, WorkerStatus> statuses, Set<String> lostWorkerIds)
 
     private static boolean isLive(WorkerStatus status) {
         return status.getState() != NodeState.NODE_STATE_DOWN;
+    }
+
+    ReplicaCounts countReplicas(Stream<Block> blocks) {
+        Set<String> liveWorkerIds = Set.copyOf(listLiveWorkerIds());
+        int expectedCount = Math.clamp(statuses.size(), 1, TARGET_REPLICA_COUNT);
+        ReplicaCounts.Builder counts = ReplicaCounts.newBuilder();
+        blocks.forEach(block -> {
+            long replicaCount = block.getReplicasList().stream()
+                    .filter(liveWorkerIds::contains)
+                    .count();
+            counts.setBlockCount(counts.getBlockCount() + 1)
+                    .setUnderReplicatedCount(counts.getUnderReplicatedCount() + (replicaCount < expectedCount ? 1 : 0))
+                    .setUnavailableCount(counts.getUnavailableCount() + (replicaCount == 0 ? 1 : 0));
+        });
+        return counts.build();
     }
 
     /** Whether the worker has a listed replica, or is chosen to make up for a missing one. */

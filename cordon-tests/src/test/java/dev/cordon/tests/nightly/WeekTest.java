@@ -8,6 +8,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.cordon.local.LocalCluster;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.Transport;
+import dev.cordon.storage.Lease;
 import dev.cordon.storage.StorageClient;
 import dev.cordon.tests.TestCluster;
 import dev.cordon.tests.TestCluster.RunningCommand;
@@ -22,12 +23,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Operates a cluster night after night. By default two nights hold the week's main events. {@code -Dcordon.nights=7}
- * runs the whole week, and a larger number repeats it; both print the nodes' sizes after each night.
+ * runs the whole week, and a larger number repeats it; both print the nodes' sizes after each night. From 14
+ * nights on, the test then waits for old versions to expire, and compares the sizes with those of the first week.
  */
 class WeekTest {
     private enum Event {
@@ -37,6 +40,15 @@ class WeekTest {
         KILLED_CLIENT,
         PURGE
     }
+
+    /** Bytes on disk, and live bytes of heap. */
+    private record Sizes(
+            long trustedDisk,
+            long untrustedDisk,
+            long raftDisk,
+            long leaderHeap,
+            long trustedHeap,
+            long untrustedHeap) {}
 
     private static final List<Set<Event>> WEEK = List.of(
             Set.of(),
@@ -77,6 +89,7 @@ class WeekTest {
         TestJars.writeJar(directory.resolve("jobs.jar"), VisitReport.class);
         Files.writeString(directory.resolve("policy.yaml"), Visits.POLICY);
         long startNanos = System.nanoTime();
+        List<Sizes> sizesByNight = new ArrayList<>();
         try (TestCluster started = TestCluster.start(directory, 2, 2)) {
             cordon = started;
             disks = new NodeDisks(cordon.getCluster());
@@ -87,11 +100,21 @@ class WeekTest {
                         .contains("trusted-1")
                         .noneMatch(id -> id.startsWith("untrusted"));
                 if (IS_LONG) {
-                    printSizes(night, Duration.ofNanos(System.nanoTime() - startNanos));
+                    Sizes sizes = measureSizes();
+                    sizesByNight.add(sizes);
+                    System.out.printf(
+                            "night %d, %d s: %s%n",
+                            night,
+                            Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
+                            sizes);
                 }
+            }
+            if (NIGHT_COUNT >= 2 * WEEK.size()) {
+                checkSizesLevelOff(sizesByNight.get(WEEK.size() - 1));
             }
             pollThroughReplacements("fs", "-put", "-f", "version.csv", "/raw.csv");
             if (IS_LONG) {
+                cordon.getCluster().start();
                 pollThroughReplacements("ingest", "--replace", "--policy=policy.yaml", "version.csv", "/ingested");
             }
         }
@@ -280,18 +303,37 @@ class WeekTest {
         }
     }
 
-    private void printSizes(int night, Duration elapsed) throws IOException {
+    private Sizes measureSizes() throws IOException {
+        return new Sizes(
+                disks.measureDisk(Role.TRUSTED_WORKER, ""),
+                disks.measureDisk(Role.UNTRUSTED_WORKER, ""),
+                disks.measureDisk(Role.COORDINATOR, "catalog"),
+                disks.measureHeap(cordon.getCluster().getStatus().leaderId()),
+                disks.measureHeap("trusted-1"),
+                disks.measureHeap("untrusted-1"));
+    }
+
+    /** Real nights are a day apart, so each starts after the grace period of the last one's old versions. */
+    private void checkSizesLevelOff(Sizes firstWeek) throws Exception {
+        long startNanos = System.nanoTime();
+        long timeoutNanos = Duration.ofMillis(2 * Lease.GRACE_MILLIS).toNanos();
+        while (disks.measureDisk(Role.TRUSTED_WORKER, "") > firstWeek.trustedDisk()
+                && System.nanoTime() - startNanos < timeoutNanos) {
+            Thread.sleep(Duration.ofSeconds(10));
+        }
+        Sizes last = measureSizes();
         System.out.printf(
-                "night %d, %d s; kB on disk: trusted %d, untrusted %d, Raft %d, gateway %d; kB of heap: leader %d, trusted %d, untrusted %d%n",
-                night,
-                elapsed.toSeconds(),
-                disks.measureDisk(Role.TRUSTED_WORKER, "") / 1000,
-                disks.measureDisk(Role.UNTRUSTED_WORKER, "") / 1000,
-                disks.measureDisk(Role.COORDINATOR, "catalog") / 1000,
-                disks.measureDisk(Role.GATEWAY, "") / 1000,
-                disks.measureHeap(cordon.getCluster().getStatus().leaderId()) / 1000,
-                disks.measureHeap("trusted-1") / 1000,
-                disks.measureHeap("untrusted-1") / 1000);
+                "%d s later: %s%n",
+                Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(), last);
+        assertThat(last.trustedDisk()).isLessThanOrEqualTo(firstWeek.trustedDisk());
+        assertThat(List.<ToLongFunction<Sizes>>of(
+                        Sizes::untrustedDisk,
+                        Sizes::raftDisk,
+                        Sizes::leaderHeap,
+                        Sizes::trustedHeap,
+                        Sizes::untrustedHeap))
+                .as("%s against the first week's %s", last, firstWeek)
+                .allMatch(getSize -> getSize.applyAsLong(last) < 1.5 * getSize.applyAsLong(firstWeek));
     }
 
     private static String getPartitionPath(int day) {
