@@ -2,21 +2,10 @@ package dev.cordon.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.Iterators;
 import dev.cordon.protocol.audit.AccessAuditQuery;
-import dev.cordon.protocol.audit.AccessAuditServiceGrpc;
-import dev.cordon.protocol.audit.AccessRecord;
 import dev.cordon.protocol.audit.LinkAuditQuery;
-import dev.cordon.protocol.audit.LinkAuditRecord;
-import dev.cordon.protocol.audit.LinkAuditServiceGrpc;
 import dev.cordon.protocol.audit.PayloadKind;
-import dev.cordon.protocol.node.Member;
-import dev.cordon.protocol.node.Role;
-import dev.cordon.protocol.transport.ClusterUnavailableException;
 import dev.cordon.protocol.transport.Transport;
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -27,20 +16,18 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
-@Command(name = "audit", description = "Prints what the gateways have sent to the untrusted pool, oldest first.")
+@Command(
+        name = "audit",
+        description = "Prints what the gateways have sent to the untrusted pool, oldest first.",
+        subcommands = AuditPruneCommand.class)
 final class AuditCommand implements Callable<Integer> {
     enum Kind {
         BLOCK,
@@ -90,28 +77,21 @@ final class AuditCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Map<String, StatusRuntimeException> failures = new TreeMap<>();
         try (Transport transport = cluster.openTransport()) {
+            AuditReader reader = new AuditReader(transport);
             Writer output = new BufferedWriter(new OutputStreamWriter(System.out, UTF_8));
             if (isAccessLog) {
-                format.writeAccessRecords(readAccessLogs(transport, failures), output);
+                format.writeAccessRecords(reader.readAccessLog(createAccessQuery()), output);
             } else {
-                format.writeLinkRecords(readLinkLogs(transport, failures), output);
+                format.writeLinkRecords(reader.readLinkLog(createLinkQuery()), output);
             }
             output.flush();
-        }
-        if (!failures.isEmpty()) {
-            StatusRuntimeException cause = failures.values().iterator().next();
-            String message = "The output is incomplete: cannot read the log of " + String.join(", ", failures.keySet())
-                    + " (" + cause.getMessage() + ")";
-            throw cause.getStatus().getCode() == Status.Code.UNAVAILABLE
-                    ? new ClusterUnavailableException(message, cause)
-                    : new IOException(message);
+            reader.checkComplete();
         }
         return 0;
     }
 
-    private Iterator<LinkAuditRecord> readLinkLogs(Transport transport, Map<String, StatusRuntimeException> failures) {
+    private LinkAuditQuery createLinkQuery() {
         LinkAuditQuery.Builder query = LinkAuditQuery.newBuilder()
                 .setSinceMillis(since.toEpochMilli())
                 .setUntilMillis(until.toEpochMilli())
@@ -119,50 +99,17 @@ final class AuditCommand implements Callable<Integer> {
                 .setUser(user)
                 .setJobId(jobId);
         kinds.forEach(kind -> query.addKinds(PayloadKind.valueOf("PAYLOAD_KIND_" + kind)));
-        return readLinkLogs(transport, query.build(), failures);
+        return query.build();
     }
 
-    /** Oldest first. Adds to {@code failures} each gateway whose log ends early. */
-    static Iterator<LinkAuditRecord> readLinkLogs(
-            Transport transport, LinkAuditQuery query, Map<String, StatusRuntimeException> failures) {
-        List<Iterator<LinkAuditRecord>> logs = new ArrayList<>();
-        for (Member gateway : transport.getConfig().getMembers(Role.GATEWAY)) {
-            var stub = LinkAuditServiceGrpc.newBlockingStub(transport.getChannel(gateway.id()));
-            logs.add(catchFailure(stub.readLinkAudit(query), gateway.id(), failures));
-        }
-        return Iterators.mergeSorted(logs, Comparator.comparingLong(LinkAuditRecord::getTimeMillis));
-    }
-
-    private Iterator<AccessRecord> readAccessLogs(Transport transport, Map<String, StatusRuntimeException> failures) {
-        AccessAuditQuery query = AccessAuditQuery.newBuilder()
+    private AccessAuditQuery createAccessQuery() {
+        return AccessAuditQuery.newBuilder()
                 .setSinceMillis(since.toEpochMilli())
                 .setUntilMillis(until.toEpochMilli())
                 .setPath(path)
                 .setUser(user)
                 .setJobId(jobId)
                 .build();
-        List<Iterator<AccessRecord>> logs = new ArrayList<>();
-        for (Member coordinator : transport.getConfig().getMembers(Role.COORDINATOR)) {
-            var stub = AccessAuditServiceGrpc.newBlockingStub(transport.getChannel(coordinator.id()));
-            logs.add(catchFailure(stub.readAccessAudit(query), coordinator.id(), failures));
-        }
-        return Iterators.mergeSorted(logs, Comparator.comparingLong(AccessRecord::getTimeMillis));
-    }
-
-    /** Ends early, and adds to {@code failures}, when the node fails. */
-    private static <T> Iterator<T> catchFailure(
-            Iterator<T> records, String nodeId, Map<String, StatusRuntimeException> failures) {
-        return new AbstractIterator<>() {
-            @Override
-            protected @Nullable T computeNext() {
-                try {
-                    return records.hasNext() ? records.next() : endOfData();
-                } catch (StatusRuntimeException e) {
-                    failures.put(nodeId, e);
-                    return endOfData();
-                }
-            }
-        };
     }
 
     static final class TimeConverter implements ITypeConverter<Instant> {

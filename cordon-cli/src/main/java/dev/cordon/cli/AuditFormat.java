@@ -81,6 +81,12 @@ enum AuditFormat {
         fields.put("job_id", record.getJobId());
         fields.put("policy_hash", record.getPolicyHash());
         fields.put("columns", record.getColumnsList());
+        long prunedUntilMillis = record.getPrunedUntilMillis();
+        fields.put(
+                "pruned_until",
+                prunedUntilMillis == 0
+                        ? ""
+                        : Instant.ofEpochMilli(prunedUntilMillis).toString());
         return fields;
     }
 
@@ -91,6 +97,7 @@ enum AuditFormat {
             case ACCESS_KIND_INGEST, ACCESS_KIND_RELABEL ->
                 "%s: policy %.12s, %d columns may leave"
                         .formatted(paths, record.getPolicyHash(), record.getColumnsCount());
+            case ACCESS_KIND_PRUNE -> "audit records before " + Instant.ofEpochMilli(record.getPrunedUntilMillis());
             default -> paths;
         };
         return "%-24s %-7s %-12s %s"

@@ -1,14 +1,17 @@
 package dev.cordon.cli;
 
+import com.google.common.collect.Streams;
 import dev.cordon.client.ingest.Ingester;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.policy.PolicyParser;
+import dev.cordon.protocol.audit.AccessAuditQuery;
+import dev.cordon.protocol.audit.AccessKind;
+import dev.cordon.protocol.audit.AccessRecord;
 import dev.cordon.protocol.audit.LinkAuditQuery;
 import dev.cordon.protocol.audit.PayloadKind;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.transport.Transport;
-import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -16,8 +19,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -82,14 +85,12 @@ final class RelabelCommand implements Callable<Integer> {
                 .addKinds(PayloadKind.PAYLOAD_KIND_BLOCK)
                 .build();
         Map<String, Long> sentMillisById = new HashMap<>();
-        Map<String, StatusRuntimeException> failures = new TreeMap<>();
-        AuditCommand.readLinkLogs(transport, query, failures)
+        AuditReader reader = new AuditReader(transport);
+        reader.readLinkLog(query)
                 .forEachRemaining(record -> record.getSanitizedIdsList().stream()
                         .filter(outdatedIds::contains)
                         .forEach(id -> sentMillisById.merge(id, record.getTimeMillis(), Math::min)));
-        String unrecorded = failures.isEmpty()
-                ? "no gateway has sent it"
-                : "it may have left: cannot read the audit log of " + String.join(", ", failures.keySet());
+        String unrecorded = describeUnrecordedBlock(reader);
         for (OutdatedBlock outdated : blocks) {
             Long sentMillis = sentMillisById.get(outdated.block().getSanitizedId());
             System.out.printf(
@@ -122,5 +123,20 @@ final class RelabelCommand implements Callable<Integer> {
             firstRow += block.getRowCount();
         }
         return blocks;
+    }
+
+    private static String describeUnrecordedBlock(AuditReader reader) {
+        OptionalLong prunedUntilMillis = Streams.stream(reader.readAccessLog(AccessAuditQuery.newBuilder()
+                        .addKinds(AccessKind.ACCESS_KIND_PRUNE)
+                        .build()))
+                .mapToLong(AccessRecord::getPrunedUntilMillis)
+                .max();
+        if (!reader.getFailedNodeIds().isEmpty()) {
+            return "it may have left: cannot read the audit log of " + String.join(", ", reader.getFailedNodeIds());
+        }
+        return prunedUntilMillis.isEmpty()
+                ? "no gateway has sent it"
+                : "it may have left before " + Instant.ofEpochMilli(prunedUntilMillis.getAsLong())
+                        + ": see the exported audit log";
     }
 }

@@ -1,6 +1,7 @@
 package dev.cordon.coordinator;
 
 import dev.cordon.coordinator.audit.AccessLog;
+import dev.cordon.coordinator.audit.AuditCopyEndpoint;
 import dev.cordon.coordinator.raft.MembershipEndpoint;
 import dev.cordon.coordinator.raft.RaftMember;
 import dev.cordon.coordinator.raft.ReplicatedCatalog;
@@ -10,9 +11,11 @@ import dev.cordon.coordinator.schedule.TaskEndpoint;
 import dev.cordon.coordinator.storage.StorageManager;
 import dev.cordon.coordinator.untrusted.CatalogAdapter;
 import dev.cordon.coordinator.untrusted.PoolThread;
+import dev.cordon.protocol.records.AuditReplicator;
 import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.protocol.transport.Transport;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.InstantSource;
 
 /** The coordinator process. */
@@ -41,7 +44,9 @@ public final class CoordinatorMain {
         CoordinatorContext context = new CoordinatorContext(transport, catalog);
         context.addService(member.createStateService());
         context.addService(MembershipEndpoint.createService(transport, member));
-        AccessLog accessLog = new AccessLog(transport.getConfig().directory());
+        Path directory = transport.getConfig().directory();
+        AccessLog accessLog = new AccessLog(directory, AuditReplicator.create(transport));
+        AuditCopyEndpoint.createServices(directory, accessLog).forEach(context::addService);
         context.addService(accessLog.createService());
         StorageManager.register(context, catalog, accessLog, clock);
         PoolThread pool = CatalogAdapter.register(context);

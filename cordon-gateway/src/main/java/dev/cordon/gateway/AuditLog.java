@@ -4,6 +4,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.cordon.protocol.audit.LinkAuditRecord;
+import dev.cordon.protocol.records.AuditReplicator;
 import dev.cordon.protocol.records.RecordLog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,10 +12,12 @@ import java.nio.file.Path;
 /** The log of what a gateway sends, in {@code audit/}. Thread-safe. */
 final class AuditLog extends RecordLog<LinkAuditRecord> {
     private final String gatewayId;
+    private final AuditReplicator replicator;
 
-    AuditLog(Path nodeDirectory, String gatewayId) throws IOException {
+    AuditLog(Path nodeDirectory, String gatewayId, AuditReplicator replicator) throws IOException {
         super(nodeDirectory.resolve("audit"), LinkAuditRecord.parser());
         this.gatewayId = gatewayId;
+        this.replicator = replicator;
     }
 
     void append(LinkAuditRecord.Builder description, String destinationId, ByteString payload) throws IOException {
@@ -25,6 +28,19 @@ final class AuditLog extends RecordLog<LinkAuditRecord> {
                 .setDestinationId(destinationId)
                 .setPayloadBytes(payload.size())
                 .setPayloadSha256(ByteString.copyFrom(hasher.hash().asBytes()));
-        appendRecord(timeMillis -> description.setTimeMillis(timeMillis).build());
+        appendRecord(timeMillis -> {
+            LinkAuditRecord record = description
+                    .setTimeMillis(timeMillis)
+                    .setRecordId(replicator.createRecordId())
+                    .build();
+            replicator.addCopy(copies -> copies.addLinkRecords(record));
+            return record;
+        });
+    }
+
+    /** Makes every earlier record durable here and on a coordinator. */
+    void syncWithCopies() throws IOException {
+        sync();
+        replicator.syncCopies();
     }
 }

@@ -55,7 +55,7 @@ final class BlockUploader {
                             .setOrigin(upload.getOrigin()),
                     leaderId,
                     block.getContent());
-            auditLog.sync();
+            auditLog.syncWithCopies();
             sendBlock(block, channel, epoch, isCancelled);
         } finally {
             freeBytes.release(reservedBytes);

@@ -49,7 +49,7 @@ final class CommandSender {
             }
             // Tasks and control messages hold only IDs, so they do not wait for the disk.
             if (messages.stream().anyMatch(LeaderCommand::hasDefineJob)) {
-                auditLog.sync();
+                auditLog.syncWithCopies();
             }
             for (LeaderCommand message : messages) {
                 if (!call.write(message)) {

@@ -5,6 +5,8 @@ import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Provenance;
 import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.records.AuditReplicator;
+import dev.cordon.protocol.records.LinkAuditEndpoint;
 import dev.cordon.protocol.transport.CoordinatorCaller;
 import dev.cordon.protocol.transport.GuardedService;
 import dev.cordon.protocol.transport.Transport;
@@ -35,7 +37,7 @@ public final class Gateway implements AutoCloseable {
     public Gateway(Transport transport, BlockSource blockSource) throws IOException {
         NodeConfig config = transport.getConfig();
         Provenance provenance = Provenance.read(config);
-        AuditLog auditLog = new AuditLog(config.directory(), config.id());
+        AuditLog auditLog = new AuditLog(config.directory(), config.id(), AuditReplicator.create(transport));
         // Results and uploads may each take a third of the heap.
         int bufferBytes =
                 Math.clamp(Runtime.getRuntime().maxMemory() / 3, LinkLimits.MAX_RESULT_BYTES, MAX_BUFFER_BYTES);
@@ -49,7 +51,7 @@ public final class Gateway implements AutoCloseable {
                 new BlockUploader(blockSource, provenance, auditLog, bufferBytes));
         transport.startServer(List.of(
                 GuardedService.allow(resources.results(), Role.TRUSTED_WORKER),
-                GuardedService.allow(new AuditEndpoint(auditLog), Role.ADMINISTRATOR, Role.AUDITOR)));
+                LinkAuditEndpoint.createService(auditLog)));
         threads.scheduleWithFixedDelay(this::runSession, 0, RECONNECT_DELAY.toMillis(), TimeUnit.MILLISECONDS);
         threads.scheduleWithFixedDelay(this::syncAuditLog, 0, SYNC_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     }
@@ -76,7 +78,7 @@ public final class Gateway implements AutoCloseable {
 
     private void syncAuditLog() {
         try {
-            resources.auditLog().sync();
+            resources.auditLog().syncWithCopies();
         } catch (IOException e) {
             LOGGER.warn("The audit log could not be saved: {}", e.getMessage());
         }

@@ -3,16 +3,23 @@ package dev.cordon.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.ByteString;
+import dev.cordon.protocol.audit.AuditCopies;
+import dev.cordon.protocol.audit.AuditCopiesResponse;
 import dev.cordon.protocol.audit.LinkAuditQuery;
 import dev.cordon.protocol.audit.LinkAuditRecord;
+import dev.cordon.protocol.audit.PruneRequest;
 import dev.cordon.protocol.pool.BlockOrigin;
+import dev.cordon.protocol.records.AuditReplicator;
+import dev.cordon.protocol.records.LinkAuditEndpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,8 +65,44 @@ class AuditLogTest {
         }
     }
 
+    @Test
+    void prunesOnlyExportedSegments() throws IOException {
+        try (AuditLog log = new AuditLog(directory, "gateway-1", new AuditReplicator(List.of()))) {
+            ToLongFunction<LinkAuditRecord> getTimeMillis =
+                    record -> record.getOrigin().getPath().equals("/data/b") ? 20 : 10;
+            PruneRequest.Builder request = PruneRequest.newBuilder().setUntilMillis(20);
+            assertThatThrownBy(() ->
+                            log.pruneSegments(request.setExportedRecordCount(1).build(), getTimeMillis))
+                    .hasMessageContaining("holds 2 records to prune, but 1 were exported");
+            assertThat(readPaths("")).hasSize(3);
+            log.pruneSegments(request.setExportedRecordCount(2).build(), getTimeMillis);
+        }
+        assertThat(readPaths("")).containsExactly("/data/a", "/data/b");
+    }
+
+    @Test
+    void syncFailsUntilOneCoordinatorHoldsTheCopies() throws IOException {
+        List<AuditCopies> attempts = new ArrayList<>();
+        AuditReplicator.Target down = _ -> Futures.immediateFailedFuture(new IOException("down"));
+        AuditReplicator.Target recovering = copies -> {
+            attempts.add(copies);
+            return attempts.size() == 1
+                    ? down.apply(copies)
+                    : Futures.immediateFuture(AuditCopiesResponse.getDefaultInstance());
+        };
+        try (AuditLog log = new AuditLog(directory, "gateway-1", new AuditReplicator(List.of(down, recovering)))) {
+            log.append(LinkAuditRecord.newBuilder(), "untrusted-1", ByteString.EMPTY);
+            assertThatThrownBy(log::syncWithCopies).hasMessageContaining("No other coordinator");
+            log.append(LinkAuditRecord.newBuilder(), "untrusted-2", ByteString.EMPTY);
+            log.syncWithCopies();
+        }
+        assertThat(attempts.getLast().getLinkRecordsList())
+                .extracting(LinkAuditRecord::getDestinationId)
+                .containsExactly("untrusted-1", "untrusted-2");
+    }
+
     private void appendInNewProcess(String... paths) throws IOException {
-        try (AuditLog log = new AuditLog(directory, "gateway-1")) {
+        try (AuditLog log = new AuditLog(directory, "gateway-1", new AuditReplicator(List.of()))) {
             for (String path : paths) {
                 log.append(
                         LinkAuditRecord.newBuilder()
@@ -73,9 +116,9 @@ class AuditLogTest {
     private List<String> readPaths(String queryPath) throws IOException {
         LinkAuditQuery query = LinkAuditQuery.newBuilder().setPath(queryPath).build();
         List<String> paths = new ArrayList<>();
-        try (AuditLog log = new AuditLog(directory, "gateway-1")) {
+        try (AuditLog log = new AuditLog(directory, "gateway-1", new AuditReplicator(List.of()))) {
             log.readRecords(record -> {
-                if (AuditEndpoint.matches(query, record)) {
+                if (LinkAuditEndpoint.matches(query, record)) {
                     paths.add(record.getOrigin().getPath());
                 }
             });

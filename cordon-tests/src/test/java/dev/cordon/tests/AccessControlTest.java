@@ -3,6 +3,9 @@ package dev.cordon.tests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.cordon.local.LocalCluster;
 import dev.cordon.protocol.blob.BlobServiceGrpc;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.node.Member;
@@ -20,15 +23,21 @@ import io.grpc.TlsChannelCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What each role can do on a cluster of real processes, and what the audit log says about it. */
 @Timeout(900)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class AccessControlTest {
     private static final String SECRET = "Quenneville";
     private static final String FILE = "/data/visits.csv";
@@ -76,13 +85,49 @@ class AccessControlTest {
         assertThat(cordon.run("--cluster=olga", "audit", "--access", "--path", FILE, "--format", "csv")
                         .assertSuccess()
                         .output())
-                .containsPattern("Z,ingest,admin,/data/visits.csv,0,0,[0-9a-f]{64},ward\r")
-                .containsPattern("Z,relabel,admin,/data/visits.csv,0,0,[0-9a-f]{64},ward\\|day\r")
+                .containsPattern("Z,ingest,admin,/data/visits.csv,0,0,[0-9a-f]{64},ward,\r")
+                .containsPattern("Z,relabel,admin,/data/visits.csv,0,0,[0-9a-f]{64},ward\\|day,\r")
                 .containsPattern("Z,job,alice,/data/visits.csv,0,[1-9]")
                 .containsPattern("Z,read,bob,/data/visits.csv,[1-9]")
                 .doesNotContain(SECRET, "/out", "trusted-");
         assertThat(cordon.run("--cluster=olga", "audit").assertSuccess().output())
                 .contains(FILE + ": 1 rows from row 0, 1 columns, ingested by admin");
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void auditLogSurvivesLostDisksUntilAnAuditorPrunesIt() throws IOException {
+        String until = "--until=" + Instant.now();
+        String blocks = readAudit(until);
+        String accesses = readAudit(until, "--access");
+        assertThat(blocks).contains(FILE);
+        LocalCluster nodes = cordon.getCluster();
+        for (String nodeId : List.of("gateway-1", "gateway-2", nodes.getStatus().leaderId())) {
+            nodes.killNode(nodeId);
+            MoreFiles.deleteRecursively(
+                    cluster.getNodeDirectory(nodeId).resolve("audit"), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        cordon.run("--cluster=olga", "audit", "prune", until, "partial").assertFailure(3, "cannot read the log");
+        nodes.start();
+        cordon.run("audit", "prune", until, "refused").assertFailure(1, "administrator may not");
+        assertThat(readAudit(until).lines())
+                .containsExactlyInAnyOrderElementsOf(blocks.lines().toList());
+        assertThat(readAudit(until, "--access").lines())
+                .containsExactlyInAnyOrderElementsOf(accesses.lines().toList());
+
+        cordon.run("--cluster=olga", "audit", "prune", until, "export").assertSuccess();
+        assertThat(Files.readAllLines(directory.resolve("export/link.jsonl")))
+                .containsAll(blocks.lines().toList());
+        assertThat(Files.readAllLines(directory.resolve("export/access.jsonl")))
+                .containsExactlyInAnyOrderElementsOf(accesses.lines().toList());
+        assertThat(readAudit("--access")).contains("\"kind\":\"prune\",\"user\":\"olga\"");
+    }
+
+    private static String readAudit(String... options) throws IOException {
+        return cordon.run(Stream.concat(Stream.of("--cluster=olga", "audit", "--format=jsonl"), Stream.of(options))
+                        .toArray())
+                .assertSuccess()
+                .output();
     }
 
     @Test
@@ -120,8 +165,12 @@ class AccessControlTest {
             }
             assertThatThrownBy(() -> readBlock(analyst.getChannel("trusted-1")))
                     .hasMessageStartingWith("UNAUTHENTICATED");
-            assertThatThrownBy(() -> readBlock(analyst.getChannel("trusted-2"))).hasMessageStartingWith("UNAVAILABLE");
+            assertThatThrownBy(() -> readBlock(analyst.getChannel("trusted-2")))
+                    .hasMessageStartingWith("UNAUTHENTICATED");
         }
+        CommandResult result = cordon.run("--cluster=mallory", "fs", "-cat", FILE);
+        result.assertFailure(1, "revoked");
+        assertThat(result.output()).isEmpty();
     }
 
     @Test

@@ -6,6 +6,8 @@ import dev.cordon.protocol.audit.AccessAuditQuery;
 import dev.cordon.protocol.audit.AccessAuditServiceGrpc;
 import dev.cordon.protocol.audit.AccessKind;
 import dev.cordon.protocol.audit.AccessRecord;
+import dev.cordon.protocol.audit.PruneRequest;
+import dev.cordon.protocol.audit.PruneResponse;
 import dev.cordon.protocol.catalog.Change;
 import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.ExistingFileRule;
@@ -17,6 +19,7 @@ import dev.cordon.protocol.files.TableColumn;
 import dev.cordon.protocol.job.InputFile;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.records.AuditReplicator;
 import dev.cordon.protocol.records.RecordLog;
 import dev.cordon.protocol.transport.GuardedService;
 import dev.cordon.protocol.transport.Identity;
@@ -31,7 +34,8 @@ import java.util.Set;
 
 /**
  * What users did through this coordinator, in {@code audit/}. Each {@code record} method returns once its records are
- * synced, and otherwise throws UNAVAILABLE, so that the user gets no answer. Calls by nodes are not recorded.
+ * synced here and on another coordinator, and otherwise throws UNAVAILABLE, so that the user gets no answer.
+ * Calls by nodes are not recorded.
  */
 public final class AccessLog extends RecordLog<AccessRecord> {
     /** A driver opens the same input many times, and each record costs an fsync. */
@@ -40,20 +44,32 @@ public final class AccessLog extends RecordLog<AccessRecord> {
     private final Cache<AccessRecord, Boolean> recentReads =
             CacheBuilder.newBuilder().expireAfterWrite(READ_REPEAT_INTERVAL).build();
 
-    public AccessLog(Path nodeDirectory) throws IOException {
+    private final AuditReplicator replicator;
+
+    public AccessLog(Path nodeDirectory, AuditReplicator replicator) throws IOException {
         super(nodeDirectory.resolve("audit"), AccessRecord.parser());
+        this.replicator = replicator;
     }
 
     public GuardedService createService() {
         return GuardedService.allow(
-                new AccessAuditServiceGrpc.AccessAuditServiceImplBase() {
-                    @Override
-                    public void readAccessAudit(AccessAuditQuery query, StreamObserver<AccessRecord> response) {
-                        sendRecords(record -> matches(query, record), response);
-                    }
-                },
-                Role.ADMINISTRATOR,
-                Role.AUDITOR);
+                        new AccessAuditServiceGrpc.AccessAuditServiceImplBase() {
+                            @Override
+                            public void readAccessAudit(AccessAuditQuery query, StreamObserver<AccessRecord> response) {
+                                sendRecords(record -> matches(query, record), response);
+                            }
+
+                            @Override
+                            public void pruneAccessAudit(PruneRequest request, StreamObserver<PruneResponse> response) {
+                                writeRecords(List.of(
+                                        createRecord(Identity.getCaller(), AccessKind.ACCESS_KIND_PRUNE, List.of("/"))
+                                                .setPrunedUntilMillis(request.getUntilMillis())
+                                                .build()));
+                                pruneRecords(request, AccessRecord::getTimeMillis, response);
+                            }
+                        },
+                        Role.AUDITOR)
+                .withMethodRoles(AccessAuditServiceGrpc.getReadAccessAuditMethod(), Role.ADMINISTRATOR, Role.AUDITOR);
     }
 
     /** Records a read of each file whose blocks {@code statuses} discloses. */
@@ -154,10 +170,17 @@ public final class AccessLog extends RecordLog<AccessRecord> {
         }
         try {
             for (AccessRecord record : records) {
-                appendRecord(timeMillis ->
-                        record.toBuilder().setTimeMillis(timeMillis).build());
+                appendRecord(timeMillis -> {
+                    AccessRecord complete = record.toBuilder()
+                            .setTimeMillis(timeMillis)
+                            .setRecordId(replicator.createRecordId())
+                            .build();
+                    replicator.addCopy(copies -> copies.addAccessRecords(complete));
+                    return complete;
+                });
             }
             sync();
+            replicator.syncCopies();
         } catch (IOException e) {
             throw Status.UNAVAILABLE
                     .withDescription("The coordinator cannot write its audit log: " + e.getMessage())
@@ -166,7 +189,8 @@ public final class AccessLog extends RecordLog<AccessRecord> {
     }
 
     private static boolean matches(AccessAuditQuery query, AccessRecord record) {
-        return record.getTimeMillis() >= query.getSinceMillis()
+        return (query.getKindsCount() == 0 || query.getKindsList().contains(record.getKind()))
+                && record.getTimeMillis() >= query.getSinceMillis()
                 && (query.getUntilMillis() == 0 || record.getTimeMillis() < query.getUntilMillis())
                 && (query.getPath().isEmpty()
                         || record.getPathsList().stream()

@@ -3,6 +3,8 @@ package dev.cordon.protocol.records;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import dev.cordon.protocol.audit.PruneRequest;
+import dev.cordon.protocol.audit.PruneResponse;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -13,16 +15,20 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An append-only log: numbered {@link RecordFile}s in one directory. A restart or a failed write starts a new segment,
- * so only a segment's end can be torn. Thread-safe.
+ * so only a segment's end can be torn. So does each UTC day, since whole segments are pruned. Thread-safe.
  */
 public class RecordLog<T extends MessageLite> implements Closeable {
     private static final Duration READY_POLL_INTERVAL = Duration.ofMillis(1);
@@ -36,6 +42,7 @@ public class RecordLog<T extends MessageLite> implements Closeable {
 
     private volatile @Nullable FileOutputStream segment;
     private long segmentBytes;
+    private long segmentDay;
     private volatile long appendedCount;
     /** Guarded by {@code syncLock}. */
     private long syncedCount;
@@ -51,11 +58,14 @@ public class RecordLog<T extends MessageLite> implements Closeable {
      * {@code createRecord} gets the time under the log's lock, so records are in time order.
      */
     public final synchronized void appendRecord(LongFunction<T> createRecord) throws IOException {
-        if (segmentBytes > MAX_SEGMENT_BYTES) {
+        long timeMillis = System.currentTimeMillis();
+        long day = TimeUnit.MILLISECONDS.toDays(timeMillis);
+        if (segmentBytes > MAX_SEGMENT_BYTES || day != segmentDay) {
             close();
+            segmentDay = day;
         }
         FileOutputStream output = segment != null ? segment : openSegment();
-        byte[] record = RecordFile.encodeRecord(createRecord.apply(System.currentTimeMillis()));
+        byte[] record = RecordFile.encodeRecord(createRecord.apply(timeMillis));
         try {
             output.write(record);
             segmentBytes += record.length;
@@ -103,16 +113,69 @@ public class RecordLog<T extends MessageLite> implements Closeable {
     public final void readRecords(Consumer<T> consumer) throws IOException {
         IOException damage = null;
         for (Path file : listSegments()) {
-            try (RecordFile.Reader reader = new RecordFile.Reader(file)) {
-                for (byte[] record = reader.readRecord(); record != null; record = reader.readRecord()) {
-                    consumer.accept(parser.parseFrom(record));
-                }
+            try {
+                readSegment(file, consumer);
             } catch (IOException e) {
                 damage = e;
             }
         }
         if (damage != null) {
             throw damage;
+        }
+    }
+
+    /** Answers a call with the result of {@link #pruneSegments}. */
+    public final void pruneRecords(
+            PruneRequest request, ToLongFunction<T> getTimeMillis, StreamObserver<PruneResponse> observer) {
+        try {
+            long byteCount = pruneSegments(request, getTimeMillis);
+            observer.onNext(
+                    PruneResponse.newBuilder().setDeletedBytes(byteCount).build());
+            observer.onCompleted();
+        } catch (IOException e) {
+            observer.onError(
+                    Status.FAILED_PRECONDITION.withDescription(e.getMessage()).asRuntimeException());
+        }
+    }
+
+    /** Deletes the segments whose records have all been exported, and returns their size in bytes. */
+    public final long pruneSegments(PruneRequest request, ToLongFunction<T> getTimeMillis) throws IOException {
+        List<Path> expiredSegments = new ArrayList<>();
+        long oldRecordCount = 0;
+        for (Path file : sealSegments()) {
+            LongSummaryStatistics isOld = new LongSummaryStatistics();
+            readSegment(
+                    file, record -> isOld.accept(getTimeMillis.applyAsLong(record) < request.getUntilMillis() ? 1 : 0));
+            oldRecordCount += isOld.getSum();
+            if (isOld.getSum() == isOld.getCount()) {
+                expiredSegments.add(file);
+            }
+        }
+        if (oldRecordCount != request.getExportedRecordCount()) {
+            throw new IOException("%s holds %d records to prune, but %d were exported; repeat with an earlier --until"
+                    .formatted(directory, oldRecordCount, request.getExportedRecordCount()));
+        }
+        long byteCount = 0;
+        for (Path file : expiredSegments) {
+            byteCount += Files.size(file);
+            Files.delete(file);
+        }
+        return byteCount;
+    }
+
+    /** Starts a new segment, so that no number is used twice, and returns the earlier ones. */
+    private synchronized List<Path> sealSegments() throws IOException {
+        close();
+        List<Path> segments = listSegments();
+        openSegment();
+        return segments;
+    }
+
+    private void readSegment(Path file, Consumer<T> consumer) throws IOException {
+        try (RecordFile.Reader reader = new RecordFile.Reader(file)) {
+            for (byte[] record = reader.readRecord(); record != null; record = reader.readRecord()) {
+                consumer.accept(parser.parseFrom(record));
+            }
         }
     }
 

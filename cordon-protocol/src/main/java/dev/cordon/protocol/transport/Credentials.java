@@ -74,7 +74,7 @@ public final class Credentials {
         return keyManager;
     }
 
-    /** Returns a trust manager that accepts only unrevoked certificates of this cluster with one of {@code roles}. */
+    /** Returns a trust manager that accepts only this cluster's certificates with {@code roles}, but no revoked node's. */
     public X509ExtendedTrustManager createTrustManager(Set<Role> roles) {
         return new RoleTrustManager(Set.copyOf(roles));
     }
@@ -95,7 +95,8 @@ public final class Credentials {
             if (!roles.contains(peer.role())) {
                 throw new CertificateException("Role " + peer.role() + " of " + peer.id() + " is not accepted");
             }
-            if (isRevoked(peer)) {
+            // A failed handshake looks like an outage, so AuthorizationInterceptor refuses a user's calls instead.
+            if (!peer.role().isUser() && isRevoked(peer)) {
                 throw new CertificateException("The certificate of " + peer.id() + " is revoked");
             }
         }

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import dev.cordon.coordinator.UntrustedPool;
+import dev.cordon.coordinator.audit.AccessLog;
+import dev.cordon.coordinator.audit.AuditCopyEndpoint;
 import dev.cordon.coordinator.untrusted.PoolCatalog;
 import dev.cordon.coordinator.untrusted.PoolEndpoint;
 import dev.cordon.coordinator.untrusted.PoolThread;
@@ -25,6 +27,8 @@ import dev.cordon.protocol.pool.BlockOrigin;
 import dev.cordon.protocol.pool.BlockUpload;
 import dev.cordon.protocol.pool.PoolMode;
 import dev.cordon.protocol.pool.PoolServiceGrpc;
+import dev.cordon.protocol.records.AuditReplicator;
+import dev.cordon.protocol.transport.GuardedService;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.provision.ClusterDirectory;
@@ -34,6 +38,7 @@ import dev.cordon.untrusted.member.MapJob;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -90,7 +95,11 @@ final class EmbeddedPool implements PoolCatalog, UntrustedPool.Listener, AutoClo
         nodes.put("coordinator-1", coordinator);
         pool = new PoolThread(coordinator.getConfig(), this);
         pool.start(this);
-        coordinator.startServer(List.of(PoolEndpoint.createService(pool)));
+        Path coordinatorDirectory = coordinator.getConfig().directory();
+        List<GuardedService> services = new ArrayList<>(AuditCopyEndpoint.createServices(
+                coordinatorDirectory, new AccessLog(coordinatorDirectory, AuditReplicator.create(coordinator))));
+        services.add(PoolEndpoint.createService(pool));
+        coordinator.startServer(services);
         startTerm();
         for (Member member : members) {
             if (member.role() == Role.GATEWAY || member.role() == Role.UNTRUSTED_WORKER) {

@@ -1,16 +1,30 @@
-package dev.cordon.gateway;
+package dev.cordon.protocol.records;
 
 import dev.cordon.protocol.audit.LinkAuditQuery;
 import dev.cordon.protocol.audit.LinkAuditRecord;
 import dev.cordon.protocol.audit.LinkAuditServiceGrpc;
+import dev.cordon.protocol.audit.PruneRequest;
+import dev.cordon.protocol.audit.PruneResponse;
+import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.transport.GuardedService;
 import io.grpc.stub.StreamObserver;
 
-/** Serves the audit log to auditors. */
-final class AuditEndpoint extends LinkAuditServiceGrpc.LinkAuditServiceImplBase {
-    private final AuditLog log;
+/** Serves a log of link records to auditors. */
+public final class LinkAuditEndpoint extends LinkAuditServiceGrpc.LinkAuditServiceImplBase {
+    private final RecordLog<LinkAuditRecord> log;
 
-    AuditEndpoint(AuditLog log) {
+    private LinkAuditEndpoint(RecordLog<LinkAuditRecord> log) {
         this.log = log;
+    }
+
+    public static GuardedService createService(RecordLog<LinkAuditRecord> log) {
+        return GuardedService.allow(new LinkAuditEndpoint(log), Role.ADMINISTRATOR, Role.AUDITOR)
+                .withMethodRoles(LinkAuditServiceGrpc.getPruneLinkAuditMethod(), Role.AUDITOR);
+    }
+
+    @Override
+    public void pruneLinkAudit(PruneRequest request, StreamObserver<PruneResponse> observer) {
+        log.pruneRecords(request, LinkAuditRecord::getTimeMillis, observer);
     }
 
     @Override
@@ -18,7 +32,7 @@ final class AuditEndpoint extends LinkAuditServiceGrpc.LinkAuditServiceImplBase 
         log.sendRecords(record -> matches(query, record), observer);
     }
 
-    static boolean matches(LinkAuditQuery query, LinkAuditRecord record) {
+    public static boolean matches(LinkAuditQuery query, LinkAuditRecord record) {
         String prefix = query.getPath().endsWith("/") ? query.getPath() : query.getPath() + "/";
         return (query.getKindsCount() == 0 || query.getKindsList().contains(record.getKind()))
                 && record.getTimeMillis() >= query.getSinceMillis()
