@@ -19,15 +19,18 @@ final class CostModel {
     private double linkBytesPerByte;
     private double linkBytesPerSanitizedByte;
     private int linkSampleCount;
+    private long measuredTrustedNanos;
     private int slicesSinceTrustedTask;
     private int slicesSinceUntrustedTask;
     private int consecutiveUnusableResults;
 
     void recordTrusted(long cpuNanos, long length) {
+        measuredTrustedNanos += cpuNanos;
         trusted.add((double) cpuNanos / length);
     }
 
     void recordCompletion(long cpuNanos, long length) {
+        measuredTrustedNanos += cpuNanos;
         completion.add((double) cpuNanos / length);
         consecutiveUnusableResults = 0;
     }
@@ -38,6 +41,13 @@ final class CostModel {
         linkBytesPerByte += ((double) linkBytes / length - linkBytesPerByte) / Math.min(linkSampleCount, 2);
         linkBytesPerSanitizedByte += ((double) linkBytes / Math.max(1, sanitizedBytes) - linkBytesPerSanitizedByte)
                 / Math.min(linkSampleCount, 2);
+    }
+
+    /** Returns the trusted CPU time of the slices that were recorded since the last call. */
+    long takeMeasuredTrustedNanos() {
+        long nanos = measuredTrustedNanos;
+        measuredTrustedNanos = 0;
+        return nanos;
     }
 
     void recordUnusableResult() {

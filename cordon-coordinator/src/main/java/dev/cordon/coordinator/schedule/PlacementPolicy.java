@@ -18,10 +18,6 @@ final class PlacementPolicy {
     record Decision(
             double trustedSeconds, double untrustedSeconds, double linkSeconds, List<ScheduledJob> takeBackOrder) {
         static final Decision IDLE = new Decision(0, 0, 0, List.of());
-
-        double getRemainingSeconds() {
-            return Math.max(trustedSeconds, Math.max(untrustedSeconds, linkSeconds));
-        }
     }
 
     private PlacementPolicy() {}

@@ -68,6 +68,7 @@ public final class Scheduler implements UntrustedPool.Listener {
     private final JobLifecycle lifecycle;
     private final TaskOutcomes outcomes;
     private final MergeScheduler merges;
+    private final FinishEstimator finish = new FinishEstimator();
     private final long recoveryEndNanos;
     private final long startMillis;
 
@@ -141,7 +142,7 @@ public final class Scheduler implements UntrustedPool.Listener {
             return stored;
         }
         JobReport.Builder report = job.buildReport(environment.getCurrentMillis())
-                .setProjectedRemainingSeconds(decision.getRemainingSeconds());
+                .setProjectedRemainingSeconds(finish.getRemainingSeconds(decision));
         if (sessions.size() < MIN_OUTPUT_REPLICAS) {
             report.setWaitingReason("the output needs " + MIN_OUTPUT_REPLICAS + " trusted workers, and "
                     + sessions.size() + " can be reached");
@@ -286,12 +287,14 @@ public final class Scheduler implements UntrustedPool.Listener {
         untrusted.tick(nowNanos);
         MergePolicy.decide(jobs.getOrder(), getLoad().getTrustedThreads(), decision, untrusted.getLinkRate());
         merges.tick();
+        finish.tick(nowNanos, jobs.getOrder(), getLoad().getTrustedThreads());
         if (nowNanos >= nextLogNanos && !jobs.getOrder().isEmpty()) {
             nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
             LOGGER.info(
-                    "{} jobs, {} offloaded; seconds left: trusted {}, untrusted {}, link {}; {}",
+                    "{} jobs, {} offloaded; seconds left: {} (trusted {}, untrusted {}, link {}); {}",
                     jobs.getOrder().size(),
                     jobs.getOrder().stream().filter(job -> job.offloaded).count(),
+                    Math.round(finish.getRemainingSeconds(decision)),
                     Math.round(decision.trustedSeconds()),
                     Math.round(decision.untrustedSeconds()),
                     Math.round(decision.linkSeconds()),
