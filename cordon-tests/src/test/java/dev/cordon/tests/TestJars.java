@@ -1,11 +1,15 @@
 package dev.cordon.tests;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
+import java.util.spi.ToolProvider;
 
 /** Packages test classes as a job's jar. */
 public final class TestJars {
@@ -25,5 +29,13 @@ public final class TestJars {
             }
         }
         return jar;
+    }
+
+    /** Runs a tool of the JDK, which must succeed. */
+    public static void runTool(String name, List<Object> arguments) {
+        String[] words = arguments.stream().map(Object::toString).toArray(String[]::new);
+        assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, words))
+                .as("exit status of %s", name)
+                .isZero();
     }
 }

@@ -23,6 +23,7 @@ final class Findings {
     final Set<MapperAnalysis.Comparison> comparisons = new LinkedHashSet<>();
     boolean hasSplitEffects;
     boolean hasMutableStatics;
+    boolean reusesFailedParser;
 
     void rejectOperation(Site site, String operation) {
         nondeterminism.add(site.createReason(

@@ -51,13 +51,8 @@ final class LibraryHazards {
         boolean isReused = site.invocation.method.owner().endsWith("/CSVParser")
                 && site.invocation.arguments[0].getObjects().stream()
                         .anyMatch(parser -> parser.site.getPhase().outlivesRecord());
-        if (isReused
-                && site.mayResumeAfter(type -> analysis.hierarchy.isSubtype("java/io/IOException", type))
-                && site.invocation.caller instanceof Site caller) {
-            analysis.findings.hiddenState.add(caller.createReason(
-                    "a CSVParser that failed on one record carries state to the next",
-                    "create the parser for each record, or use RFC4180Parser"));
-        }
+        analysis.findings.reusesFailedParser |=
+                isReused && site.mayResumeAfter(type -> analysis.hierarchy.isSubtype("java/io/IOException", type));
     }
 
     private boolean mayHoldTimeZone(Call call) {
@@ -131,7 +126,7 @@ final class LibraryHazards {
     private void checkOrder(Site site, Call call, Set<HeapObject> reached) {
         List<HeapObject> receivers =
                 call.hasReceiver() ? call.arguments().getFirst().getObjects() : List.of();
-        if (!call.getParameters().isEmpty() && !LibraryRules.isStream(call.owner()) && hasIdentityKeys(call)) {
+        if (!call.getParameters().isEmpty() && LibraryRules.isCollection(call.owner()) && hasIdentityKeys(call)) {
             addTrait(receivers.stream().filter(this::isHashCollection).toList(), Trait.UNORDERED);
         }
         if (LibraryRules.isOrderIndependent(call.name())) {

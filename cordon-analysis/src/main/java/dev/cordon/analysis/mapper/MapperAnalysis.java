@@ -37,6 +37,8 @@ public record MapperAnalysis(
                         .setIndependent(mappers.stream().allMatch(mapper -> mapper.traits.getIndependent()))
                         .setHasSplitEffects(mappers.stream().anyMatch(mapper -> mapper.traits.getHasSplitEffects()))
                         .setHasMutableStatics(mappers.stream().anyMatch(mapper -> mapper.traits.getHasMutableStatics()))
+                        .setReusesFailedParser(
+                                mappers.stream().anyMatch(mapper -> mapper.traits.getReusesFailedParser()))
                         .addAllDelegates(delegates)
                         .build(),
                 new ArrayList<>(),

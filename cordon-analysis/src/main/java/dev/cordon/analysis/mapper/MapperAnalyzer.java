@@ -133,6 +133,7 @@ public final class MapperAnalyzer {
             boolean deterministic = findings.nondeterminism.isEmpty();
             MapperTraits traits = (deterministic && state.isEmpty() ? stateTraits : MapperTraits.newBuilder())
                     .setDeterministic(deterministic)
+                    .setReusesFailedParser(findings.reusesFailedParser)
                     .setIndependent(deterministic && state.isEmpty())
                     .setSurvivesDeferral(deterministic && state.isEmpty() && survivesDeferral)
                     .setHasSplitEffects(!deterministic || findings.hasSplitEffects)

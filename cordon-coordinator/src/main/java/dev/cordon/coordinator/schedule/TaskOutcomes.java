@@ -228,6 +228,9 @@ final class TaskOutcomes {
                 kind == FailureKind.FAILURE_KIND_OUT_OF_MEMORY && ++job.outOfMemoryCount >= MAX_OUT_OF_MEMORY_COUNT;
         if (exceedsMemory && job.plan.getSliceKind() == SliceKind.SLICE_KIND_BLOCK) {
             lifecycle.restartBySplit(job, "the tasks that mapped by block ran out of memory");
+        } else if (kind == FailureKind.FAILURE_KIND_NEEDS_SPLITS
+                && job.plan.getSliceKind() == SliceKind.SLICE_KIND_BLOCK) {
+            lifecycle.restartBySplit(job, failure.getMessage());
         } else if (exceedsMemory || kind == FailureKind.FAILURE_KIND_JOB) {
             lifecycle.fail(job, JobState.JOB_STATE_FAILED, failure.getMessage());
         } else if (kind == FailureKind.FAILURE_KIND_COMBINER_REJECTED && job.plan.getReducerDecomposed()) {

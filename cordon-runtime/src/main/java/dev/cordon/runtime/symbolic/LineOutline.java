@@ -5,11 +5,13 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A line of the current row in which one character, a <em>gap</em>, stands for each withheld field. */
 final class LineOutline {
     static final char GAP = '\uFFFF';
+    private static final int MIN_RARE_LENGTH = 3;
 
     final LineTerm line;
     final int number;
@@ -53,6 +55,41 @@ final class LineOutline {
     /** The fields of the gaps from {@code begin} up to, and without, {@code end}. */
     Collection<FieldTerm> listGaps(int begin, int end) {
         return fieldsByGapIndex.subMap(begin, end).values();
+    }
+
+    /** Answers CONTAINS or ENDS_WITH, or defers the row. A match is assumed to include no withheld field. */
+    boolean test(TextTest test, String target) {
+        if (target.indexOf(GAP) >= 0
+                || (test == TextTest.ENDS_WITH
+                        && !listGaps(text.length() - target.length(), text.length())
+                                .isEmpty())) {
+            return test.evaluate(line.materialize(), target, 0);
+        }
+        boolean matches = test.evaluate(text, target, 0);
+        if (!matches
+                && test == TextTest.CONTAINS
+                && fieldsByGapIndex.values().stream().anyMatch(field -> mayOverlap(field, target))) {
+            throw line.scope.deferRow(null);
+        }
+        return matches;
+    }
+
+    /** Whether a match of {@code target}, which has a delimiter, may include a character of the withheld field. */
+    private static boolean mayOverlap(FieldTerm field, String target) {
+        String delimiter = Character.toString(field.scope.shape.delimiter);
+        String[] pieces = target.split(Pattern.quote(delimiter), -1);
+        for (int index = 0; index < pieces.length; index++) {
+            String piece = pieces[index];
+            // A short piece occurs in many fields that do not equal it.
+            boolean needsEquality = index > 0 && index < pieces.length - 1 && piece.length() < MIN_RARE_LENGTH;
+            if (!piece.isEmpty()
+                    && (needsEquality
+                            ? !field.test(TextTest.HAS_MINIMUM_LENGTH, "", piece.length() + 1)
+                            : field.test(TextTest.CONTAINS, piece, 0))) {
+                return true;
+            }
+        }
+        return field.test(TextTest.CONTAINS, delimiter, 0);
     }
 
     /** Returns the real string, or a placeholder. */

@@ -71,7 +71,7 @@ final class LineTerm extends Term {
             case IS_BLANK -> scope.shape.delimiter > ' ' || !first.test(test, text, bound);
             case EQUALS -> isWholeText || !first.test(TextTest.STARTS_WITH, head, 0);
             case STARTS_WITH -> !first.test(test, head, 0);
-            case CONTAINS -> !hasFieldContaining(head);
+            case CONTAINS -> !head.isEmpty() && !hasFieldContaining(head);
             default -> false;
         };
         if (isFalse) {
@@ -80,6 +80,9 @@ final class LineTerm extends Term {
         boolean isTrue = test == TextTest.HAS_MINIMUM_LENGTH
                 ? bound <= delimiterCount
                 : isWholeText && test == TextTest.CONTAINS;
+        if (!isTrue && (test == TextTest.CONTAINS || test == TextTest.ENDS_WITH) && isWithheld()) {
+            return new LineOutline(this, 0).test(test, text);
+        }
         return isTrue || super.test(test, text, bound);
     }
 

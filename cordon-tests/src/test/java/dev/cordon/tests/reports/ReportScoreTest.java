@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.cordon.tests.TestCluster;
+import dev.cordon.tests.TestJars;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.spi.ToolProvider;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Runs a set of 60 hospital reports that were written without knowledge of the analysis. Requires the reference's
- * outputs, and prints how many jobs are offloaded. Run it with {@code -Dcordon.reportSet=A} or {@code B}.
+ * outputs, and prints how many jobs are offloaded. Run it with {@code -Dcordon.reportSet=A}, up to {@code E}.
  */
 @EnabledIfSystemProperty(named = "cordon.reportSet", matches = "[A-Z]")
 @Timeout(900)
@@ -88,7 +88,7 @@ class ReportScoreTest {
             if (reports.isEmpty()) {
                 arguments.addAll(List.of(SOURCES.resolve("Driver.java"), SOURCES.resolve("Report.java")));
             }
-            runTool("javac", arguments);
+            TestJars.runTool("javac", arguments);
             REPORT_DECLARATION
                     .matcher(Files.readString(source))
                     .results()
@@ -97,15 +97,8 @@ class ReportScoreTest {
                             Set.of(match.group(1).split(",")),
                             match.group(2).contains("splits = true"))));
         }
-        runTool("jar", List.of("cf", directory.resolve("reports.jar"), "-C", classes, "."));
+        TestJars.runTool("jar", List.of("cf", directory.resolve("reports.jar"), "-C", classes, "."));
         return reports;
-    }
-
-    private static void runTool(String name, List<Object> arguments) {
-        String[] words = arguments.stream().map(Object::toString).toArray(String[]::new);
-        assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, words))
-                .as("exit status of %s", name)
-                .isZero();
     }
 
     private static String joinLibraries(String separator) throws IOException {

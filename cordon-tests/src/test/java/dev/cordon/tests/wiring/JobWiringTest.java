@@ -9,6 +9,7 @@ import dev.cordon.tests.wiring.jobs.EdgeCaseJobs;
 import dev.cordon.tests.wiring.jobs.JoinJob;
 import dev.cordon.tests.wiring.jobs.NewApiJobs;
 import dev.cordon.tests.wiring.jobs.OldApiJobs;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -137,6 +138,41 @@ class JobWiringTest {
                         && job.get("name").asText().equals("join"))
                 .anySatisfy(job ->
                         assertThat(job.get("rows_mapped_untrusted").asLong()).isEqualTo(699 + 12));
+        return outputs;
+    }
+
+    @TestFactory
+    Stream<DynamicTest> reusedOpenCsvParserKeepsItsStateAfterAFailure() throws IOException {
+        // Only the last line directly follows one on which the parser fails.
+        writeLines("quotes/a.csv", Stream.of("name,code", "\"one,1", "two,2", "\"\",3", "\"four,4", "\"\",5"));
+        cordon.run(
+                        "ingest",
+                        "--wait",
+                        "--policy",
+                        directory.resolve("policy.yaml"),
+                        input.resolve("quotes"),
+                        "/ingested/quotes")
+                .assertSuccess();
+        Path classes = Files.createDirectories(directory.resolve("opencsv/lib")).getParent();
+        Path library = Files.copy(Path.of("target/report-libraries/opencsv.jar"), classes.resolve("lib/opencsv.jar"));
+        Files.copy(Path.of("target/report-libraries/commons-lang3.jar"), classes.resolve("lib/commons-lang3.jar"));
+        Path jar = directory.resolve("opencsv-job.jar");
+        TestJars.runTool(
+                "javac",
+                List.of(
+                        "-proc:none",
+                        "-cp",
+                        library + File.pathSeparator + System.getProperty("java.class.path"),
+                        "-d",
+                        classes,
+                        "src/test/resources/reports/OpenCsvJob.java"));
+        TestJars.runTool("jar", List.of("cf", jar, "-C", classes, "."));
+
+        Stream<DynamicTest> outputs = new Comparison()
+                .add("opencsv", jar, "OpenCsvJob", "IN/quotes OUT")
+                .run(cordon, input, "/ingested");
+
+        assertThat(cordon.run("job", "list", "--json").output()).contains("a line starts with two quotes");
         return outputs;
     }
 

@@ -6,9 +6,11 @@ import dev.cordon.format.ColumnFacts;
 import dev.cordon.format.ColumnVector;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.residue.Assumption;
+import dev.cordon.protocol.residue.Residue;
 import dev.cordon.runtime.BlockMapper;
 import dev.cordon.runtime.CombinerRejectedException;
 import dev.cordon.runtime.EmissionBatch;
+import dev.cordon.runtime.JobFailedException;
 import dev.cordon.runtime.JobRuntime;
 import dev.cordon.runtime.LoadedJob;
 import dev.cordon.runtime.hadoop.JobExecution;
@@ -21,6 +23,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.hadoop.io.DoubleWritable;
+import org.apache.hadoop.io.FloatWritable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +49,7 @@ final class MapperProbe {
     /** Returns nothing if the job fails on these rows; its map tasks then decide. Jobs share the decoded columns. */
     synchronized Optional<Outcome> runMapper(LoadedJob job, boolean combines, Block block) throws IOException {
         if (openRows == null || !openBlobId.equals(block.getBlobId())) {
-            openRows = new FirstRows(blocks.openSanitized(block));
+            openRows = new FirstRows(blocks.openSanitized(block), false);
             openBlobId = block.getBlobId();
         }
         BlockView rows = openRows;
@@ -70,22 +75,37 @@ final class MapperProbe {
         BlockMapper mapper = job.acquireMapper();
         EmissionBatch batch = new EmissionBatch();
         ByteString residue = mapper.mapSanitized(rows, batch);
-        boolean rejectsCombiner = false;
-        try {
-            if (combines) {
-                job.getShuffle().encodePartial(0, batch);
+        BitSet columnsRead = mapper.getColumnsRead();
+        boolean defersEveryRow = mapper.getDeferredRowCount() == ROW_COUNT;
+        Residue decoded = Residues.decode(residue);
+        if (combines && batch.getSize() == 0 && decoded.hasLateRows() && emitsFractions(job)) {
+            // Late-bound emissions are not in the batch, but the check needs only their values.
+            try {
+                mapper.mapSanitized(new FirstRows(rows, true), batch);
+            } catch (JobFailedException _) {
+                batch.clear();
             }
-        } catch (CombinerRejectedException e) {
-            rejectsCombiner = true;
         }
         return new Outcome(
-                mapper.getColumnsRead(),
-                mapper.getDeferredRowCount() == ROW_COUNT,
-                rejectsCombiner,
-                Residues.decode(residue).getAssumptionsList());
+                columnsRead, defersEveryRow, combines && rejectsCombiner(job, batch), decoded.getAssumptionsList());
     }
 
-    private record FirstRows(BlockView block) implements BlockView {
+    private static boolean emitsFractions(JobRuntime job) {
+        Class<?> valueClass = job.getJob().configuration().getMapOutputValueClass();
+        return valueClass == DoubleWritable.class || valueClass == FloatWritable.class;
+    }
+
+    private static boolean rejectsCombiner(JobRuntime job, EmissionBatch batch) {
+        try {
+            job.getShuffle().encodePartial(0, batch);
+            return false;
+        } catch (CombinerRejectedException _) {
+            return true;
+        }
+    }
+
+    /** With {@code fillsSensitiveColumns}, each sensitive column repeats the first column that is not sensitive. */
+    private record FirstRows(BlockView block, boolean fillsSensitiveColumns) implements BlockView {
         @Override
         public int getRowCount() {
             return Math.min(ROW_COUNT, block.getRowCount());
@@ -103,19 +123,28 @@ final class MapperProbe {
 
         @Override
         public ColumnFacts getFacts(int columnIndex) {
-            return block.getFacts(columnIndex);
+            return block.getFacts(selectColumn(columnIndex));
         }
 
         @Override
         public int[] getWithheldRows(int columnIndex) {
-            int[] rows = block.getWithheldRows(columnIndex);
+            int[] rows = block.getWithheldRows(selectColumn(columnIndex));
             int index = Arrays.binarySearch(rows, ROW_COUNT);
             return Arrays.copyOf(rows, index < 0 ? -index - 1 : index);
         }
 
         @Override
         public ColumnVector getColumn(int columnIndex) {
-            return block.getColumn(columnIndex);
+            return block.getColumn(selectColumn(columnIndex));
+        }
+
+        private int selectColumn(int columnIndex) {
+            return fillsSensitiveColumns && block.getFacts(columnIndex).alwaysWithheld()
+                    ? IntStream.range(0, getColumnCount())
+                            .filter(index -> !block.getFacts(index).alwaysWithheld())
+                            .findFirst()
+                            .orElse(columnIndex)
+                    : columnIndex;
         }
     }
 }

@@ -123,6 +123,11 @@ final class BlockMapping extends Task {
         int sliceIndex = writer.getSlice().getSliceIndex();
         BlockContext location = job.createBlockContext(
                 message.getPath(), message.getOffsetInFile(), message.getBlock().getLength());
+        if (job.getJob().mapperTraits().getReusesFailedParser() && LeadingQuotes.occurIn(block.view(), block.bytes())) {
+            throw new TaskException(
+                    FailureKind.FAILURE_KIND_NEEDS_SPLITS,
+                    "a line starts with two quotes, which a reused CSVParser misreads after a failure");
+        }
         JobRuntime runtime = job.getRuntime();
         EmissionBatch batch = BATCH.get();
         Shuffle.Partial partial = null;

@@ -98,6 +98,7 @@ final class MapperGenerator {
             "I", splitRules("line.indexOf(<D>) ; (line.lastIndexOf(<D>) - line.indexOf(<L>)) ; (int) line.charAt(<N>)"),
             "B", splitRules("""
                     Arrays.asList(f).contains(<L>) ; Stream.of(f).anyMatch(String::isEmpty) ; line.indexOf(<D>) > <N> ;
+                    line.contains("," + <L> + <D>) ; line.endsWith(<L>) ;
                     line.indexOf(<L>) < line.lastIndexOf(<D>) ; line.charAt(line.indexOf(',') + <N>) == <D>
                     """));
 

@@ -30,11 +30,13 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.hadoop.io.DoubleWritable;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.io.Writable;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.Mapper;
+import org.apache.hadoop.mapreduce.Reducer;
 import org.apache.hadoop.mapreduce.lib.reduce.LongSumReducer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +74,28 @@ class AnalyzingPlannerTest {
             if (!row.getOrDefault("first", "").endsWith("xy")) {
                 context.write(new Text("kept"), new Text());
             }
+        }
+    }
+
+    /** Emits fractions under a sensitive key. */
+    public static class FractionMapper extends Mapper<LongWritable, Text, Text, DoubleWritable> {
+        @Override
+        protected void map(LongWritable key, Text value, Context context) throws IOException, InterruptedException {
+            String[] fields = value.toString().split(",");
+            context.write(new Text(fields[0]), new DoubleWritable(Double.parseDouble(fields[2]) / 3));
+        }
+    }
+
+    /** Splits only while its values are whole numbers. */
+    public static class DoubleSumReducer extends Reducer<Text, DoubleWritable, Text, DoubleWritable> {
+        @Override
+        protected void reduce(Text key, Iterable<DoubleWritable> values, Context context)
+                throws IOException, InterruptedException {
+            double sum = 0;
+            for (DoubleWritable value : values) {
+                sum += value.get();
+            }
+            context.write(key, new DoubleWritable(sum));
         }
     }
 
@@ -201,6 +225,17 @@ class AnalyzingPlannerTest {
 
         assertThat(plan.hasUntrustedCode()).isFalse();
         assertThat(plan.getExplanation().toString()).contains(expectedReason).doesNotContain("PT9000");
+    }
+
+    @Test
+    void dropsCombinerOfLateBoundFractions() throws IOException {
+        JobPlan plan = planJob(spec -> spec.putSettings(MRJobConfig.MAP_CLASS_ATTR, FractionMapper.class.getName())
+                .putSettings(MRJobConfig.MAP_OUTPUT_VALUE_CLASS, DoubleWritable.class.getName())
+                .putSettings("mapred.reducer.new-api", "true")
+                .putSettings(MRJobConfig.REDUCE_CLASS_ATTR, DoubleSumReducer.class.getName()));
+
+        assertThat(plan.hasUntrustedCode()).isTrue();
+        assertThat(plan.getExplanation().toString()).contains("run-time check fails on the first rows");
     }
 
     @Test
