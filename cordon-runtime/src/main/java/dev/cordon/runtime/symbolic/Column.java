@@ -5,7 +5,6 @@ import dev.cordon.format.ColumnVector;
 import dev.cordon.format.FieldBytes;
 import dev.cordon.runtime.hadoop.OutputBuffer;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One column of the block that a scope is mapping. It decodes nothing until a field is read. */
@@ -178,10 +177,20 @@ public final class Column {
     }
 
     private boolean isFalseForAllFields(TextTest test, String text) {
-        return scope.shape.falseTests.computeIfAbsent(
-                List.of(index, test, text),
-                _ -> IntStream.range(0, scope.getView().getRowCount())
-                        .noneMatch(rowIndex -> !isWithheld(rowIndex) && evaluate(rowIndex, test, text, 0)));
+        return scope.shape.falseTests.computeIfAbsent(List.of(index, test, text), _ -> {
+            int rowCount = excludesText(text) ? 0 : scope.getView().getRowCount();
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                if (!isWithheld(rowIndex) && evaluate(rowIndex, test, text, 0)) {
+                    return false;
+                }
+            }
+            return true;
+        });
+    }
+
+    /** A decimal holds no character above the digits. */
+    private boolean excludesText(String text) {
+        return !text.isEmpty() && text.charAt(0) > '9' && getDecimalScale() >= 0;
     }
 
     /** As {@link #test}, for a caller that visits the rows only once. */
@@ -189,7 +198,7 @@ public final class Column {
         if (hasUsualAnswer(test, text, bound)) {
             return test.usualAnswer;
         }
-        if (!text.isEmpty() && text.charAt(0) > '9' && getDecimalScale() >= 0) {
+        if (excludesText(text)) {
             return false;
         }
         if (!getFacts().ascii()) {

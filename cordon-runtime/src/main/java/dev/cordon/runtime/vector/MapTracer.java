@@ -57,7 +57,7 @@ final class MapTracer implements Opcodes {
     private final ValueModels values;
     private int instructionCount;
 
-    /** A row goes to the first target whose condition is nonzero, or to the next instruction if there is none. */
+    /** Of an instruction's jumps, a row takes the first whose condition is nonzero, if any. */
     private record Jump(Expression condition, LabelNode target) {}
 
     private MapTracer(JobClassLoader loader, OutputTypes outputTypes) {
@@ -104,7 +104,7 @@ final class MapTracer implements Opcodes {
             return ifNonzero == MapPlan.REJECTION && ifZero == MapPlan.REJECTION
                     ? MapPlan.REJECTION
                     : new MapPlan.Branch(jump.condition, ifNonzero, ifZero);
-        } catch (UntraceableException | ReflectiveOperationException | LinkageError _) {
+        } catch (UntraceableException | ReflectiveOperationException | TypeNotPresentException | LinkageError _) {
             return MapPlan.REJECTION;
         }
     }
