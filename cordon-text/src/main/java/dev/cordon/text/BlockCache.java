@@ -3,7 +3,9 @@ package dev.cordon.text;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +23,21 @@ public final class BlockCache {
     /** Between jobs, and after the block's last one, the collector may take the cache. */
     private static final ThreadLocal<@Nullable SoftReference<BlockCache>> LATEST = new ThreadLocal<>();
 
+    /**
+     * The operations that several jobs used in the latest block in which this thread used them. Storing costs more than
+     * it saves for one job, so any other operation is stored only from its second job on.
+     */
+    private static final ThreadLocal<Set<Object>> SHARED_OPERATIONS = ThreadLocal.withInitial(HashSet::new);
+
+    private static final int MAX_SHARED_OPERATIONS = 1024;
+
     private final WeakReference<Object> block;
     private final Map<Object, ResultTable> tables = new HashMap<>();
     private final Map<String, String> longTexts = new HashMap<>();
     private @Nullable TokenDictionary dictionary;
     private @Nullable ResultTable lastTable;
     private long remainingBytes;
+    private int runIndex;
 
     private BlockCache(Object block, long budgetBytes) {
         this.block = new WeakReference<>(block);
@@ -45,6 +56,8 @@ public final class BlockCache {
             cache = new BlockCache(block, budgetBytes);
             LATEST.set(new SoftReference<>(cache));
         }
+        cache.runIndex++;
+        cache.lastTable = null;
         ACTIVE.set(cache);
     }
 
@@ -72,6 +85,16 @@ public final class BlockCache {
             lastTable = new ResultTable(this, operation);
             tables.put(operation, lastTable);
             chargeBytes(ResultTable.EMPTY_TABLE_BYTES);
+            lastTable.runIndex = runIndex;
+            lastTable.isShared = SHARED_OPERATIONS.get().remove(operation);
+        } else if (lastTable != null && lastTable.runIndex != runIndex) {
+            lastTable.runIndex = runIndex;
+            lastTable.isShared = true;
+            Set<Object> operations = SHARED_OPERATIONS.get();
+            if (operations.size() == MAX_SHARED_OPERATIONS) {
+                operations.clear();
+            }
+            operations.add(operation);
         }
         return lastTable;
     }

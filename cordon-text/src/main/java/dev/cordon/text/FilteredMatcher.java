@@ -36,6 +36,11 @@ public final class FilteredMatcher implements MatchResult {
     private int @Nullable [] anchors;
 
     private int anchorIndex;
+    /** Set for a pattern such as {@code \w+}, whose matches are found without the delegate. */
+    private @Nullable SeparatorClass runs;
+
+    private int runStart;
+    private int runEnd;
     private int findCount;
     private boolean hasMatch;
     /** The searches before the last reset, on which {@code hitEnd} and {@code requireEnd} still report. */
@@ -79,9 +84,17 @@ public final class FilteredMatcher implements MatchResult {
 
     public boolean find() {
         if (filters && findCount == 0) {
-            prefilter = profile.getAnalysis(text).prefilter();
+            PatternProfile.Analysis analysis = profile.getAnalysis(text);
+            runs = analysis.separators() instanceof SeparatorClass set && set.matchesRuns() ? set : null;
+            prefilter = runs == null ? analysis.prefilter() : null;
             anchors = prefilter == null ? null : prefilter.listAnchors(text);
             anchorIndex = 0;
+        }
+        if (filters && runs != null && (findCount == 0 || hasMatch) && findRun(runs)) {
+            hasMatch = runEnd > runStart;
+            findCount++;
+            previousFindCount = 0;
+            return hasMatch;
         }
         if (!filters || prefilter == null || (findCount > 0 && !hasMatch)) {
             previousFindCount = 0;
@@ -91,6 +104,17 @@ public final class FilteredMatcher implements MatchResult {
         findCount++;
         previousFindCount = 0;
         return hasMatch;
+    }
+
+    /** Returns false where the JDK must decide. The run is empty if there is no further match. */
+    private boolean findRun(SeparatorClass set) {
+        runStart = set.findCharacter(text, hasMatch ? runEnd : 0, true);
+        runEnd = runStart < 0 ? -1 : set.findCharacter(text, runStart, false);
+        return runEnd >= 0;
+    }
+
+    private boolean hasRun() {
+        return filters && hasMatch && runs != null;
     }
 
     private boolean search(Prefilter filter, int from) {
@@ -161,7 +185,7 @@ public final class FilteredMatcher implements MatchResult {
 
     /** Returns a matcher whose groups are those of the current match. */
     private Matcher getMatch() {
-        return filters && hasMatch ? getDelegate() : restore();
+        return filters && hasMatch && runs == null ? getDelegate() : restore();
     }
 
     public static String quoteReplacement(String literal) {
@@ -179,7 +203,7 @@ public final class FilteredMatcher implements MatchResult {
 
     @Override
     public int start() {
-        return getMatch().start();
+        return hasRun() ? runStart : getMatch().start();
     }
 
     @Override
@@ -194,7 +218,7 @@ public final class FilteredMatcher implements MatchResult {
 
     @Override
     public int end() {
-        return getMatch().end();
+        return hasRun() ? runEnd : getMatch().end();
     }
 
     @Override
@@ -209,7 +233,7 @@ public final class FilteredMatcher implements MatchResult {
 
     @Override
     public String group() {
-        return getMatch().group();
+        return hasRun() ? text.substring(runStart, runEnd) : getMatch().group();
     }
 
     @Override

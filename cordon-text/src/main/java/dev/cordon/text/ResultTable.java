@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The results of one pure operation in one block, by argument. No mutable result is shared: a hit returns a copy. */
@@ -22,6 +23,10 @@ final class ResultTable {
     private static final int SAMPLE_TOKEN_COUNT = 16_384;
 
     final Object operation;
+    /** The latest run that used the operation, and whether more than one is expected to. */
+    int runIndex;
+
+    boolean isShared;
     private final BlockCache cache;
     private final Map<String, Object> results = new HashMap<>();
     /** Pairs of a short argument and its result. A new pair replaces the one in its slot. */
@@ -44,7 +49,7 @@ final class ResultTable {
     }
 
     boolean isDisabled() {
-        return disabled;
+        return disabled || !isShared;
     }
 
     /** Returns null when no result is stored. */
@@ -99,7 +104,7 @@ final class ResultTable {
 
     /** Returns the stored tokens of {@code text}, or cuts it; null if it is not ASCII, has one token, or the budget is spent. */
     @Nullable
-    TokenSequence getTokens(String text, SeparatorClass separators, boolean dropsTrailingEmpty) {
+    TokenSequence getTokens(String text, Supplier<SeparatorClass> separators, boolean dropsTrailingEmpty) {
         if (results.get(text) instanceof TokenSequence tokens) {
             return tokens;
         }
@@ -108,7 +113,7 @@ final class ResultTable {
         }
         TokenDictionary dictionary = cache.getDictionary();
         int previousSize = dictionary.getSize();
-        int[] codes = separators.encodePieces(text, dictionary, dropsTrailingEmpty);
+        int[] codes = separators.get().encodePieces(text, dictionary, dropsTrailingEmpty);
         // The JDK returns an uncut text itself, which may be a literal.
         if (codes == null || codes.length == 1) {
             return null;
@@ -116,25 +121,6 @@ final class ResultTable {
         TokenSequence tokens = createSequence(codes, previousSize);
         putResult(text, tokens);
         return tokens;
-    }
-
-    /** Returns the dictionary's string for the first {@code length} of at least 24 Latin-1 {@code bytes}, or null. */
-    @Nullable
-    String findToken(byte[] bytes, int length) {
-        if (disabled || length > TokenDictionary.MAX_PACKED_LENGTH || !cache.hasBudget()) {
-            return null;
-        }
-        TokenDictionary dictionary = cache.getDictionary();
-        int previousSize = dictionary.getSize();
-        int code = dictionary.encodeToken(bytes, 0, length);
-        countTokens(1, dictionary.getSize() - previousSize);
-        return dictionary.getTokens()[code];
-    }
-
-    private void countTokens(int count, int newCount) {
-        tokenCount += count;
-        newTokenCount += newCount;
-        disabled |= tokenCount > SAMPLE_TOKEN_COUNT && 2 * newTokenCount > tokenCount;
     }
 
     private @Nullable TokenSequence encodeTokens(String argument, List<?> elements) {
@@ -155,7 +141,9 @@ final class ResultTable {
 
     private TokenSequence createSequence(int[] codes, int previousDictionarySize) {
         TokenDictionary dictionary = cache.getDictionary();
-        countTokens(codes.length, dictionary.getSize() - previousDictionarySize);
+        tokenCount += codes.length;
+        newTokenCount += dictionary.getSize() - previousDictionarySize;
+        disabled |= tokenCount > SAMPLE_TOKEN_COUNT && 2 * newTokenCount > tokenCount;
         cache.chargeBytes((long) Integer.BYTES * codes.length);
         return new TokenSequence(dictionary, codes);
     }

@@ -8,15 +8,27 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Splits ASCII text at a set of characters, such as that of {@code \W+} or {@code [,;]}. */
-record SeparatorClass(CharacterSet set, EmptyPieces emptyPieces) {
+final class SeparatorClass {
     private static final Pattern ONE_CLASS = Pattern.compile(
             "(\\\\[dDwWsSt.|]|\\\\p\\{\\w+}|[ \\t,;:/_-]|\\[\\^?(?:[^\\[\\]\\\\^]|\\\\[^Qc]){1,200}])(\\+?)");
 
-    enum EmptyPieces {
+    /** 1 for a separator, by unsigned byte. */
+    private final byte[] separators = new byte[256];
+
+    private final EmptyPieces emptyPieces;
+
+    private enum EmptyPieces {
         ALL,
         /** A run of separators counts as one, so only the first and the last piece can be empty. */
         OUTER,
         NONE
+    }
+
+    private SeparatorClass(CharacterSet set, EmptyPieces emptyPieces) {
+        for (int character = 0; character < CharacterSet.SIZE; character++) {
+            separators[character] = (byte) (set.contains(character) ? 1 : 0);
+        }
+        this.emptyPieces = emptyPieces;
     }
 
     /** The JDK decides which characters the pattern matches. */
@@ -66,6 +78,7 @@ record SeparatorClass(CharacterSet set, EmptyPieces emptyPieces) {
         byte[] bytes = buffer.getBytes();
         // The codes overwrite the ends that were read.
         int[] indexes = buffer.getIndexes();
+        dictionary.prefetchEntries(bytes, indexes, endCount);
         int codeCount = 0;
         for (int index = 0, start = 0; index < endCount; index++) {
             int end = indexes[index];
@@ -82,6 +95,29 @@ record SeparatorClass(CharacterSet set, EmptyPieces emptyPieces) {
         return Arrays.copyOf(indexes, codeCount);
     }
 
+    /** Whether the pattern matches each longest run of its characters. */
+    boolean matchesRuns() {
+        return emptyPieces == EmptyPieces.OUTER;
+    }
+
+    /**
+     * Returns the first index from {@code from} on whose character is in the set if {@code isMember}, and otherwise is
+     * not; the text's length if there is none; -1 at a character that is not ASCII.
+     */
+    int findCharacter(String text, int from, boolean isMember) {
+        int expected = isMember ? 1 : 0;
+        for (int index = from; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character >= CharacterSet.SIZE) {
+                return -1;
+            }
+            if (separators[character] == expected) {
+                return index;
+            }
+        }
+        return text.length();
+    }
+
     private boolean keepsEmptyPiece(int index, int endCount) {
         return emptyPieces == EmptyPieces.ALL
                 || (emptyPieces == EmptyPieces.OUTER && (index == 0 || index == endCount - 1));
@@ -91,14 +127,12 @@ record SeparatorClass(CharacterSet set, EmptyPieces emptyPieces) {
     private int findPieceEnds(AsciiBuffer buffer, int length) {
         byte[] bytes = buffer.getBytes();
         int[] ends = buffer.getIndexes();
-        long low = set.low();
-        long high = set.high();
+        byte[] table = separators;
         int count = 0;
         // No branch depends on a character, since word lengths are unpredictable.
         for (int index = 0; index < length; index++) {
-            int character = bytes[index];
             ends[count] = index;
-            count += (int) ((low ^ ((low ^ high) & -(character >> 6))) >>> character) & 1;
+            count += table[bytes[index] & 0xff];
         }
         ends[count] = length;
         return count + 1;

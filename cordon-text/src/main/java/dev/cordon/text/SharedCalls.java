@@ -1,7 +1,6 @@
 package dev.cordon.text;
 
 import java.util.Locale;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,23 +36,15 @@ public final class SharedCalls {
     }
 
     public static String toLowerCase(String text, Locale locale) {
-        if (text.length() >= BlockCache.MIN_LONG_TEXT_LENGTH) {
-            return computeOnce(new LowerCase(locale), text, () -> text.toLowerCase(locale));
-        }
-        for (int index = 0; index < text.length(); index++) {
-            char character = text.charAt(index);
-            if (character >= CharacterSet.SIZE || (char) (character - 'A') <= 'Z' - 'A') {
-                return text.toLowerCase(locale);
-            }
-        }
-        Objects.requireNonNull(locale);
-        return text;
+        return text.length() < BlockCache.MIN_LONG_TEXT_LENGTH
+                ? text.toLowerCase(locale)
+                : computeOnce(new LowerCase(locale), text, () -> text.toLowerCase(locale));
     }
 
     /** Returns the tokens that a {@code StringTokenizer} gives, or null if they are not shared. */
     public static @Nullable TokenSequence findTokens(String text, String delimiters) {
         if (findTable(new Tokenization(delimiters), text) instanceof ResultTable table
-                && table.getTokens(text, SeparatorClass.fromDelimiters(delimiters), false)
+                && table.getTokens(text, () -> SeparatorClass.fromDelimiters(delimiters), false)
                         instanceof TokenSequence tokens) {
             tokens.prefetchTokens();
             return tokens;

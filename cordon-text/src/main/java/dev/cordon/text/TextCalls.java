@@ -1,8 +1,8 @@
 package dev.cordon.text;
 
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Faster equivalents of the methods of {@link String} and {@link Pattern} that have the same names. */
 public final class TextCalls {
@@ -58,38 +58,51 @@ public final class TextCalls {
         // String.split handles one plain or escaped character without a pattern.
         boolean isOneCharacter = regex.length() == 1
                 || (regex.length() == 2 && regex.charAt(0) == '\\' && !Character.isLetterOrDigit(regex.charAt(1)));
-        if (isOneCharacter && (limit > 0 || text.length() < BlockCache.MIN_LONG_TEXT_LENGTH)) {
+        if (isOneCharacter && text.length() < BlockCache.MIN_LONG_TEXT_LENGTH) {
             return text.split(regex, limit);
         }
         PatternProfile profile = PatternProfile.compile(regex);
-        Supplier<String[]> libraryCall =
-                isOneCharacter ? () -> text.split(regex, limit) : () -> profile.pattern.split(text, limit);
-        return split(profile, text, limit, libraryCall);
+        String[] shared = findSharedPieces(profile, text, limit);
+        if (shared != null) {
+            return shared;
+        }
+        return isOneCharacter ? text.split(regex, limit) : split(profile.pattern, profile, text, limit);
     }
 
     public static String[] split(Pattern pattern, CharSequence text, int limit) {
-        return text instanceof String string
-                ? split(PatternProfile.getProfile(pattern), string, limit, () -> pattern.split(text, limit))
-                : pattern.split(text, limit);
+        if (!(text instanceof String string)) {
+            return pattern.split(text, limit);
+        }
+        PatternProfile profile = PatternProfile.getProfile(pattern);
+        String[] shared = findSharedPieces(profile, string, limit);
+        return shared != null ? shared : split(pattern, profile, string, limit);
     }
 
-    private static String[] split(PatternProfile profile, String text, int limit, Supplier<String[]> libraryCall) {
-        if (limit > 0 || !(profile.getAnalysis(text).separators() instanceof SeparatorClass separators)) {
-            return libraryCall.get();
+    private static String @Nullable [] findSharedPieces(PatternProfile profile, String text, int limit) {
+        if (limit > 0
+                || !(SharedCalls.findTable(new Split(profile, limit == 0), text) instanceof ResultTable table)
+                || !(profile.getAnalysis(text).separators() instanceof SeparatorClass separators)) {
+            return null;
         }
-        if (SharedCalls.findTable(new Split(profile, limit == 0), text) instanceof ResultTable table
-                && table.getTokens(text, separators, limit == 0) instanceof TokenSequence tokens) {
-            return tokens.toArray();
+        return table.getTokens(text, () -> separators, limit == 0) instanceof TokenSequence tokens
+                ? tokens.toArray()
+                : SharedCalls.computeOnce(table.operation, text, () -> profile.pattern.split(text, limit));
+    }
+
+    private static String[] split(Pattern pattern, PatternProfile profile, String text, int limit) {
+        if (limit <= 0
+                && profile.getAnalysis(text).separators() instanceof SeparatorClass separators
+                && separators.cutPieces(text) instanceof List<String> pieces) {
+            boolean hasMatch = pieces.size() > 1;
+            while (hasMatch
+                    && limit == 0
+                    && !pieces.isEmpty()
+                    && pieces.getLast().isEmpty()) {
+                pieces.removeLast();
+            }
+            return pieces.toArray(new String[0]);
         }
-        List<String> pieces = separators.cutPieces(text);
-        if (pieces == null) {
-            return SharedCalls.computeOnce(new Split(profile, limit == 0), text, libraryCall);
-        }
-        boolean hasMatch = pieces.size() > 1;
-        while (hasMatch && limit == 0 && !pieces.isEmpty() && pieces.getLast().isEmpty()) {
-            pieces.removeLast();
-        }
-        return pieces.toArray(new String[0]);
+        return pattern.split(text, limit);
     }
 
     private static boolean mayMatch(PatternProfile profile, String text) {

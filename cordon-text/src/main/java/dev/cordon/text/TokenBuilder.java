@@ -5,23 +5,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Takes the place of a {@link StringBuilder} that stays in its method and receives only characters. Its strings come from
- * the block's {@link TokenDictionary}, so a token that was seen before is neither allocated nor hashed.
- */
+/** Takes the place of a {@link StringBuilder} that stays in its method and receives only characters. */
 public final class TokenBuilder {
     private static final int INITIAL_CAPACITY = 32;
     private static final int LAST_LATIN_1 = 0xff;
-    /** A builder that made this many strings is in a loop, where a dictionary lookup repays finding the dictionary. */
-    private static final int STRINGS_BEFORE_SHARING = 3;
 
     private byte[] bytes = new byte[INITIAL_CAPACITY];
     private int length;
     /** Holds the text in place of {@link #bytes} while it is not Latin-1. */
     private @Nullable StringBuilder wideText;
-
-    private int stringCount;
-    private @Nullable ResultTable table;
 
     public TokenBuilder() {}
 
@@ -66,11 +58,7 @@ public final class TokenBuilder {
         if (wideText != null || length == 0) {
             return (wideText != null ? wideText : new StringBuilder()).toString();
         }
-        if (++stringCount == STRINGS_BEFORE_SHARING) {
-            table = BlockCache.findTable(TokenBuilder.class);
-        }
-        String token = table == null ? null : table.findToken(bytes, length);
-        return token != null ? token : new String(bytes, 0, length, ISO_8859_1);
+        return new String(bytes, 0, length, ISO_8859_1);
     }
 
     private StringBuilder widenText() {

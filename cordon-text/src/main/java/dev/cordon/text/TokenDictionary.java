@@ -45,6 +45,9 @@ final class TokenDictionary {
     private int[] slots = new int[INITIAL_CAPACITY * SLOTS_PER_CODE];
 
     private int size = 1;
+    /** Written so that the compiler keeps the loads of {@link #prefetchEntries}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchedSum;
 
     TokenDictionary(BlockCache cache) {
         this.cache = cache;
@@ -81,10 +84,9 @@ final class TokenDictionary {
         if (length > MAX_PACKED_LENGTH) {
             return encodeToken(new String(bytes, offset, length, ISO_8859_1));
         }
-        int maskIndex = length * WORD_COUNT;
-        long first = AsciiBuffer.readWord(bytes, offset) & WORD_MASKS[maskIndex];
-        long second = AsciiBuffer.readWord(bytes, offset + 8) & WORD_MASKS[maskIndex + 1];
-        long third = (AsciiBuffer.readWord(bytes, offset + 16) & WORD_MASKS[maskIndex + 2]) | (long) length << 56;
+        long first = readTokenWord(bytes, offset, length, 0);
+        long second = readTokenWord(bytes, offset, length, 1);
+        long third = readTokenWord(bytes, offset, length, 2);
         int mask = slots.length - 1;
         for (int slot = hashWords(first, second, third) & mask; ; slot = (slot + 1) & mask) {
             int code = slots[slot];
@@ -96,6 +98,32 @@ final class TokenDictionary {
                 return addPackedToken(new String(bytes, offset, length, ISO_8859_1), first, second, third);
             }
         }
+    }
+
+    /** Loads the entries of the tokens that end at {@code ends}, in short loops whose cache misses overlap. */
+    void prefetchEntries(byte[] bytes, int[] ends, int endCount) {
+        int[] candidates = new int[endCount];
+        for (int index = 0, start = 0; index < endCount; start = ends[index++] + 1) {
+            int length = Math.min(ends[index] - start, MAX_PACKED_LENGTH);
+            candidates[index] = hashWords(
+                    readTokenWord(bytes, start, length, 0),
+                    readTokenWord(bytes, start, length, 1),
+                    readTokenWord(bytes, start, length, 2));
+        }
+        for (int index = 0; index < endCount; index++) {
+            candidates[index] = slots[candidates[index] & (slots.length - 1)];
+        }
+        long sum = 0;
+        for (int code : candidates) {
+            sum += words[code * WORD_COUNT] + words[code * WORD_COUNT + 2];
+        }
+        prefetchedSum = sum;
+    }
+
+    private static long readTokenWord(byte[] bytes, int offset, int length, int wordIndex) {
+        long word = AsciiBuffer.readWord(bytes, offset + wordIndex * Long.BYTES)
+                & WORD_MASKS[length * WORD_COUNT + wordIndex];
+        return wordIndex == WORD_COUNT - 1 ? word | (long) length << 56 : word;
     }
 
     private int addPackedToken(String token, long first, long second, long third) {

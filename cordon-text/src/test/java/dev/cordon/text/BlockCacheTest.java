@@ -24,7 +24,7 @@ class BlockCacheTest {
 
     @Test
     void sharesResultsWithinOneBlockOnly() {
-        BlockCache.enterBlock(block);
+        enterAsSecondJob("function");
         SharedCalls.addResult(7, "function", TEXT);
         BlockCache.exitBlock();
         assertThat(SharedCalls.findResult("function", TEXT)).isNull();
@@ -36,8 +36,18 @@ class BlockCacheTest {
     }
 
     @Test
+    void storesForTheFirstJobOnlyAfterABlockWithSeveralJobs() {
+        enterAsSecondJob("repeated");
+        for (Integer expected : new Integer[] {7, null}) {
+            BlockCache.enterBlock(new Object());
+            SharedCalls.addResult(7, "repeated", TEXT);
+            assertThat(SharedCalls.findResult("repeated", TEXT)).isEqualTo(expected);
+        }
+    }
+
+    @Test
     void storesNoMutableElementAndReturnsCopies() {
-        BlockCache.enterBlock(block);
+        enterAsSecondJob("builders", "words");
         SharedCalls.addResult(new ArrayList<>(List.of(new StringBuilder())), "builders", TEXT);
         assertThat(SharedCalls.findResult("builders", TEXT)).isNull();
         SharedCalls.addResult(new ArrayList<>(List.of(TEXT.substring(0, 1), "")), "words", TEXT);
@@ -48,6 +58,7 @@ class BlockCacheTest {
     @Test
     void stopsStoringAtTheBudget() {
         BlockCache.enterBlock(block, 10_000);
+        enterAsSecondJob("function");
         IntStream.range(0, 1000).forEach(index -> SharedCalls.addResult(index, "function", TEXT + index));
         assertThat(IntStream.range(0, 1000).filter(index -> SharedCalls.findResult("function", TEXT + index) != null))
                 .hasSizeBetween(1, 10_000 / TEXT.length());
@@ -58,7 +69,6 @@ class BlockCacheTest {
         Random random = new Random(1);
         List<String> regexes = List.of(" ", ",", "\\.", "\\t", "\\s+", "\\W", "[^a-c]+", "[ ,]", "a", "|", ", ?", "é");
         String[] pieces = {" ", " ", ",", ".", "\t", "a", "b", "c", "?", "\0", "\177", "bbbbbbbb", "cccccccc", "@"};
-        BlockCache.enterBlock(block);
         for (int round = 0; round < 3000; round++) {
             StringBuilder builder = new StringBuilder();
             int firstPiece = random.nextInt(pieces.length);
@@ -69,6 +79,7 @@ class BlockCacheTest {
             String text = builder.insert(random.nextInt(builder.length() + 1), round % 5 == 0 ? wide : "")
                     .toString();
             for (int pass = 0; pass < 2; pass++) {
+                BlockCache.enterBlock(block);
                 for (String regex : regexes) {
                     int limit = random.nextInt(4) - 1;
                     assertThat(TextCalls.split(text, regex, limit)).isEqualTo(text.split(regex, limit));
@@ -79,5 +90,11 @@ class BlockCacheTest {
             }
         }
         assertThat(SharedCalls.findTokens(TEXT, " ,é")).isNotNull();
+    }
+
+    private void enterAsSecondJob(String... functions) {
+        BlockCache.enterBlock(block);
+        List.of(functions).forEach(function -> SharedCalls.findResult(function, TEXT));
+        BlockCache.enterBlock(block);
     }
 }

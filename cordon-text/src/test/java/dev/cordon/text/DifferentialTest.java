@@ -101,13 +101,22 @@ class DifferentialTest {
     }
 
     @Test
-    void splitsAndReplacesSeparatorClasses() {
+    void splitsReplacesAndFindsSeparatorClasses() throws Exception {
         for (String regex : List.of("\\s+", "\\W+", "\\W", "[^a-z]+", "[ab]", "\\p{Punct}+", " +", "[\\s\\]]+")) {
             assertThat(analyzeNow(Pattern.compile(regex)).separators())
                     .as(regex)
                     .isNotNull();
             for (int i = 0; i < 500; i++) {
                 compareStringCalls(regex);
+                compareCallSequence(Pattern.compile(regex));
+                String text = generateText();
+                Matcher expected = Pattern.compile(regex).matcher(text);
+                FilteredMatcher actual = TextCalls.matcher(Pattern.compile(regex), text);
+                while (expected.find()) {
+                    assertThat(List.of(actual.find(), actual.start(), actual.end(), actual.group()))
+                            .isEqualTo(List.of(true, expected.start(), expected.end(), expected.group()));
+                }
+                assertThat(actual.find()).isFalse();
             }
         }
     }

@@ -82,8 +82,6 @@ class SubstitutesTest {
     @Test
     void buildersAgree() {
         String characters = "abab\0é\u0100\ud83d";
-        BlockCache.enterBlock(this);
-        try {
             for (int round = 0; round < 300; round++) {
                 StringBuilder expected = new StringBuilder();
                 TokenBuilder actual = new TokenBuilder();
@@ -100,9 +98,6 @@ class SubstitutesTest {
                     assertThat(actual.toString()).isEqualTo(expected.toString()).hasSize(actual.length());
                 }
             }
-        } finally {
-            BlockCache.exitBlock();
-        }
     }
 
     private static int countKeys(Map<String, Integer> map) {

@@ -46,7 +46,8 @@ class SharedTextTest {
         BlockView sanitized = SanitizedBlock.open(block.sanitizedBytes());
         List<MapperCase> cases = MapperCase.readCases("text.txt");
         var code = MapperCompiler.compile(cases, release);
-        for (boolean hybrid : new boolean[] {false, true}) {
+        // An operation's results are stored from its second job on, so each pool has three passes.
+        for (boolean hybrid : new boolean[] {false, false, false, true, true, true}) {
             for (MapperCase mapper : cases) {
                 BlockRunner runner = new BlockRunner(code, mapper);
                 MapResult expected = ReferenceMapper.mapTable(runner.job, table);
