@@ -3,9 +3,7 @@ package dev.cordon.text;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,21 +21,13 @@ public final class BlockCache {
     /** Between jobs, and after the block's last one, the collector may take the cache. */
     private static final ThreadLocal<@Nullable SoftReference<BlockCache>> LATEST = new ThreadLocal<>();
 
-    /**
-     * The operations that several jobs used in the latest block in which this thread used them. Storing costs more than
-     * it saves for one job, so any other operation is stored only from its second job on.
-     */
-    private static final ThreadLocal<Set<Object>> SHARED_OPERATIONS = ThreadLocal.withInitial(HashSet::new);
-
-    private static final int MAX_SHARED_OPERATIONS = 1024;
-
     private final WeakReference<Object> block;
     private final Map<Object, ResultTable> tables = new HashMap<>();
     private final Map<String, String> longTexts = new HashMap<>();
     private @Nullable TokenDictionary dictionary;
     private @Nullable ResultTable lastTable;
     private long remainingBytes;
-    private int runIndex;
+    private ReuseDetector.Run run = new ReuseDetector.Run(0, 0);
 
     private BlockCache(Object block, long budgetBytes) {
         this.block = new WeakReference<>(block);
@@ -56,9 +46,15 @@ public final class BlockCache {
             cache = new BlockCache(block, budgetBytes);
             LATEST.set(new SoftReference<>(cache));
         }
-        cache.runIndex++;
-        cache.lastTable = null;
+        cache.run = new ReuseDetector.Run(cache.run.index() + 1, 0);
         ACTIVE.set(cache);
+    }
+
+    /** Names the job of the current run by an object that is the same in its other blocks. It affects only speed. */
+    public static void identifyJob(Object job) {
+        if (ACTIVE.get() instanceof BlockCache cache) {
+            cache.run = new ReuseDetector.Run(cache.run.index(), System.identityHashCode(job));
+        }
     }
 
     /** Ends the run that {@link #enterBlock} started. */
@@ -67,7 +63,7 @@ public final class BlockCache {
     }
 
     /** Returns the table of {@code operation}, or null outside a run and where sharing does not pay. */
-    static @Nullable ResultTable findTable(Object operation) {
+    static @Nullable ResultTable findTable(Object operation, String argument) {
         BlockCache cache = ACTIVE.get();
         if (cache == null) {
             return null;
@@ -76,7 +72,7 @@ public final class BlockCache {
         if (table == null || table.operation != operation) {
             table = cache.loadTable(operation);
         }
-        return table == null || table.isDisabled() ? null : table;
+        return table == null || table.isDisabled() || !table.reuse.observeCall(cache.run, argument) ? null : table;
     }
 
     private @Nullable ResultTable loadTable(Object operation) {
@@ -85,16 +81,6 @@ public final class BlockCache {
             lastTable = new ResultTable(this, operation);
             tables.put(operation, lastTable);
             chargeBytes(ResultTable.EMPTY_TABLE_BYTES);
-            lastTable.runIndex = runIndex;
-            lastTable.isShared = SHARED_OPERATIONS.get().remove(operation);
-        } else if (lastTable != null && lastTable.runIndex != runIndex) {
-            lastTable.runIndex = runIndex;
-            lastTable.isShared = true;
-            Set<Object> operations = SHARED_OPERATIONS.get();
-            if (operations.size() == MAX_SHARED_OPERATIONS) {
-                operations.clear();
-            }
-            operations.add(operation);
         }
         return lastTable;
     }

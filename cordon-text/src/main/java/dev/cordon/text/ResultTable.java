@@ -23,10 +23,7 @@ final class ResultTable {
     private static final int SAMPLE_TOKEN_COUNT = 16_384;
 
     final Object operation;
-    /** The latest run that used the operation, and whether more than one is expected to. */
-    int runIndex;
-
-    boolean isShared;
+    final ReuseDetector reuse;
     private final BlockCache cache;
     private final Map<String, Object> results = new HashMap<>();
     /** Pairs of a short argument and its result. A new pair replaces the one in its slot. */
@@ -46,10 +43,11 @@ final class ResultTable {
     ResultTable(BlockCache cache, Object operation) {
         this.cache = cache;
         this.operation = operation;
+        reuse = new ReuseDetector(operation);
     }
 
     boolean isDisabled() {
-        return disabled || !isShared;
+        return disabled;
     }
 
     /** Returns null when no result is stored. */

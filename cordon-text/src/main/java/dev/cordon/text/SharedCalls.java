@@ -17,7 +17,9 @@ public final class SharedCalls {
 
     /** Returns what the job function with the hash {@code function} returned for {@code argument}, or null. */
     public static @Nullable Object findResult(String function, @Nullable String argument) {
-        return argument != null && !argument.isEmpty() && BlockCache.findTable(function) instanceof ResultTable table
+        return argument != null
+                        && !argument.isEmpty()
+                        && BlockCache.findTable(function, argument) instanceof ResultTable table
                 ? table.findResult(argument)
                 : null;
     }
@@ -29,7 +31,9 @@ public final class SharedCalls {
 
     /** Offers {@code result} to later calls of {@link #findResult}, and returns it. */
     public static @Nullable Object addResult(@Nullable Object result, String function, @Nullable String argument) {
-        if (argument != null && result != null && BlockCache.findTable(function) instanceof ResultTable table) {
+        if (argument != null
+                && result != null
+                && BlockCache.findTable(function, argument) instanceof ResultTable table) {
             table.addResult(argument, result);
         }
         return result;
@@ -67,6 +71,6 @@ public final class SharedCalls {
     }
 
     static @Nullable ResultTable findTable(Object operation, String text) {
-        return text.length() < BlockCache.MIN_LONG_TEXT_LENGTH ? null : BlockCache.findTable(operation);
+        return text.length() < BlockCache.MIN_LONG_TEXT_LENGTH ? null : BlockCache.findTable(operation, text);
     }
 }

@@ -46,6 +46,15 @@ class BlockCacheTest {
     }
 
     @Test
+    void storesNothingForJobsThatReadDifferentRows() {
+        for (String text : List.of(TEXT + 1, TEXT + 2)) {
+            BlockCache.enterBlock(block);
+            SharedCalls.addResult(7, "disjoint", text);
+            assertThat(SharedCalls.findResult("disjoint", text)).isNull();
+        }
+    }
+
+    @Test
     void storesNoMutableElementAndReturnsCopies() {
         enterAsSecondJob("builders", "words");
         SharedCalls.addResult(new ArrayList<>(List.of(new StringBuilder())), "builders", TEXT);
@@ -96,5 +105,6 @@ class BlockCacheTest {
         BlockCache.enterBlock(block);
         List.of(functions).forEach(function -> SharedCalls.findResult(function, TEXT));
         BlockCache.enterBlock(block);
+        List.of(functions).forEach(function -> SharedCalls.findResult(function, TEXT));
     }
 }

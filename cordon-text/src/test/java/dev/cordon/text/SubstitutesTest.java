@@ -82,22 +82,22 @@ class SubstitutesTest {
     @Test
     void buildersAgree() {
         String characters = "abab\0é\u0100\ud83d";
-            for (int round = 0; round < 300; round++) {
-                StringBuilder expected = new StringBuilder();
-                TokenBuilder actual = new TokenBuilder();
-                for (int step = 0; step < 300; step++) {
-                    char character = characters.charAt(random.nextInt(1 + round % characters.length()));
-                    if (random.nextInt(2 + round % 40) > 0) {
-                        expected.append(character);
-                        actual.append(character);
-                    } else {
-                        int length = random.nextBoolean() ? 0 : random.nextInt(expected.length() + 3);
-                        expected.setLength(length);
-                        actual.setLength(length);
-                    }
-                    assertThat(actual.toString()).isEqualTo(expected.toString()).hasSize(actual.length());
+        for (int round = 0; round < 300; round++) {
+            StringBuilder expected = new StringBuilder();
+            TokenBuilder actual = new TokenBuilder();
+            for (int step = 0; step < 300; step++) {
+                char character = characters.charAt(random.nextInt(1 + round % characters.length()));
+                if (random.nextInt(2 + round % 40) > 0) {
+                    expected.append(character);
+                    actual.append(character);
+                } else {
+                    int length = random.nextBoolean() ? 0 : random.nextInt(expected.length() + 3);
+                    expected.setLength(length);
+                    actual.setLength(length);
                 }
+                assertThat(actual.toString()).isEqualTo(expected.toString()).hasSize(actual.length());
             }
+        }
     }
 
     private static int countKeys(Map<String, Integer> map) {

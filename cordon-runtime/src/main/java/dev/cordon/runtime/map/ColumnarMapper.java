@@ -12,6 +12,7 @@ import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.symbolic.RowScope;
 import dev.cordon.runtime.vector.VectorMapper;
+import dev.cordon.text.BlockCache;
 import java.lang.reflect.InvocationTargetException;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +142,7 @@ final class ColumnarMapper implements BlockMapper {
         output.clear();
         ClassLoader contextLoader = Thread.currentThread().getContextClassLoader();
         try (RowScope scope = RowScope.open(view, sanitized)) {
+            BlockCache.identifyJob(traits);
             columnsRead = scope.getColumnsRead();
             try {
                 return run.execute(scope);
