@@ -145,6 +145,11 @@ public final class LocalCluster {
         return getFiles(nodeId).findProcess();
     }
 
+    /** Whether the node's process has finished its start. */
+    public boolean isReady(String nodeId) {
+        return getFiles(nodeId).isReady();
+    }
+
     /** Sends SIGKILL to a node, or to the link emulator, and returns once it is gone. */
     public void killNode(String nodeId) throws IOException {
         kill(List.of(getFiles(nodeId)));

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 /** Applies faults to a local cluster, and undoes them. A node's disk is the subdirectories of its directory. */
 final class FaultInjector {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
-    private static final Duration COORDINATOR_EXIT_DELAY = Duration.ofSeconds(2);
+    private static final Duration EXIT_DELAY = Duration.ofSeconds(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     private final LocalCluster cluster;
@@ -56,19 +56,18 @@ final class FaultInjector {
         List<String> nodeIds = selectNodes(fault);
         long startMillis = history.getMillis();
         switch (fault.action()) {
-            case KILL, OLD_DISK, EMPTY_DISK -> killNodes(nodeIds, fault.action(), history);
-            case PAUSE -> sendSignal("-STOP", nodeIds);
-            case FULL_DISK -> limitFileSize("0", nodeIds);
-            case CUT -> cluster.getLink().setDown(true);
-            case CUT_TO_UNTRUSTED -> cluster.getLink().cutDirection(LinkState.Direction.TO_UNTRUSTED);
-            case CUT_TO_TRUSTED -> cluster.getLink().cutDirection(LinkState.Direction.TO_TRUSTED);
-        }
-        Thread.sleep(fault.durationMillis());
-        switch (fault.action()) {
-            case KILL, OLD_DISK, EMPTY_DISK -> startNodes(nodeIds);
-            case PAUSE -> sendSignal("-CONT", nodeIds);
-            case FULL_DISK -> freeDisks(nodeIds);
-            case CUT, CUT_TO_UNTRUSTED, CUT_TO_TRUSTED -> cluster.getLink().setDown(false);
+            case KILL, OLD_DISK, EMPTY_DISK -> {
+                killNodes(nodeIds, fault.action(), history);
+                Thread.sleep(fault.durationMillis());
+                startNodes(nodeIds);
+            }
+            case PAUSE -> {
+                sendSignal("-STOP", nodeIds);
+                Thread.sleep(fault.durationMillis());
+                sendSignal("-CONT", nodeIds);
+            }
+            case FULL_DISK -> fillDisks(nodeIds, fault.durationMillis());
+            case CUT, CUT_TO_UNTRUSTED, CUT_TO_TRUSTED -> cutLink(fault);
         }
         Fault.Domain domain = fault.target().getDomain();
         // Two copies survive the loss of one disk, so the next loss waits for the recovery from this one.
@@ -165,6 +164,16 @@ final class FaultInjector {
         };
     }
 
+    private void cutLink(Fault fault) throws InterruptedException {
+        switch (fault.action()) {
+            case CUT_TO_UNTRUSTED -> cluster.getLink().cutDirection(LinkState.Direction.TO_UNTRUSTED);
+            case CUT_TO_TRUSTED -> cluster.getLink().cutDirection(LinkState.Direction.TO_TRUSTED);
+            default -> cluster.getLink().setDown(true);
+        }
+        Thread.sleep(fault.durationMillis());
+        cluster.getLink().setDown(false);
+    }
+
     private void startNodes(List<String> nodeIds) throws IOException {
         for (String nodeId : nodeIds) {
             cluster.startNode(nodeId);
@@ -201,24 +210,31 @@ final class FaultInjector {
     }
 
     /** Under a limit of zero, every write to a file fails. That is harsher than a full disk, which allows overwrites. */
-    private void limitFileSize(String limit, List<String> nodeIds) throws IOException, InterruptedException {
-        for (String nodeId : nodeIds) {
-            runCommand(List.of("prlimit", "--pid=" + getProcess(nodeId).pid(), "--fsize=" + limit + ":"));
-        }
+    private void limitFileSize(String limit, String nodeId) throws IOException, InterruptedException {
+        runCommand(List.of("prlimit", "--pid=" + getProcess(nodeId).pid(), "--fsize=" + limit + ":"));
     }
 
-    /** A coordinator exits when it cannot write its log, and is started again as systemd would. Other nodes stay. */
-    private void freeDisks(List<String> nodeIds) throws IOException, InterruptedException {
-        if (!listNodes(Role.COORDINATOR).containsAll(nodeIds)) {
-            limitFileSize("unlimited", nodeIds);
-            return;
+    /**
+     * A coordinator exits when it cannot write its log, and so does any node that cannot finish its start. Those are
+     * started again, as systemd would. Every other node must survive.
+     */
+    private void fillDisks(List<String> nodeIds, long durationMillis) throws IOException, InterruptedException {
+        List<String> mayExitIds = nodeIds.stream()
+                .filter(id -> listNodes(Role.COORDINATOR).contains(id) || !cluster.isReady(id))
+                .toList();
+        for (String nodeId : nodeIds) {
+            limitFileSize("0", nodeId);
         }
+        Thread.sleep(durationMillis);
         for (String nodeId : nodeIds) {
             try {
-                limitFileSize("unlimited", List.of(nodeId));
-                Thread.sleep(COORDINATOR_EXIT_DELAY);
+                limitFileSize("unlimited", nodeId);
+                Thread.sleep(mayExitIds.contains(nodeId) ? EXIT_DELAY : Duration.ZERO);
                 getProcess(nodeId);
             } catch (IOException exited) {
+                if (!mayExitIds.contains(nodeId)) {
+                    throw exited;
+                }
                 cluster.killNode(nodeId);
                 cluster.startNode(nodeId);
             }

@@ -46,6 +46,7 @@ public final class NodeProcess {
             System.exit(2);
         }
         Path directory = Path.of(arguments[0]);
+        PrintStream standardError = System.err;
         try (FileChannel lockFile =
                 FileChannel.open(directory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             Object lock = lockFile.tryLock();
@@ -63,6 +64,8 @@ public final class NodeProcess {
             new CountDownLatch(1).await();
             Reference.reachabilityFence(lock);
         } catch (Throwable e) {
+            // On a full disk, the log file cannot hold the reason.
+            standardError.println("The node in " + directory + " failed to start: " + Failures.describe(e));
             LoggerFactory.getLogger(NodeProcess.class).error("The node failed to start", e);
             Runtime.getRuntime().halt(1);
         }
