@@ -135,7 +135,9 @@ public final class LocalCluster {
                     + running.get().pid());
         }
         Process process = launch(files);
-        while (files.findProcess().isEmpty()) {
+        // A process has no arguments during each exec that precedes the JVM's.
+        while (!process.info().command().orElse("").endsWith("/java")
+                || files.findProcess().isEmpty()) {
             checkAlive(files, process);
             sleep();
         }

@@ -88,7 +88,8 @@ final class NodeLauncher {
             throws IOException {
         Path directory = files.directory();
         Path temporaryDirectory = Files.createDirectories(directory.resolve(NodeProcess.TEMPORARY_DIRECTORY));
-        List<String> command = new ArrayList<>();
+        // A paused process gets SIGHUP when the shell that started its process group exits.
+        List<String> command = new ArrayList<>(List.of("nohup"));
         if (!pinnedCores.isEmpty()) {
             command.addAll(List.of(
                     "taskset", "-c", pinnedCores.stream().map(String::valueOf).collect(Collectors.joining(","))));
