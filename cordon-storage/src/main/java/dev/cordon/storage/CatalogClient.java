@@ -1,6 +1,7 @@
 package dev.cordon.storage;
 
 import com.google.protobuf.ByteString;
+import dev.cordon.protocol.TableReferences;
 import dev.cordon.protocol.catalog.BackUpRequest;
 import dev.cordon.protocol.catalog.CatalogServiceGrpc;
 import dev.cordon.protocol.catalog.CatalogServiceGrpc.CatalogServiceBlockingStub;
@@ -253,7 +254,11 @@ public final class CatalogClient {
 
     private static List<PathStatus> collectStatuses(Iterator<PathStatuses> batches) {
         List<PathStatus> statuses = new ArrayList<>();
-        batches.forEachRemaining(batch -> statuses.addAll(batch.getStatusesList()));
+        TableReferences tables = new TableReferences();
+        batches.forEachRemaining(batch -> batch.getStatusesList()
+                .forEach(status -> statuses.add(status.toBuilder()
+                        .setEntry(tables.decodeFile(status.getEntry()))
+                        .build())));
         return statuses;
     }
 

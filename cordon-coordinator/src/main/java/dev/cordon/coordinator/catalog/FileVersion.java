@@ -1,11 +1,17 @@
 package dev.cordon.coordinator.catalog;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.files.Table;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One version of a file. Compared by identity. */
 final class FileVersion implements PathNode {
+    /** The files of a dataset share one table, which is larger than the rest of their entries. */
+    private static final Interner<Table> TABLES = Interners.newWeakInterner();
+
     private final List<BlockIndex.StoredBlock> blocks;
     private FileEntry metadata;
     private int pinCount;
@@ -15,7 +21,11 @@ final class FileVersion implements PathNode {
     private long cachedReplicaGeneration;
 
     FileVersion(FileEntry metadata, List<BlockIndex.StoredBlock> blocks) {
-        this.metadata = metadata;
+        this.metadata = metadata.hasTable()
+                ? metadata.toBuilder()
+                        .setTable(TABLES.intern(metadata.getTable()))
+                        .build()
+                : metadata;
         this.blocks = blocks;
     }
 

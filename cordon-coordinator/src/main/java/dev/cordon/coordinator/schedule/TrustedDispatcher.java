@@ -1,6 +1,7 @@
 package dev.cordon.coordinator.schedule;
 
 import dev.cordon.coordinator.schedule.UntrustedDispatcher.ReadyResult;
+import dev.cordon.protocol.TableReferences;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.task.JobSlice;
@@ -65,8 +66,9 @@ final class TrustedDispatcher {
                 .setTaskId(addTask(session, task))
                 .setJobId(jobId)
                 .setSpec(spec);
+        TableReferences tables = new TableReferences();
         for (FileEntry file : inputs) {
-            plan.addInputs(file.toBuilder()
+            plan.addInputs(tables.encodeFile(file).toBuilder()
                     .clearBlocks()
                     .addAllBlocks(file.getBlocksList().subList(0, Math.min(1, file.getBlocksCount()))));
         }

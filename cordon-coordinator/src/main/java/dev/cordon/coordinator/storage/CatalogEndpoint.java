@@ -11,6 +11,7 @@ import dev.cordon.coordinator.catalog.Catalog;
 import dev.cordon.coordinator.catalog.CatalogFormat;
 import dev.cordon.coordinator.catalog.CatalogPaths;
 import dev.cordon.coordinator.raft.ReplicatedCatalog;
+import dev.cordon.protocol.TableReferences;
 import dev.cordon.protocol.catalog.BackUpRequest;
 import dev.cordon.protocol.catalog.BackupChunk;
 import dev.cordon.protocol.catalog.CatalogServiceGrpc;
@@ -105,7 +106,13 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
 
     private Iterator<PathStatuses> discloseStatuses(List<PathStatus> statuses) {
         accessLog.recordReads(Identity.getCaller(), statuses);
-        return Lists.partition(statuses, STATUS_BATCH_SIZE).stream()
+        TableReferences tables = new TableReferences();
+        List<PathStatus> encoded = statuses.stream()
+                .map(status -> status.toBuilder()
+                        .setEntry(tables.encodeFile(status.getEntry()))
+                        .build())
+                .toList();
+        return Lists.partition(encoded, STATUS_BATCH_SIZE).stream()
                 .map(batch -> PathStatuses.newBuilder().addAllStatuses(batch).build())
                 .iterator();
     }

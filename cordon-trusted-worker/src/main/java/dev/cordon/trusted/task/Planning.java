@@ -1,6 +1,7 @@
 package dev.cordon.trusted.task;
 
 import dev.cordon.analysis.JobCode;
+import dev.cordon.protocol.TableReferences;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.PlanFinished;
 import dev.cordon.protocol.task.PlanTask;
@@ -43,7 +44,13 @@ final class Planning extends Task {
         try {
             JobConf configuration =
                     JobConfigurations.create(message.getSpec().getSettingsMap(), JobClassLoaders.getSharedLoader(code));
-            finished.setPlan(planner.planJob(message.getSpec(), code, configuration, message.getInputsList()));
+            finished.setPlan(planner.planJob(
+                    message.getSpec(),
+                    code,
+                    configuration,
+                    message.getInputsList().stream()
+                            .map(new TableReferences()::decodeFile)
+                            .toList()));
         } catch (RuntimeException | LinkageError | StackOverflowError e) {
             throw TaskException.classify(e, FailureKind.FAILURE_KIND_JOB);
         } finally {
