@@ -12,6 +12,8 @@ final class ContainerCalls {
     enum Role {
         /** The method reads none of the operand's elements. */
         CONTAINER(""),
+        /** As {@link #CONTAINER}, for a type that a CSV record has too. */
+        ITERABLE("guardIterable"),
         /** The method stores or forwards the operand, or the elements of the operand if that is an array. */
         ELEMENT("storeInContainer"),
         /** The method passes elements to the operand, and forwards its results. */
@@ -90,6 +92,8 @@ final class ContainerCalls {
                 roles.add(isFunction(type) ? Role.INSPECTED_CALLBACK : Role.INSPECTED);
             } else if (isFunction(type)) {
                 roles.add(Role.CALLBACK);
+            } else if (Types.isClass(type, "java/lang/Iterable")) {
+                roles.add(Role.ITERABLE);
             } else {
                 roles.add(Types.needsGuard(type) ? Role.ELEMENT : Role.CONTAINER);
             }

@@ -17,6 +17,7 @@ import dev.cordon.runtime.symbolic.Term;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.hadoop.io.IntWritable;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Writable;
@@ -175,7 +176,8 @@ final class EntryEncoder {
             captured.write(0);
             captured.writeTerm(term, CapturedOutput.Encoding.UTF8);
         } else {
-            return codec.encode(object instanceof String string ? Guards.materialize(string) : object, output);
+            // A job without a reducer may emit null, or any object that prints.
+            return codec.encode(object == null ? object : Objects.requireNonNull(Guards.materialize(object)), output);
         }
         return captured.getGapCount() > 0 ? PENDING : addBytes(scratch);
     }

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.stream.Stream;
+import org.apache.commons.csv.CSVRecord;
 import org.apache.hadoop.io.Writable;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +93,11 @@ public final class Containers {
             SHARED_BUILDERS.add(builder);
         }
         return Guards.materialize(object);
+    }
+
+    /** A CSV record's own iterator returns what {@link CommonsCsvModels} put in place of the fields. */
+    public static @Nullable Object guardIterable(@Nullable Object iterable) {
+        return iterable instanceof CSVRecord ? inspect(iterable) : iterable;
     }
 
     /** A function of a library, such as {@code Predicate.isEqual}, may read its arguments. */
