@@ -25,6 +25,8 @@ times between runs).
 | `split("\\s+")` | 173 | 81 |
 | `replaceAll("[^a-zA-Z ]", "")` | 225 | 45 |
 
+[shared-text.md](shared-text.md) adds vectorized probes before this scan.
+
 **What failed.**
 - Scanning a `getBytes` copy took 8 µs at best against 11 µs for `charAt`, but about 50 µs for the first 18 patterns, and
   28 µs on average. The likely cause is first touches of heap pages for the copies; it was not confirmed.

@@ -5,7 +5,10 @@ package dev.cordon.coordinator.schedule;
  * another task on the block would pay again. So a task grows until its most expensive job is a small part of it.
  */
 final class TaskSize {
-    private static final double MIN_MULTIPLE_OF_LARGEST_JOB = 12;
+    /** Above the unshared cost of a block for a night of text jobs; a lower limit keeps their estimates high. */
+    static final double MAX_SHARING_NANOS = 10e9;
+
+    private static final double MIN_MULTIPLE_OF_LARGEST_JOB = 32;
 
     private final double targetNanos;
     private final double maxNanos;

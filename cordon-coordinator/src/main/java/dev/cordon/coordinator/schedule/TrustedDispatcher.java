@@ -217,7 +217,7 @@ final class TrustedDispatcher {
     }
 
     private boolean sendMap(WorkerSession session, long nowNanos, double taskNanos, PlacementPolicy.Decision decision) {
-        TaskSize size = new TaskSize(taskNanos, MAX_TASK_NANOS);
+        TaskSize size = new TaskSize(taskNanos, TaskSize.MAX_SHARING_NANOS);
         TaskSize takeBackSize = new TaskSize(TAKE_BACK_TASK_NANOS, TAKE_BACK_TASK_NANOS);
         String workerId = session.workerId;
         List<ScheduledJob> order = jobs.getOrder();

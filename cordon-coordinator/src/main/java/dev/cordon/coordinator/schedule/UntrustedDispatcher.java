@@ -393,7 +393,7 @@ final class UntrustedDispatcher {
 
         TaskBuilder(int group, double taskNanos, long nowNanos) {
             this.group = group;
-            size = new TaskSize(taskNanos, MAX_TASK_NANOS);
+            size = new TaskSize(taskNanos, TaskSize.MAX_SHARING_NANOS);
             this.nowNanos = nowNanos;
         }
 
