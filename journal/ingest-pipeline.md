@@ -16,8 +16,8 @@ the lengths of withheld fields.
 
 The dictionary holds hashes of whole values and of their prefixes of 6, 12, 24, ... bytes, so a search costs one probe
 for most words and needs no automaton over all values. Segments are kept for each file so that a purge can drop them,
-which repeats a value in every file that has it. The hashes have no key: the key would be stored beside them. The index
-has not been measured at hundreds of millions of entries.
+which repeats a value in every file that has it. The hashes have no key: the key would be stored beside them.
+`dictionary-scale.md` has its sizes.
 
 ## Speed
 
@@ -42,11 +42,44 @@ still. With all nine nodes and the client on 4 of those cores, `ingest --wait` o
 on the two cold workers (15 MB/s for each core) and 34 on the client. That includes JIT compilation, TLS, replication and
 the upload; how the difference divides among them is not known.
 
+### Second attempt
+
+Normalizing eight bytes at a time, a table of its own for short dictionary entries, presized columns, and batches streamed
+in chunks of 500 KB were measured together only. Worker CPU-seconds for the second ingest of 685 MB on a cluster, with all
+processes on 3 cores, alternating, at a load average of 48 to 73 on 32 cores:
+
+| Version | Runs | MB/s for each core |
+|---|---|---|
+| Before | 35.3, 34.7, 26.3 | 19 to 26 |
+| After | 29.1, 29.7, 27.7 | 23 to 25 |
+
+The goal is **still missed**, and the gain is near the noise: in one thread, the same code took 3.2 ms/MB to label and 5.1
+to encode at a quiet moment, and 5.1 and 8.6 at a busy one. The client takes another 22 to 28 s, of which compilation was
+about half in an earlier profile. A worker's profile is flat after zstd (20%). Searching for policy patterns with the jobs'
+`FilteredMatcher` raised labeling from 3.2 to 7.5 ms/MB, and was reverted.
+
+## Concurrent ingests
+
+An ingest repeated its sanitizing whenever another added values, and failed after three rounds.
+
+| Option | Verdict |
+|---|---|
+| Accept the dictionary as it was at the start | Uploads a value that is already labeled. |
+| Repeat only the blocks that the new values change | Not built. A labeled account ID recurs in most other files. |
+| **Announce each scan in the catalog, and wait for the announced ones** | The version check still decides, so a lost announcement costs only time. |
+
+Five ingests of 228 MB that started 0.5 s apart stored each of their 55 blocks once. At 3 s apart, the first scans ended
+before the next were announced, and 88 blocks were stored.
+
 ## Files as people save them
 
 Of 74 generated variants of a Synthea table, 61 gave the clean file's row and withheld counts. Three were refused with a
 message naming the cause. The other ten add or remove records, columns or values, or quote a withheld field, which keeps
 its record inside.
+
+A second run compared the sanitized rows of a five-row sample in 73 CSV, 71 TSV, 54 JSON Lines and 30 policy variants,
+judged by a model. None crashed, and each refusal named a cause. One leaked: an empty `label_column` turned record labels
+off, and is now refused. Total, unit and delimiter-only rows remain records, and a space after a delimiter remains text.
 
 ## A surprise
 
