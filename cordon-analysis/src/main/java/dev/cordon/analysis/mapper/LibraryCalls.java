@@ -84,7 +84,10 @@ final class LibraryCalls {
                     reached.stream()
                             .filter(object -> object.type == null && object.lambda == null)
                             .toList());
-            ValueSet results = callbacks.apply(site, call, reached, elements.union(ValueSet.of(container)));
+            // Library code also calls the job code that a callback returned, such as a collector's functions.
+            Set<HeapObject> called = new LinkedHashSet<>(reached);
+            called.addAll(container.getLocation(HeapObject.CONTENT).values.getObjects());
+            ValueSet results = callbacks.apply(site, call, called, elements.union(ValueSet.of(container)));
             analysis.store(container.getLocation(HeapObject.CONTENT), results);
             elements = elements.union(results).union(container.getLocation(HeapObject.CONTENT).values);
         }

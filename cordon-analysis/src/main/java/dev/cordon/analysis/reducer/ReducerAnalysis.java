@@ -11,7 +11,12 @@ public sealed interface ReducerAnalysis {
      * @param classFile a generated class, which is all that the untrusted pool needs in order to combine: it refers
      *     to no job class and reads no setting. It holds constants of the job's code, so the code check applies.
      */
-    record Decomposed(String description, ClassFile classFile, Combiner combiner) implements ReducerAnalysis {}
+    record Decomposed(String description, ClassFile classFile, Combiner combiner) implements ReducerAnalysis {
+        /** Whether a sum is exact only for whole numbers within a range, which is checked at run time. */
+        public boolean checksSums() {
+            return combiner.sums().stream().anyMatch(sum -> sum.limit().isPresent());
+        }
+    }
 
     /** The reducer needs all of its values, in order. */
     record Ordered(PlacementReason reason) implements ReducerAnalysis {}

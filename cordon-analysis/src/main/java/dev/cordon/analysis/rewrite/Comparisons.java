@@ -32,6 +32,21 @@ public final class Comparisons implements Opcodes {
         return call.getOpcode() != INVOKESPECIAL && LENGTH_METHODS.contains(call.owner + "." + call.name + call.desc);
     }
 
+    /** Rewrites {@code string.compareTo(constant) == 0}, and its negation, to {@code equals}. */
+    static void replaceOrderTests(InsnList instructions) {
+        for (AbstractInsnNode instruction : instructions) {
+            if (instruction instanceof MethodInsnNode call
+                    && (call.owner + "." + call.name).equals("java/lang/String.compareTo")
+                    && call.getPrevious() instanceof LdcInsnNode
+                    && call.getNext() instanceof JumpInsnNode jump
+                    && (jump.getOpcode() == IFEQ || jump.getOpcode() == IFNE)) {
+                call.name = "equals";
+                call.desc = "(Ljava/lang/Object;)Z";
+                jump.setOpcode(jump.getOpcode() == IFEQ ? IFNE : IFEQ);
+            }
+        }
+    }
+
     static boolean isBuilderLengthCall(MethodInsnNode call) {
         return call.owner.equals(Types.STRING_BUILDER) && call.name.equals("length");
     }

@@ -61,6 +61,7 @@ final class MethodRewriter implements Opcodes {
         this.method = method;
         instructions = method.instructions;
         TextDecoding.replaceDecodings(instructions);
+        Comparisons.replaceOrderTests(instructions);
         if (runtime.allowsContainers()) {
             ScanRewriter.rewriteScans(owner.name, method, runtime);
         }

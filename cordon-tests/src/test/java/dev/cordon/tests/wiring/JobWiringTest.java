@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cordon.tests.TestCluster;
 import dev.cordon.tests.TestJars;
 import dev.cordon.tests.wiring.jobs.CounterFile;
+import dev.cordon.tests.wiring.jobs.DatabaseJob;
 import dev.cordon.tests.wiring.jobs.EdgeCaseJobs;
 import dev.cordon.tests.wiring.jobs.JoinJob;
 import dev.cordon.tests.wiring.jobs.NewApiJobs;
@@ -174,6 +175,17 @@ class JobWiringTest {
 
         assertThat(cordon.run("job", "list", "--json").output()).contains("a line starts with two quotes");
         return outputs;
+    }
+
+    @Test
+    void slowReducerWithSideEffectsRunsOnce() throws IOException {
+        Path jar = TestJars.writeJar(directory.resolve("database.jar"), DatabaseJob.class);
+        Path database = directory.resolve("database");
+
+        cordon.run("jar", jar, DatabaseJob.class.getName(), "/plain/side-file-*", "/database", database)
+                .assertSuccess();
+
+        assertThat(Files.readAllLines(database)).containsExactlyInAnyOrder("c1", "c2", "c3", "c4", "c5");
     }
 
     @Test

@@ -280,7 +280,7 @@ public final class AnalyzingPlanner implements JobPlanner {
                     code, wiring.readsRows() ? bindColumns(tables) : bindLabelColumn(inputs), mapper.traits());
             MapperProbe.Outcome outcome = input == null
                     ? null
-                    : probe.runMapper(job, combiner != null, input.getBlocks(0)).orElse(null);
+                    : probe.runMapper(job, combiner, input.getBlocks(0)).orElse(null);
             if (input == null || outcome == null) {
                 return isUnfiltered ? ProbeResult.MAPS_ROWS : ProbeResult.FILTERS;
             }

@@ -1,6 +1,7 @@
 package dev.cordon.trusted.plan;
 
 import com.google.protobuf.ByteString;
+import dev.cordon.analysis.reducer.ReducerAnalysis.Decomposed;
 import dev.cordon.format.BlockView;
 import dev.cordon.format.ColumnFacts;
 import dev.cordon.format.ColumnVector;
@@ -24,8 +25,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.apache.hadoop.io.DoubleWritable;
-import org.apache.hadoop.io.FloatWritable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +46,8 @@ final class MapperProbe {
     }
 
     /** Returns nothing if the job fails on these rows; its map tasks then decide. Jobs share the decoded columns. */
-    synchronized Optional<Outcome> runMapper(LoadedJob job, boolean combines, Block block) throws IOException {
+    synchronized Optional<Outcome> runMapper(LoadedJob job, @Nullable Decomposed combiner, Block block)
+            throws IOException {
         if (openRows == null || !openBlobId.equals(block.getBlobId())) {
             openRows = new FirstRows(blocks.openSanitized(block), false);
             openBlobId = block.getBlobId();
@@ -62,7 +62,7 @@ final class MapperProbe {
             }
         });
         try {
-            return Optional.of(execution.call(() -> mapRows(new JobRuntime(job, combines), combines, rows)));
+            return Optional.of(execution.call(() -> mapRows(new JobRuntime(job, combiner != null), combiner, rows)));
         } catch (Exception | LinkageError | StackOverflowError | OutOfMemoryError e) {
             LOG.info("A probe ended with {}", e.getClass().getName());
             return Optional.empty();
@@ -71,14 +71,14 @@ final class MapperProbe {
         }
     }
 
-    private static Outcome mapRows(JobRuntime job, boolean combines, BlockView rows) throws IOException {
+    private static Outcome mapRows(JobRuntime job, @Nullable Decomposed combiner, BlockView rows) throws IOException {
         BlockMapper mapper = job.acquireMapper();
         EmissionBatch batch = new EmissionBatch();
         ByteString residue = mapper.mapSanitized(rows, batch);
         BitSet columnsRead = mapper.getColumnsRead();
         boolean defersEveryRow = mapper.getDeferredRowCount() == ROW_COUNT;
         Residue decoded = Residues.decode(residue);
-        if (combines && batch.getSize() == 0 && decoded.hasLateRows() && emitsFractions(job)) {
+        if (combiner != null && combiner.checksSums() && batch.getSize() == 0 && decoded.hasLateRows()) {
             // Late-bound emissions are not in the batch, but the check needs only their values.
             try {
                 mapper.mapSanitized(new FirstRows(rows, true), batch);
@@ -87,12 +87,10 @@ final class MapperProbe {
             }
         }
         return new Outcome(
-                columnsRead, defersEveryRow, combines && rejectsCombiner(job, batch), decoded.getAssumptionsList());
-    }
-
-    private static boolean emitsFractions(JobRuntime job) {
-        Class<?> valueClass = job.getJob().configuration().getMapOutputValueClass();
-        return valueClass == DoubleWritable.class || valueClass == FloatWritable.class;
+                columnsRead,
+                defersEveryRow,
+                combiner != null && rejectsCombiner(job, batch),
+                decoded.getAssumptionsList());
     }
 
     private static boolean rejectsCombiner(JobRuntime job, EmissionBatch batch) {
