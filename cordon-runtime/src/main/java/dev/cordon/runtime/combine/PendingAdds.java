@@ -1,5 +1,7 @@
 package dev.cordon.runtime.combine;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cordon.runtime.EmissionBatch;
@@ -50,6 +52,7 @@ final class PendingAdds implements Closeable {
     }
 
     void append(int sliceIndex, Summary partial, EmissionBatch batch) throws IOException {
+        checkArgument(partial.keyCount() == 0 || !partial.encoded().isEmpty(), "partial has keys but no encoded form");
         OutputBuffer encoded = new OutputBuffer();
         encoded.writeVarint(partial.encoded().size());
         partial.encoded().writeTo(encoded);
