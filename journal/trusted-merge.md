@@ -65,7 +65,8 @@ compared with the generator's formula. Single runs.
 | 5 million, 6 million | 13.9, 9.5 | 11.5, 12.6 |
 | 50 million, 60 million | 95.2, 105.9 | 72.2, 83.3 |
 
-The whole narrow night of 3 million rows gives the same 607 files with 512 MiB heaps.
+With 512 MiB heaps, the narrow night of 3 million rows gives the same files as with 2 GiB, and a wide night of only 8,000
+rows equals the reference.
 
 ## Not built, and wrong guesses
 
