@@ -60,9 +60,15 @@ in 152 s, build included, with Maven's dependencies already downloaded.
 
 ## Decisions
 
-**The access log is on each coordinator's disk, not in the catalog.** In the Raft log it would survive a lost disk, but
-each read would become a replicated write, and the snapshot, which is held in memory, would grow for ever. Neither cost
-was measured. The local log shares its code with the gateways' log.
+**The audit logs are files with copies on the coordinators, not catalog records.** In the Raft log, each read would become
+a replicated write, and the snapshot, which is held in memory, would grow for ever. Copying to one peer needs a timeout
+before it can move to the next, so a node sends to every coordinator on another host and waits for the first answer. That
+costs up to five copies and one more fsync in series; neither cost was measured. A reader drops duplicates by record ID.
+
+**Pruning carries each node's exported record count.** A copy can arrive between the export and the deletion, and a time
+margin would only make that unlikely. `relabel` no longer says that a block never left once the log has been pruned.
+
+**A revoked user passes the handshake**, and each call is refused. A client cannot tell a failed handshake from an outage.
 
 **Reads are recorded at the coordinator**, when it discloses a file's blocks. A worker sees the actual read, but knows
 only a blob ID, and would sync a record for each block.

@@ -67,10 +67,37 @@ for its half of 457 MB, C2 took 7.1 s, labeling and encoding 6.9 s, and the netw
 on one cluster ran at 28 and 38 MB/s for each core. The goal of 50 is **missed**, and the labeling and encoding code is
 unchanged. Of 1,119 samples, compression has 227, the dictionary search 205, and the record's own values 127.
 
+## AOT caches in place of class-data archives
+
+A cache needs a recording made on its program's own class path, so the training run starts a real local cluster. It runs
+12 of the benchmark's jobs on 2,000 rows, so the profiles are not independent of the benchmark.
+
+The machine's speed varied threefold within minutes, so two clusters of 2 + 1 workers, with the same jars, ran at the same
+time on the same two cores. This is one run, with the night's 180 jobs sent outside on 1,500 wide rows.
+
+| CPU-seconds | Class-data archives | AOT caches |
+|---|---|---|
+| Starting 8 nodes | 28.5 | 27.3 |
+| The night: two trusted workers | 40.7 | 35.6 |
+| Its three coordinators | 34.8 | 31.3 |
+| Its untrusted worker | 18.1 | 20.7 |
+| Its client, user time | 13.3 | 12.6 |
+| A trivial `jar`, user time; not at the same time | 1.6 to 1.8 | 1.9 to 2.5 |
+
+The gain is about a tenth in the trusted pool and none for the command. It was not measured on a full-size night.
+
+With the whole cluster on two cores, a trivial `jar` took 0.7 to 0.8 s with class-data archives at a load average near
+35. At a load average near 60 it took 1.8 to 3.0 s with them, and 2.3 to 2.6 s with AOT caches. The first job of a
+cluster takes about twice as long. Batches of 180 trivial jobs took 8 to 34 s, so the goal of 10 s is **not shown**.
+
+- JDK 25.0.3 crashes in `AOTClassLinker::write_to_archive` on the trusted worker's recording. Its log shows lambdas over
+  ASM's types, whose class files are too old to be cached; without `AOTInvokeDynamicLinking` it does not crash.
+- A cached class has no code source location once its jar has moved, which broke `cluster start` from an unpacked archive.
+- Cached adapters are machine code, so they are left out of caches that travel to other hosts.
+- The caches raise the packaged archives to 210 and 98 MB.
+
 ## What failed or is left
 
-- Dumping the archive with `-XX:+AOTClassLinking` crashed JDK 25.0.3, so the archives are plain ones. An AOT cache with
-  method profiles needs a training run on each program's own class path after every build; it was not tried.
 - picocli applies `modelTransformer` only to a command that is constructed as a `CommandLine`. Adding subcommands by
   class broke `fs -ls`, which the training run caught.
 - Writing job.xml is still a fifth of the client's samples.

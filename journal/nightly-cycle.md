@@ -68,3 +68,8 @@ Each was whole and current. Hadoop's shell deletes the target before it renames;
 The first ignores reduce stages and assumes a core for each thread, which these workers did not have. The second was meant
 to absorb both, but extrapolates the slow start of cold JVMs, and was dropped. The narrow night misses the goal of 20%.
 Neither was measured with a core for each worker.
+
+A night of 287 s on separate machines showed the cause. At 141 s the projection was 214 s, 25% early, and the estimate
+of trusted map work then fell by only 11 s in 30 s while 63 jobs reduced. The projection now divides that estimate by the
+share of the trusted threads' time that mapping has had. It uses measured CPU time, so it does not extrapolate cold code.
+It has **not been measured** on a night yet.

@@ -41,7 +41,7 @@ record ClusterSnapshot(
                 ? JobReports.getDefaultInstance()
                 : new JobClient(transport.getCoordinator()).listJobsWithLoad("");
         return of(
-                Instant.now(),
+                Instant.ofEpochMilli(System.currentTimeMillis()),
                 health.leaderId() != null,
                 upByNode,
                 reports,

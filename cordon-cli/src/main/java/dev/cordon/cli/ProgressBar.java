@@ -8,7 +8,9 @@ final class ProgressBar implements AutoCloseable {
     private static final long REDRAW_NANOS = 100_000_000;
     private static final String ERASE_LINE = "\r\u001b[K";
 
-    private final boolean isTerminal = System.console() != null;
+    /** Set by {@code bin/cordon}, since Java can test only standard input and output. */
+    private final boolean isTerminal = Boolean.getBoolean("cordon.stderr.terminal");
+
     private final long startNanos = System.nanoTime();
     private long drawnNanos = startNanos - REDRAW_NANOS;
 

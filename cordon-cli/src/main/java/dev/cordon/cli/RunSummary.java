@@ -25,7 +25,8 @@ record RunSummary(List<JobReport> jobs, Instant now) {
         }
         return job.getRowsMappedUntrusted() == 0
                 ? "it was placed in the trusted pool"
-                : "%,d rows needed a withheld field".formatted(job.getRowsDeferred());
+                : "%,d rows were mapped inside, of which %,d needed a withheld field"
+                        .formatted(job.getRowsMappedTrusted(), job.getRowsDeferred());
     }
 
     long getStartMillis() {
