@@ -39,7 +39,11 @@ the weekly purge also truncates the log, so the run does not exercise the size t
 
 The trusted disk was expected to fall after 11 minutes, and first fell after 23. A snapshot showed the horizon 18 minutes
 behind. The probable cause is that a lease is never released, only left to expire, which adds 10 minutes to the horizon's
-own 10. The run was too short to show a plateau; that needs about an hour.
+own 10. The run was too short to show a plateau.
+
+A process now releases its lease when it has none open. In a run of 14 nights in 742 s, the trusted disk held 2,677 kB
+after night 7 and 5,223 kB after night 14, and fell to 2,514 kB after 574 more seconds. The other sizes were within 6% of
+night 7's. The release's own effect was not measured.
 
 ## Link bytes
 
