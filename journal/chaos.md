@@ -42,11 +42,11 @@ partial or stale version, and no canary was found.
 7. **Three nodes were gone without a kill.** In seed 109 a restarted coordinator found its port in use, probably by
    another local cluster: a new one chooses among ports that are free at that moment, also those of a stopped node. In the first try of seed 1, and in
    seed 403, the injector found no process for a trusted worker, both times around a pause of that worker and with
-   nothing in its log. Whether the process died or the lookup failed is unknown. Neither case is fixed.
+   nothing in its log. Whether the process died or the lookup failed is unknown. See below for both.
 
 ## Cost of one kill
 
-One run of `--costs --rows 64000 --jobs 40`, with every block offloaded and the kill at a quarter of the map work.
+One run of `--costs --rows 64000 --jobs 40` (since replaced by `bench night --kill`), with every block offloaded and the kill at a quarter of the map work.
 
 | Batch | Seconds | Without the fault | Link bytes reported | Emulator |
 |---|---|---|---|---|
@@ -62,8 +62,6 @@ socket unread. The trusted-only row is probably one heartbeat, since the two cou
 
 ## Open
 
-- A worker whose disk is replaced between a blob's write and its publication is listed as a replica that it lacks, until
-  its next reconciliation, at most 5 minutes later. Found by reading; no night showed fewer copies than required.
 - A driver that calls `System.exit` leaves its thread parked: 719 threads after two nights in one client.
 
 ## A repeat with new seeds
@@ -79,3 +77,44 @@ faults and no violation of P1 to P4. Nothing was rerun.
 
 A second reader found `ChaosTest` weaker without the 3% total, which only the long form now checks, and found that the
 checker does not test the order in which a chain's stages commit.
+
+## The link total
+
+Two causes were found by reading. Their gains were not measured separately.
+
+- **Too few.** A gateway kept its grand totals in a mapped file, but each job's totals in memory, so a kill lost up to
+  250 ms of them. The file now holds both. This, not unread sockets, is the probable cause of the 105 kB above.
+- **Too many.** The gateway counts what it writes, and the emulator counted what it delivered. The two differ by what a
+  cut discards, and no gateway can know that number: a lost acknowledgement looks like a lost message. Counting only
+  acknowledged bytes would err the other way in a one-way cut, and would understate what left the trusted pool. So the
+  checker's reference changed: the emulator also counts at the gateways' sockets, and the 3% apply to that count. Each
+  night prints both.
+
+`ChaosTest` checks the total again, now also after a gateway kill. Bytes that a killed gateway had not read from its
+socket still go uncounted.
+
+## The nodes that vanished
+
+Neither 559 pauses of a starting worker nor 11,996 process lookups reproduced finding 7, and a port in use is logged.
+The launcher then began to record exit statuses. The next two such nodes, in two clusters, both had status 129, at the
+moment when the shell that had put both runs in the background exited. That orphans the process group, and its stopped
+members get SIGHUP. Two `sleep` processes showed the same: the paused one died, and under `nohup` it did not. Local nodes
+now start under `nohup`. The first two cases left no status, so they only match this one in their symptoms.
+
+## Full disks
+
+A file size limit of zero makes every write of a real process fail, needs no privilege, and can be lifted. A check on
+80 MB `tmpfs` mounts gave the expected error for a file that did not fit, and kept the earlier file.
+
+- Ratis keeps running after a failed log write, and fails every later one (`SegmentedRaftLogWorker.run`). The member
+  would have stayed `UP` and useless after space was freed. It now exits. Found by reading.
+- A node that starts on a full disk exited with nothing in its log, which aborted the first four nights with this fault.
+  It now also prints the reason to standard error, and the injector starts it again, as systemd would.
+
+## Replicas that were lost before their publication
+
+A worker repairs only published blobs. Replacing all disks in turn during a long ingest, each after the previous worker
+was `UP`, would have ended in an acknowledged file with no copy. Reconciling more often only shortens the time for which
+the catalog is wrong. Comparing a blob's age with the worker's start depends on clocks. So the leader asks the listed
+workers before each publication, at the price of one round trip. A worker that is silent for 500 ms stays listed, and
+all workers then reconcile. The round trip's cost to a night was not measured.

@@ -5,16 +5,16 @@ Each case comes from a public bug report. "Simulated" tests drive the real sched
 | Origin | Case | Tests |
 |---|---|---|
 | SPARK-23243 | A random partitioner, and a node dies between two reducers | `FaultScenarioTest.randomPartitionsComeFromOneAttemptWhenAWorkerDies` (simulated) |
-| CELEBORN-1496 | A link cut within a partial, a new coordinator, and the old bytes arrive | `FaultScenarioTest.linkCutAndFailoverCountNoPartialTwice` (simulated), `PoolStateTest.reportsBytesOnceAndBeforeResultAndDropsStaleEpochs`, `InboundDecoderTest.dropsUnknownDuplicateAndReleasedAnswers`. No test varies the spill size between the attempts: a result is accepted whole or not at all. |
+| CELEBORN-1496 | A link cut within a partial, a new coordinator, and the old bytes arrive | `FaultScenarioTest.linkCutAndFailoverCountNoPartialTwice` (simulated), `PoolStateTest.reportsBytesOnceAndBeforeResultAndDropsStaleEpochs`, `InboundDecoderTest.dropsUnknownDuplicateAndReleasedAnswers`. `ChaosTest.resultsFromBeforeACutAndAFailoverCountOnce` does it on real processes, and restarts workers with another spill size; its data is too small to spill. |
 | Uniffle 1062 | Every first map attempt fails, and several of one task | `FaultScenarioTest.failedFirstAttemptsLoseNoSlice` (simulated), `TaskDispatcherTest.endsEveryTaskOnceUnderRandomFaults` |
-| RATIS-1873 | A request is resent after every timeout | `CatalogTest.resentRequestNeverTakesEffectTwice`, `CatalogTest.commitsOneOutputWithTwoReplicas`, `TaskRunnerTest.reduceRequiresEachSliceExactlyOnce`. They resend without pausing a process. |
-| SPARK-24589 | A reducer resumes after its replacement has committed | `FaultScenarioTest.pausedReducerAndItsReplacementGiveOneOutput` (simulated), `CatalogTest.commitsOneOutputWithTwoReplicas`, `ReplicaRecoveryTest.collectsOnlyBlobsThatCanNoLongerBePublishedOrRead` |
-| SPARK-19631 | It resumes before that commit | The same scenario test, with shorter pauses |
-| MAPREDUCE-7282 | Power loss during a commit | The commit is one Raft entry: `CatalogTest.publishesAllFilesOrNone`, `CatalogTest.commitsOneOutputWithTwoReplicas`. No test in the build drops unsynced writes. |
+| RATIS-1873 | A request is resent after every timeout | `CatalogTest.resentRequestNeverTakesEffectTwice`, `CatalogTest.commitsOneOutputWithTwoReplicas`, `TaskRunnerTest.reduceRequiresEachSliceExactlyOnce`. `PauseTest` stops a real worker and client past their timeouts. |
+| SPARK-24589 | A reducer resumes after its replacement has committed | `PauseTest`, `FaultScenarioTest.pausedReducerAndItsReplacementGiveOneOutput` (simulated), `CatalogTest.commitsOneOutputWithTwoReplicas`, `ReplicaRecoveryTest.collectsOnlyBlobsThatCanNoLongerBePublishedOrRead` |
+| SPARK-19631 | It resumes before that commit | The same two pause tests, with shorter pauses |
+| MAPREDUCE-7282 | Power loss during a commit | The commit is one Raft entry: `CatalogTest.publishesAllFilesOrNone`, `CatalogTest.commitsOneOutputWithTwoReplicas`. `PowerLossTest` restarts a real cluster from what it had synced: after the last 3 syncs of a job in the build, and after all 18 in one long run. |
 | SPARK-28067 | Overflow in one block that another cancels | `JobIsolationTest`, jobs `sum-0`, `exact-sum-0` and `exact-sum-1`; `ReducerDecompositionTest` |
 | mrjob 1578 | A combiner that changes keys, or averages averages | `JobIsolationTest`, jobs `changed-key-2` and `average-2` |
 | Trino 64, 11361 | Keys are unique in one half of the input | `PlacementTest.placementAdaptsWithinAJob` (simulated) |
-| Uniffle 2606 | Millions of distinct keys on a small heap | `JobIsolationTest.millionsOfDistinctKeysFitASmallHeap`, `CombiningShuffleTest.spillsConcurrentAdds`. Heartbeats are not observed directly. |
+| Uniffle 2606 | Millions of distinct keys on a small heap | `JobIsolationTest.millionsOfDistinctKeysFitASmallHeap`, `CombiningShuffleTest.spillsConcurrentAdds`. `JobIsolationTest.heartbeatsContinueUnderMemoryPressure` finds no lost session. |
 | arrow-rs 8304 | Canaries as extreme and frequent values | `BlockTest.extremeAndFrequentCanariesLeaveNoTrace`, `LeakTest` |
 | Beam 30026 | Block and split edges at every byte | `BlockTest.everyBatchAndBlockEdgeKeepsEachRecordOnce`, `TaskRunnerTest.blocksGiveWhatHadoopsLineReaderGivesForEverySplitSize` |
 
@@ -30,3 +30,7 @@ reduce tasks after a worker's death.
 **Emissions of one block.** A mapper that emits 500,000 distinct keys for each of 4 rows failed on a heap of 192 MB,
 twice over. The planner's probe ran out of memory, which failed the job; it now gives no verdict. Then the block's
 emissions did not fit, because they enter the store in one step. Such a job now restarts by split, where batches spill.
+
+**A sum of zero.** `PowerLossTest` first used a reducer that was on the worker's own class path and inherited its loop
+from `LongSumReducer`. It linked to the unmodified parent, and wrote 0. The test now uses another job, and the engine
+checks for that case at run time.

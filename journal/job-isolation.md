@@ -22,3 +22,8 @@ wrong answer, so the task's file system aborts the attempt before it throws.
 **Stateful mappers over columns.** Placeholders are reused every second row, which exposes one that is kept for the
 next row but not one that is kept for longer. Mappers with state therefore use a second rewrite, which materializes
 whatever a field or a lambda keeps and substitutes no library class. After any failure the split runs unmodified.
+
+**Subprocesses.** A thread that reads a subprocess's pipe ignores interrupts, and the subprocess outlived its job. The
+rewrite now passes each result of `ProcessBuilder.start`, `startPipeline` and `Runtime.exec` to the execution, which
+kills it and its descendants on a cancellation or at the job's end. It misses a process that library code or a method
+reference starts, and one whose parent has already exited.
