@@ -110,6 +110,11 @@ A file size limit of zero makes every write of a real process fail, needs no pri
   would have stayed `UP` and useless after space was freed. It now exits. Found by reading.
 - A node that starts on a full disk exited with nothing in its log, which aborted the first four nights with this fault.
   It now also prints the reason to standard error, and the injector starts it again, as systemd would.
+- In seed 9005 a restarted worker first needed Zstandard while its disk was full. The library could not be unpacked, and
+  every job on that worker failed until its next restart. Workers now load it at their start.
+
+Seeds 9000 to 9004, with 39 faults each, had no violation, and link totals within 0.5% by either of the emulator's counts.
+Seed 9001 was first aborted by the SIGHUP above. No night has run since the last fix.
 
 ## Replicas that were lost before their publication
 

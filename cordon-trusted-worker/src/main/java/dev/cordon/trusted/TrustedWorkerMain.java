@@ -1,5 +1,6 @@
 package dev.cordon.trusted;
 
+import dev.cordon.format.NativeLibraries;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.protocol.node.Provenance;
 import dev.cordon.protocol.transport.NodeProcess;
@@ -22,6 +23,7 @@ public final class TrustedWorkerMain {
 
     public static void main(String[] arguments) {
         NodeProcess.run(arguments, (_, transport) -> {
+            NativeLibraries.loadLibraries();
             CordonFileSystem.setAsDefault();
             JobExecution.redirectStandardStreams();
             // When job code exits through Hadoop's helper, that then throws and fails only the job.

@@ -1,6 +1,7 @@
 package dev.cordon.untrusted;
 
 import dev.cordon.format.BlockView;
+import dev.cordon.format.NativeLibraries;
 import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.UntrustedCode;
@@ -27,6 +28,7 @@ public final class UntrustedWorkerMain {
         System.setProperty("org.slf4j.simpleLogger.log.dev.cordon.protocol", "info");
         System.setProperty("org.slf4j.simpleLogger.log.dev.cordon.untrusted", "info");
         NodeProcess.run(arguments, (_, transport) -> {
+            NativeLibraries.loadLibraries();
             discardJobOutput();
             SpillSpace spillSpace = new SpillSpace(
                     transport.getConfig().directory().resolve("spill"),
