@@ -114,7 +114,7 @@ A file size limit of zero makes every write of a real process fail, needs no pri
   every job on that worker failed until its next restart. Workers now load it at their start.
 
 Seeds 9000 to 9004, with 39 faults each, had no violation, and link totals within 0.5% by either of the emulator's counts.
-Seed 9001 was first aborted by the SIGHUP above. No night has run since the last fix.
+Seed 9001 was first aborted by the SIGHUP above. After the last fix only seed 9005 ran, on a new cluster, without a violation.
 
 ## Replicas that were lost before their publication
 
