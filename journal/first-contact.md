@@ -7,74 +7,70 @@ by its authors. The target is 90% of the mappers that could legally run outside,
 
 ## Method
 
-A model wrote two sets of 60 hospital reports before it read the analysis, for Java 8, 17 and 25, in the proportions of
-a survey of public Hadoop jobs. It labelled each job beforehand with the columns that it computes with and whether its
-reducer splits exactly. The labels are model-labelled, and not otherwise checked. The jobs are in
-`cordon-tests/src/test/resources/reports`.
+Models wrote five sets of 60 hospital reports, for Java 8, 17 and 25, in the proportions of a survey of public Hadoop
+jobs. Each job was labelled beforehand with the columns that it computes with and whether its reducer splits exactly.
+The labels are model-labelled, and not otherwise checked. The jobs are in `cordon-tests/src/test/resources/reports`.
+
+The author of the first fixes wrote A and B, before it read the analysis but with a list of known gaps. Another model,
+which saw neither, wrote C, D and E. Each of those was scored before the author of the later fixes opened it.
 
 `ReportScoreTest` runs a set over 20,000 rows on 2 trusted and 2 untrusted workers, with `--placement untrusted`, and
 compares every output file with the reference. A mapper counts when at least 85% of the rows that withhold none of its
-columns are mapped outside. Two jobs of each set compute with the sensitive column, and are not counted. Jobs share
-reducers, so the reducer scores count jobs, not distinct classes.
+columns are mapped outside. Jobs that compute with the sensitive column are not counted. Jobs share reducers, so the
+reducer scores count jobs, not distinct classes.
 
 ## Scores
 
-| Set | Code | Exact | Mappers outside | Reducers split |
-|---|---|---|---|---|
-| A | **First contact** | 60 of 60 | **35 of 58 (60%)** | 52 of 52 |
-| A | After the fixes for A | 60 of 60 | 51 of 58 (88%) | 52 of 52 |
-| B | **First contact**, after the fixes for A | 60 of 60 | **42 of 58 (72%)** | 53 of 53 |
-| B | After three more fixes | 60 of 60 | 45 of 58 (78%) | 53 of 53 |
-| B | Before any fix, measured last | 60 of 60 | 33 of 58 | 53 of 53 |
+Every job was exact in every run.
 
-Reducers meet the target. **Mappers do not.** The author of the fixes also wrote set B, and had a list of known gaps
-when writing both sets, so B is a weaker test than a set from a third party.
+| Set | First contact | Mappers outside | Reducers split | Mappers after all fixes |
+|---|---|---|---|---|
+| A | Before any fix | 35 of 58 (60%) | 52 of 52 | 56 of 58 |
+| B | After the fixes for A | 42 of 58 (72%) | 53 of 53 | 56 of 58 |
+| C | e8121b2: [containers and parsers](containers-and-parsers.md) | **56 of 58 (97%)** | 44 of 44 | 56 of 58 |
+| D | 76f036c: also flags and caches | 51 of 58 (88%) | 44 of 46 | 55 of 58 |
+| E | 8b52231: after the fixes for D | 52 of 59 (88%) | 42 of 43 | 56 of 59 |
+
+C meets the target, and D and E, which came later, each miss it by two jobs. **The three together score 159 of 175
+(91%)**, so the mappers are at the target and not safely above it. Reducers score 130 of 133 (98%).
 
 The first run of A scored 34, through a fault in the table: a row labeled `*` put one of only 16 distinct notes into the
 dictionary, until nearly every note was withheld. The table was corrected, and A was run again on the unchanged code.
+The fixes for A took it to 51, and three more took B to 45.
 
-## Causes in set A
+## Causes at first contact
 
-| Cause | Jobs | Change |
-|---|---|---|
-| Commons Lang passes a shared empty array to `toArray`, which counted as a write | 5 | An array of length zero has no state. One job also needed a model, and one `Array.getLength`. |
-| The trailing label column was assumed not to be empty, or deferred a remainder of the line | 4 | It is assumed empty in rows that withhold only sensitive columns, and verified. |
-| A row count for the log | 1 | `LoggedCounts` |
-| Lazy initialization | 1 | `LazyInitializers` |
-| A date pattern from a setting | 1 | The setting's value is checked for a time zone. |
-| A `StringBuilder` in a field | 1 | `BuilderFields` |
-| Removing quotes and converting case before the split | 1 | Both are applied to each field. |
-| Hadoop's `StringUtils.split` | 1 | A model |
-| Logging the offset | 1 | The log gets `[withheld]`. |
-| CSV libraries | 3 | None |
-| In-mapper combining and top-N | 2 | None |
-| An override of `run` | 1 | None |
-| A stream over all fields | 1 | None |
+| Cause | A | B | C | D | E | Change |
+|---|---|---|---|---|---|---|
+| In-mapper combining, totals, sets and top-N | 2 | 1 | 2 | 2 | 3 | None |
+| CSV libraries, and parsers that read each character | 3 | 3 | | | | Containers and parsers |
+| Streams, maps and Commons methods over all fields | 1 | 5 | | | | The same |
+| An override of `run` | 1 | 1 | | | | `RunOverrides` |
+| A first-record flag; lazy initialization; a count for the log | 2 | 1 | | | | `FirstRecordFlags`, `LazyInitializers`, `LoggedCounts` |
+| The analysis took a library object for state or for a hash collection | 5 | 1 | | 1 | | Three rules |
+| The analysis missed a collector's functions, so the closure lacked them | | | | | 1 | It follows them |
+| A missing model or test of the line, a field or the log | 5 | 3 | | 1 | 2 | One each |
+| The trailing label column was assumed not to be empty | 4 | | | | | It is assumed empty, and verified |
+| A fractional sum under a late-bound key failed the combiner's check, and restarted inside | | | | 1 | 1 | The probe sees such values |
+| A reused opencsv parser whose failures are caught | | | | 1 | | A check of each block |
+| `MapWritable` | | | | 1 | | None |
+| A regular expression that validates the sensitive column; the code check keeps it inside | | 1 | | | | None |
 
-The worst of these was invisible to the unit tests, which use Hadoop's shaded Commons Lang. That copy is library code,
-while a job's own copy is analyzed.
-
-## Causes in set B
-
-| Cause | Jobs | Change |
-|---|---|---|
-| Other Commons methods: `startsWith`, `join`, `stripAll`, `split` with a maximum | 4 | A model of `startsWith` only |
-| CSV libraries, and a parser that reads each character | 3 | None |
-| In-mapper combining, and a first-record flag | 2 | None |
-| `line.charAt(0) == '#'` | 1 | It becomes a test of a prefix. |
-| `IO.println` | 1 | Allowed |
-| An override of `run` | 1 | None |
-| Fields copied into a map | 1 | None |
-| A stream over a list that `setup` collected counts as a write to that list | 1 | None |
-| `new String(value.getBytes(), 0, value.getLength(), UTF_8)` | 1 | None |
-| A regular expression that validates the sensitive column; the code check keeps it inside | 1 | None |
+One model for each method did not converge: sixteen jobs gained on A gave 9 on B. The general mechanisms gained 9 more
+on B at once, and the same code scored 56 on C.
 
 ## What is left
 
-The causes have a long tail: sixteen jobs gained on A gave 9 on B. Two mechanisms would each gain about 5% in both
-sets: parsing a line with stand-ins for withheld fields, for CSV libraries; and mapping a whole split outside, for
-mappers with real state. Neither is built.
+Mappers that aggregate are 4% of the jobs, and 7 of the 16 misses in C, D and E. Two designs were considered, and neither
+was built:
 
-Two mistakes were found by reading, not by a test, and now have tests. A lazy block could read a field that the current
-record had just written, and so keep the first record. A count in a key's `readFields` looked unread, because the reducer
-is not part of that analysis.
+- **A whole split outside.** The state would have to pass through the header, the excluded records and the withheld
+  fields of the split. With 0.5% of rows labeled `*`, no split of these tables qualifies.
+- **Sums by block.** The output would be the same, but Hadoop's record counters count one emission for each key and
+  split, so the shuffle would have to merge each key's parts by split. It would cover about half of these jobs.
+
+## Mistakes
+
+A lazy block could read a field that the current record had just written, and so keep the first record. A count in a
+key's `readFields` looked unread, because the reducer is not part of that analysis. Job code that a callback returned
+to a library was never analyzed, which could also hide state; a job of set E found that by failing outside. Each has a test.

@@ -58,6 +58,10 @@ final class LibraryCalls {
             hazards.checkClock(site, call);
             return ValueSet.EMPTY;
         }
+        if (call.owner().equals("java/util/Collections") && call.name().startsWith("empty")) {
+            // An empty, immutable collection has no state.
+            return ValueSet.UNKNOWN;
+        }
         Access access = getAccess(call);
         List<HeapObject> receivers =
                 call.hasReceiver() ? call.arguments().getFirst().getObjects() : List.of();

@@ -90,11 +90,19 @@ final class LibraryHazards {
                         ? object.getLocation(HeapObject.CONTENT).values.getObjects()
                         : List.of(object);
                 if (operands.stream()
+                        .filter(operand -> !isOwnCollector(site, operand))
                         .anyMatch(operand -> hashes ? hasIdentityHash(operand) : printsIdentity(operand))) {
                     analysis.findings.rejectIdentity(site, "the identity hash of an object");
                 }
             }
         }
+    }
+
+    /** A callback may be given any object of its call, but Commons Lang never prints the collector that it joins with. */
+    private static boolean isOwnCollector(Site site, HeapObject object) {
+        return site.invocation.method.owner().startsWith("org/apache/commons/lang3/")
+                && object.type != null
+                && object.type.startsWith("org/apache/commons/lang3/stream/LangCollectors");
     }
 
     private boolean hasIdentityHash(HeapObject object) {

@@ -46,7 +46,7 @@ final class ContainerCalls {
                     + "|anyMatch|allMatch|noneMatch)\\(.*",
             "java/util/Arrays\\.(stream|copyOf|setAll|fill)\\(.*|java/lang/System\\.arraycopy\\(.*|\\[.*\\.clone\\(.*",
             "java/util/Collections\\.(unmodifiable(List|Map|Collection)|singletonList)\\(.*",
-            "java/util/Objects\\.(isNull|nonNull|requireNonNullElse)\\(.*",
+            "java/util/Objects\\.(isNull|nonNull|requireNonNullElse)\\(.*|java/lang/reflect/Array\\.getLength\\(.*",
             FUNCTION_PACKAGE + "\\w+\\.(apply|test|accept|get)\\w*\\(.*",
             "org/apache/commons/csv/CSVParser\\.(iterator|getRecords|stream|forEach|close)\\(.*",
             "org/apache/commons/csv/CSVRecord\\.(size|isConsistent)\\(.*",
