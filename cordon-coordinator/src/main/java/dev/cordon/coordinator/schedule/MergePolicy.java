@@ -10,8 +10,8 @@ import java.util.List;
  */
 final class MergePolicy {
     private static final int MIN_HELD_BYTES = 4096;
-    /** About a quarter of a second of hashing for each trusted thread. */
-    private static final double MIN_BYTES_PER_TRUSTED_THREAD = 4e6;
+    /** About 0.1 s of hashing for each trusted thread. */
+    private static final double MIN_BYTES_PER_TRUSTED_THREAD = 2e6;
 
     private static final double MIN_LINK_SECONDS = 3;
     private static final double MAX_MERGED_SHARE = 0.7;
@@ -39,7 +39,8 @@ final class MergePolicy {
             double wholeSeconds = job.costs.getTrustedNanos(length) / 1e9 / Math.max(1, trustedThreadCount);
             // It does not fall as the work runs out, or a job would stop holding just before its merge.
             merging.trustedSeconds = Math.max(merging.trustedSeconds, decision.trustedSeconds());
-            boolean saves = partialBytes >= MIN_BYTES_PER_TRUSTED_THREAD * trustedThreadCount
+            // A job that holds any partial pays the delay anyway.
+            boolean saves = merging.estimate.getPartialCount() > 0 || partialBytes >= MIN_BYTES_PER_TRUSTED_THREAD * trustedThreadCount
                     || (link.wasCongested() && partialBytes >= MIN_LINK_SECONDS * rate);
             merging.isWorthwhile = saves
                     && mergedShare <= MAX_MERGED_SHARE
