@@ -11,7 +11,7 @@ late, and each row must still count once. A night has about 50,000 (job, block) 
 1. **Two ledgers.** Partials and deferred rows are accepted separately, and partials are merged across the untrusted
    pool before the link. This is the only design in which a key crosses once. It needs a way to run just the untrusted
    half inside after the pool is lost, and a broken assumption in one block spoils a merged partial that covers many.
-   Not built.
+   Added later for large partials; see [the merge](pool-merge.md).
 2. **One ledger (chosen).** An untrusted result goes to a trusted worker that holds the original. That worker verifies
    the assumptions, maps the deferred rows and adds both halves to its store in one step. To the coordinator this is
    an ordinary map task that happened to be cheap. Losing, duplicating or delaying anything outside changes only time.
