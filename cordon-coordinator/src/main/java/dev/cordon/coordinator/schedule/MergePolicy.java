@@ -40,7 +40,8 @@ final class MergePolicy {
             // It does not fall as the work runs out, or a job would stop holding just before its merge.
             merging.trustedSeconds = Math.max(merging.trustedSeconds, decision.trustedSeconds());
             // A job that holds any partial pays the delay anyway.
-            boolean saves = merging.estimate.getPartialCount() > 0 || partialBytes >= MIN_BYTES_PER_TRUSTED_THREAD * trustedThreadCount
+            boolean saves = merging.estimate.getPartialCount() > 0
+                    || partialBytes >= MIN_BYTES_PER_TRUSTED_THREAD * trustedThreadCount
                     || (link.wasCongested() && partialBytes >= MIN_LINK_SECONDS * rate);
             merging.isWorthwhile = saves
                     && mergedShare <= MAX_MERGED_SHARE

@@ -46,7 +46,7 @@ class MergeTest {
     private static final long SLOW_BITS_PER_SECOND = 400_000;
 
     private static final Pattern MERGE_LINE = Pattern.compile(
-            "Job (\\d+) merges \\d+ partials of (\\d+) workers in (\\d+) ranges, and recomputes (\\d+)");
+            "Job (\\d+) merges (\\d+) partials of \\d+ workers in (\\d+) ranges, and recomputes (\\d+)");
 
     enum Victim {
         GROUP_LEADER,
@@ -57,7 +57,7 @@ class MergeTest {
     }
 
     private record LoggedMerge(
-            String coordinatorId, long jobId, int holderCount, int rangeCount, int recomputedCount) {}
+            String coordinatorId, long jobId, int partialCount, int rangeCount, int recomputedCount) {}
 
     @TempDir
     static Path directory;
@@ -69,7 +69,7 @@ class MergeTest {
 
     @BeforeAll
     @Timeout(300)
-    static void ingestTable() throws IOException {
+    static void ingestTable() throws IOException, InterruptedException {
         cordon = TestCluster.create(directory, 2, 3, "768m");
         cluster = cordon.getCluster();
         for (Member member : cluster.getConfig().members()) {
@@ -100,6 +100,8 @@ class MergeTest {
             text.append(file == 1 ? "," + ACCOUNT_PREFIX + "0,0,\n" : "");
             Files.writeString(Files.createDirectories(directory.resolve("data")).resolve("part" + (10 + file)), text);
         }
+        // Blocks go only to the groups that are reachable during the upload.
+        waitUntilAllLive();
         cordon.run("ingest", "--wait", "--policy", "policy.yaml", "data", "/data")
                 .assertSuccess();
     }
@@ -115,11 +117,14 @@ class MergeTest {
         JobReport report = awaitExactOutput("clean", startJob("clean", false));
 
         assertThat(listMerges(report.getId())).singleElement().satisfies(merge -> {
-            assertThat(merge.holderCount()).isEqualTo(3);
+            assertThat(merge.partialCount()).isEqualTo(FILE_COUNT);
             assertThat(merge.rangeCount()).isGreaterThan(1);
             assertThat(merge.recomputedCount()).isZero();
         });
         assertThat(listWorkers()).extracting(UntrustedWorkerStatus::getGroup).containsExactly(0, 0, 1);
+        // Each block is in one group, so a unit of all blocks spans both.
+        assertThat(cluster.getNodeDirectory("untrusted-1").resolve("blocks")).isNotEmptyDirectory();
+        assertThat(cluster.getNodeDirectory("untrusted-3").resolve("blocks")).isNotEmptyDirectory();
         assertThat(report.getRowsDeferred()).isPositive();
         // Unmerged, each key would cross about six times, with about nine bytes.
         assertThat(report.getLinkBytesToTrusted()).isLessThan(12L * ACCOUNT_COUNT);
@@ -183,10 +188,14 @@ class MergeTest {
                 .isEqualTo(victim == Victim.GROUP_LEADER || victim == Victim.UNTRUSTED_POOL);
     }
 
-    private static TestCluster.RunningCommand startJob(String name, boolean skipsAnonymous) throws Exception {
+    private static void waitUntilAllLive() throws IOException, InterruptedException {
         while (!listWorkers().stream().allMatch(UntrustedWorkerStatus::getLive)) {
             Thread.sleep(50);
         }
+    }
+
+    private static TestCluster.RunningCommand startJob(String name, boolean skipsAnonymous) throws Exception {
+        waitUntilAllLive();
         return cordon.startCommand(
                 "jar",
                 "--placement=untrusted",
