@@ -126,19 +126,25 @@ final class ExplainCommand implements Callable<Integer>, JobListener {
             System.out.println("  Columns:  " + String.join(", ", explanation.getColumnsReadList()));
         }
         System.out.println("  Combiner: " + (explanation.getCombiner().isEmpty() ? "none" : explanation.getCombiner()));
-        System.out.println("  Reduce:   runs in the trusted pool");
-        for (PlacementReason reason : explanation.getReasonsList()) {
-            System.out.println("  Reason:   " + reason.getMessage());
-            if (!reason.getClassName().isEmpty()) {
-                System.out.println("            at " + reason.getClassName()
-                        + (reason.getMethodName().isEmpty() ? "" : "." + reason.getMethodName())
-                        + (reason.getLine() > 0 ? ", line " + reason.getLine() : ""));
-            }
-            if (!reason.getSuggestion().isEmpty()) {
-                System.out.println("            " + reason.getSuggestion());
-            }
+        System.out.println("  Reduce:   runs in the trusted pool"
+                + (explanation.getSplitsReduce() ? "; a large partition may be split into key ranges" : ""));
+        if (explanation.hasReduceSplitObstacle()) {
+            printReason("  No split: ", explanation.getReduceSplitObstacle());
         }
+        explanation.getReasonsList().forEach(reason -> printReason("  Reason:   ", reason));
         System.out.println();
+    }
+
+    private static void printReason(String label, PlacementReason reason) {
+        System.out.println(label + reason.getMessage());
+        if (!reason.getClassName().isEmpty()) {
+            System.out.println("            at " + reason.getClassName()
+                    + (reason.getMethodName().isEmpty() ? "" : "." + reason.getMethodName())
+                    + (reason.getLine() > 0 ? ", line " + reason.getLine() : ""));
+        }
+        if (!reason.getSuggestion().isEmpty()) {
+            System.out.println("            " + reason.getSuggestion());
+        }
     }
 
     private void printJson() {
@@ -147,7 +153,11 @@ final class ExplainCommand implements Callable<Integer>, JobListener {
             ObjectNode job = json.addObject()
                     .put("name", name)
                     .put("maps_untrusted", explanation.getMapsUntrusted())
-                    .put("combiner", explanation.getCombiner());
+                    .put("combiner", explanation.getCombiner())
+                    .put("splits_reduce", explanation.getSplitsReduce())
+                    .put(
+                            "reduce_split_obstacle",
+                            explanation.getReduceSplitObstacle().getMessage());
             explanation.getColumnsReadList().forEach(job.putArray("columns_read")::add);
             ArrayNode reasons = job.putArray("reasons");
             for (PlacementReason reason : explanation.getReasonsList()) {

@@ -48,6 +48,7 @@ final class JobReports {
                 .put("cpu_seconds_untrusted", report.getCpuSecondsUntrusted())
                 .put("cpu_seconds_trusted", report.getCpuSecondsTrusted())
                 .put("reducer_decomposed", report.getReducerDecomposed())
+                .put("reduce_task_count", report.getReduceTaskCount())
                 .put("attempts_failed", report.getAttemptsFailed())
                 .put("attempts_speculative", report.getAttemptsSpeculative())
                 .put("waiting_reason", report.getWaitingReason())

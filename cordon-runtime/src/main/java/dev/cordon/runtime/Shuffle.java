@@ -1,6 +1,8 @@
 package dev.cordon.runtime;
 
 import com.google.protobuf.ByteString;
+import dev.cordon.protocol.shuffle.PartitionLayout;
+import dev.cordon.protocol.shuffle.PartitionQuery;
 import dev.cordon.runtime.shuffle.ByteLog;
 import java.io.Closeable;
 import java.io.IOException;
@@ -46,7 +48,11 @@ public interface Shuffle {
         void addPartial(int sliceIndex, Partial partial, EmissionBatch remainder) throws IOException;
 
         /** May be called repeatedly, and adds may follow it. */
-        void writePartition(int partition, OutputStream output) throws IOException;
+        PartitionLayout writePartition(PartitionQuery query, OutputStream output) throws IOException;
+
+        default void writePartition(int partition, OutputStream output) throws IOException {
+            writePartition(PartitionQuery.newBuilder().setPartition(partition).build(), output);
+        }
     }
 
     /** The groups of one partition, with Hadoop's reuse of key and value objects. */

@@ -38,7 +38,7 @@ public final class ClassHierarchy {
     }
 
     private Optional<ClassNode> readAnalyzedClass(String name) {
-        boolean isAnalyzed = isJobClass(name) ? !LibraryRules.isLogging(name) : LibraryRules.isHadoopMapper(name);
+        boolean isAnalyzed = isJobClass(name) ? !LibraryRules.isLogging(name) : LibraryRules.isHadoopJobCode(name);
         return Optional.ofNullable(isAnalyzed ? code.readClass(name) : null);
     }
 

@@ -38,6 +38,10 @@ final class LibraryRules {
     /** The runtime's methods that the stand-ins of opencsv call. */
     static final String OPENCSV_MODELS = "dev/cordon/runtime/symbolic/OpenCsvModels";
 
+    private static final Set<String> HADOOP_REDUCERS = union(
+            prefix("org/apache/hadoop/mapreduce/", "Reducer lib/reduce/IntSumReducer lib/reduce/LongSumReducer"),
+            prefix("org/apache/hadoop/mapred/lib/", "IdentityReducer LongSumReducer"));
+
     private static final Set<String> IMMUTABLE = union(
             prefix("java/lang/", "String Integer Long Short Byte Double Float Boolean Character Class"),
             prefix("java/math/", "BigDecimal BigInteger MathContext RoundingMode"),
@@ -202,9 +206,10 @@ final class LibraryRules {
                 || type.equals("java/io/PrintStream");
     }
 
-    /** Hadoop's own mappers and the base classes of job code, which are analyzed like job code. */
-    static boolean isHadoopMapper(String type) {
-        return type.equals("org/apache/hadoop/mapreduce/Mapper")
+    /** Hadoop's own mappers and reducers, and the base classes of job code, which are analyzed like job code. */
+    static boolean isHadoopJobCode(String type) {
+        return HADOOP_REDUCERS.contains(type)
+                || type.equals("org/apache/hadoop/mapreduce/Mapper")
                 || type.equals("org/apache/hadoop/mapred/MapReduceBase")
                 || type.equals("org/apache/hadoop/mapreduce/Partitioner")
                 || type.equals("org/apache/hadoop/conf/Configured")

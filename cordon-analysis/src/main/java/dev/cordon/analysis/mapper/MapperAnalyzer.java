@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 
@@ -22,20 +23,26 @@ import org.objectweb.asm.Opcodes;
 public final class MapperAnalyzer {
     private static final String NEW_MAPPER = "org/apache/hadoop/mapreduce/Mapper";
     private static final String CONTEXT = "L" + NEW_MAPPER + "$Context;";
+    private static final String NEW_REDUCER = "org/apache/hadoop/mapreduce/Reducer";
+    private static final String REDUCE_CONTEXT = "L" + NEW_REDUCER + "$Context;";
+    private static final String COLLECTORS =
+            "Lorg/apache/hadoop/mapred/OutputCollector;Lorg/apache/hadoop/mapred/Reporter;)V";
     private static final String KEY_AND_VALUE = "(Ljava/lang/Object;Ljava/lang/Object;";
+    private static final String NULL_WRITABLE = "org.apache.hadoop.io.NullWritable";
     private static final int MAX_REASONS = 5;
 
     /**
      * The binary names of a class to analyze and of the job's map output classes.
      *
-     * @param className a mapper or a partitioner, of either API
-     * @param printsOutput the job has no reducer, so its emissions are printed instead of serialized
+     * @param className a mapper, a partitioner or a reducer, of either API
+     * @param printsOutput the class's emissions are printed instead of serialized
      */
     public record Subject(String className, String keyClassName, String valueClassName, boolean printsOutput) {}
 
     private final ClassHierarchy hierarchy;
     private final Map<Subject, MapperAnalysis> analyses = new HashMap<>();
     private final Map<Subject, MapperAnalysis> analysesWithoutTimeZones = new HashMap<>();
+    private final Map<Subject, MapperAnalysis> reducerAnalyses = new HashMap<>();
     private final Map<String, Boolean> sideEffects = new HashMap<>();
 
     public MapperAnalyzer(JobCode code) {
@@ -75,6 +82,22 @@ public final class MapperAnalyzer {
         return analyses.computeIfAbsent(writable, _ -> new Run(writable, true).analyze(Run::callReadFields));
     }
 
+    /**
+     * As {@link #analyzeMapper}, where each call of {@code reduce} is a record. Hadoop reuses the key and the value for
+     * all groups, so their {@code readFields} must leave nothing of an earlier group, and the reducer must not change them.
+     */
+    public synchronized MapperAnalysis analyzeReducer(Subject reducer) {
+        return reducerAnalyses.computeIfAbsent(
+                reducer,
+                _ -> Stream.of(reducer.keyClassName(), reducer.valueClassName())
+                        .filter(name -> !LibraryRules.isLeaf(toInternalName(name)) && !name.equals(NULL_WRITABLE))
+                        .map(name -> new Run(new Subject(name, name, name, true), true)
+                                .analyze(Run::callReplacingReadFields))
+                        .filter(deserialization -> !deserialization.traits().getIndependent())
+                        .findFirst()
+                        .orElseGet(() -> new Run(reducer, true).analyze(run -> run.callReducer(reducer))));
+    }
+
     /** Whether the code that a job class reaches may act on anything but its task's output, counters and log. */
     public synchronized boolean mayHaveSideEffects(String className) {
         return sideEffects.computeIfAbsent(
@@ -93,6 +116,10 @@ public final class MapperAnalyzer {
         private final Site record;
         private final Site cleanup;
         private final Site codec;
+        /** Creates the key and the value that a reducer is given. */
+        private final Site reduceInput;
+        /** Each record must replace all that any record writes, and write no static field. */
+        private boolean mustReplaceWrites;
         /** False for a Writable, whose fields are also read by code that is not analyzed. */
         private boolean reachesAllReaders = true;
 
@@ -111,6 +138,7 @@ public final class MapperAnalyzer {
             record = PointsToAnalysis.createEntry(Phase.RECORD, type);
             cleanup = PointsToAnalysis.createEntry(Phase.CLEANUP, type);
             codec = PointsToAnalysis.createEntry(Phase.CODEC, type);
+            reduceInput = PointsToAnalysis.createEntry(Phase.SETUP, type + "$<input>");
         }
 
         MapperAnalysis analyze(Consumer<Run> entryPoints) {
@@ -152,7 +180,7 @@ public final class MapperAnalyzer {
 
         /** Adds a reason for each value that flows between records, and returns whether no record relies on a reset. */
         private boolean findState(List<PlacementReason> reasons) {
-            List<Site> entries = new ArrayList<>(List.of(setup, record, cleanup, codec));
+            List<Site> entries = new ArrayList<>(List.of(setup, record, cleanup, codec, reduceInput));
             entries.addAll(analysis.initializers.values());
             if (reachesAllReaders) {
                 analysis.findings.recordWrites.removeIf(location -> LoggedCounts.isOnlyLogged(analysis, location));
@@ -169,6 +197,7 @@ public final class MapperAnalyzer {
                 stateTraits.addAllFirstRecordFlags(flags.values());
                 flow.getStaleReads().keySet().removeAll(flags.keySet());
             }
+            findInputState(flow, reasons);
             StateFlow asynchronous = new StateFlow(analysis, Map.of());
             asynchronous.followEntry(codec);
             analysis.initializers.values().forEach(asynchronous::followEntry);
@@ -183,6 +212,21 @@ public final class MapperAnalyzer {
                 }
             });
             return flow.getStaleReads().isEmpty();
+        }
+
+        /** Adds a reason for each part of a reducer's key or value that may outlive its group. */
+        private void findInputState(StateFlow flow, List<PlacementReason> reasons) {
+            Set<Location> partial = mustReplaceWrites ? flow.findPartialWrites(record) : Set.of();
+            for (Location location : analysis.findings.recordWrites) {
+                if (location.owner.equals(reduceInput.invocation.root)) {
+                    reasons.add(record.createReason("the reducer may change its key or a value", "change a copy"));
+                } else if (partial.contains(location)
+                        || (mustReplaceWrites && location.owner.phase() == Phase.STATIC)) {
+                    reasons.add(record.createReason(
+                            "readFields may leave " + location.describe() + " as another record set it",
+                            "overwrite or clear every field in readFields"));
+                }
+            }
         }
 
         private PlacementReason describeState(Location location, Site site) {
@@ -209,8 +253,7 @@ public final class MapperAnalyzer {
                 callEntry(record, "map", KEY_AND_VALUE + CONTEXT + ")V", mapper, key, value, context);
                 callEntry(cleanup, "cleanup", "(" + CONTEXT + ")V", mapper, context);
             } else {
-                String collectors = "Lorg/apache/hadoop/mapred/OutputCollector;Lorg/apache/hadoop/mapred/Reporter;)V";
-                callEntry(record, "map", KEY_AND_VALUE + collectors, mapper, key, value, context, context);
+                callEntry(record, "map", KEY_AND_VALUE + COLLECTORS, mapper, key, value, context, context);
                 callEntry(cleanup, "close", "()V", mapper);
             }
             for (String outputType : outputTypes) {
@@ -228,6 +271,37 @@ public final class MapperAnalyzer {
         void callReadFields() {
             reachesAllReaders = false;
             callEntry(record, "readFields", "(Ljava/io/DataInput;)V", createConfigured(setup, type), ValueSet.UNKNOWN);
+        }
+
+        void callReplacingReadFields() {
+            mustReplaceWrites = true;
+            callReadFields();
+        }
+
+        void callReducer(Subject subject) {
+            ValueSet reducer = createConfigured(setup, type);
+            ValueSet context = ValueSet.of(Opaque.CONTEXT);
+            List<String> inputTypes =
+                    List.of(toInternalName(subject.keyClassName()), toInternalName(subject.valueClassName()));
+            // The merge decodes keys at any time, so readFields must not read what the reducer writes.
+            inputTypes.forEach(inputType -> decodeOutput(codec, inputType));
+            ValueSet key = decodeOutput(reduceInput, inputTypes.get(0));
+            HeapObject values = analysis.allocate(record, "values", null);
+            analysis.store(values.getLocation(HeapObject.CONTENT), decodeOutput(reduceInput, inputTypes.get(1)));
+            if (hierarchy.isSubtype(type, NEW_REDUCER)) {
+                JobMethod run = hierarchy.findOverride(type, "run", "(" + REDUCE_CONTEXT + ")V");
+                if (run == null || !run.owner().equals(NEW_REDUCER)) {
+                    throw new GiveUpException("the reducer overrides run, and so reads its own groups");
+                }
+                String descriptor = "(Ljava/lang/Object;Ljava/lang/Iterable;" + REDUCE_CONTEXT + ")V";
+                callEntry(setup, "setup", "(" + REDUCE_CONTEXT + ")V", reducer, context);
+                callEntry(record, "reduce", descriptor, reducer, key, ValueSet.of(values), context);
+                callEntry(cleanup, "cleanup", "(" + REDUCE_CONTEXT + ")V", reducer, context);
+            } else {
+                String descriptor = "(Ljava/lang/Object;Ljava/util/Iterator;" + COLLECTORS;
+                callEntry(record, "reduce", descriptor, reducer, key, ValueSet.of(values), context, context);
+                callEntry(cleanup, "close", "()V", reducer);
+            }
         }
 
         private ValueSet decodeOutput(Site site, String outputType) {

@@ -13,10 +13,8 @@ import org.objectweb.asm.tree.MethodNode;
 
 /** Looks for a call outside the allow-list in the code that a class may reach. Each method returns true on a hit. */
 final class SideEffectScan {
-    private static final Set<String> HARMLESS_CLASSES = Set.of(
-            "org/apache/hadoop/mapreduce/Reducer",
-            "org/apache/hadoop/mapreduce/lib/output/MultipleOutputs",
-            "java/util/Random");
+    private static final Set<String> HARMLESS_CLASSES =
+            Set.of("org/apache/hadoop/mapreduce/lib/output/MultipleOutputs", "java/util/Random");
 
     private final ClassHierarchy hierarchy;
     private final Set<String> scannedClasses = new HashSet<>();

@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -91,6 +92,17 @@ final class StateFlow implements Opcodes {
             }
         }
         return empty;
+    }
+
+    /** Returns the tracked locations that the entry point may leave as an earlier call wrote them. */
+    Set<Location> findPartialWrites(Site entry) {
+        Set<Location> partial = new LinkedHashSet<>();
+        for (State exit : applySite(entry, new State(Map.of(), new Facts(Set.of(), Set.of())))) {
+            tracked.stream()
+                    .filter(location -> !exit.facts().overwritten().contains(location))
+                    .forEach(partial::add);
+        }
+        return partial;
     }
 
     /** Whether {@code flag} has {@code value} whenever the entry point returns, if it had the other at the start. */

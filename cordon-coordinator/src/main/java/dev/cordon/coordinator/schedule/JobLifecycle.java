@@ -143,7 +143,7 @@ final class JobLifecycle {
                 .setState(state)
                 .clearWaitingReason()
                 .build();
-        var unused = catalog.endJob(report, succeeded ? job.getOutputFiles() : List.of())
+        var unused = catalog.endJob(report, succeeded ? job.reduces.listFiles() : List.of())
                 .whenCompleteAsync(
                         (_, error) -> {
                             if (error != null && job.phase == ScheduledJob.Phase.ENDING) {

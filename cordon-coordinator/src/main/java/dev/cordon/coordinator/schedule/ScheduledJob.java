@@ -2,19 +2,14 @@ package dev.cordon.coordinator.schedule;
 
 import dev.cordon.coordinator.JobCatalog.RunningJob;
 import dev.cordon.protocol.files.FileEntry;
-import dev.cordon.protocol.job.CounterValue;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.job.Placement;
 import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.protocol.task.JobPlan;
-import dev.cordon.protocol.task.ReduceFinished;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The soft state of one running job. */
@@ -49,8 +44,7 @@ final class ScheduledJob {
     /** The untrusted workers whose results were accepted, by {@link VerificationSampler#getWorkerIndex}. */
     final BitSet untrustedWorkers = new BitSet();
 
-    final BitSet unassignedPartitions = new BitSet();
-    final Map<Integer, ReduceFinished> finishedPartitions = new TreeMap<>();
+    final ReduceLedger reduces = new ReduceLedger();
 
     Phase phase = Phase.UNPLANNED;
     /** Without its untrusted code. */
@@ -59,8 +53,6 @@ final class ScheduledJob {
     Scan scan = Scan.ofBlocks(List.of());
     /** Replaced on a restart, which fences every task that refers to the old one. */
     SliceLedger ledger = new SliceLedger(0);
-    /** Raised when earlier reduce results become invalid. */
-    int reduceEpoch;
 
     boolean hasUntrustedCode;
     boolean offloaded;
@@ -96,9 +88,7 @@ final class ScheduledJob {
     }
 
     void discardReduceResults() {
-        reduceEpoch++;
-        finishedPartitions.clear();
-        unassignedPartitions.set(0, plan.getPartitionCount());
+        reduces.restart(plan.getPartitionCount());
     }
 
     /**
@@ -110,9 +100,7 @@ final class ScheduledJob {
         if (phase == Phase.RUNNING && (!plan.getMapperTraits().getDeterministic() || plan.getHasSideEffects())) {
             discardReduceResults();
         } else if (phase == Phase.RUNNING) {
-            reduceEpoch++;
-            unassignedPartitions.set(0, plan.getPartitionCount());
-            finishedPartitions.keySet().forEach(unassignedPartitions::clear);
+            reduces.repeatUnfinished();
         }
     }
 
@@ -183,12 +171,6 @@ final class ScheduledJob {
         return ledger.getUnstoredCount() * scan.getMeanLength();
     }
 
-    List<FileEntry> getOutputFiles() {
-        return finishedPartitions.values().stream()
-                .flatMap(partition -> partition.getFilesList().stream())
-                .toList();
-    }
-
     JobReport.Builder buildReport(long nowMillis) {
         JobReport.Builder built = report.clone()
                 .setElapsedSeconds(Math.max(0, nowMillis - report.getSubmittedMillis()) / 1e3)
@@ -197,7 +179,8 @@ final class ScheduledJob {
                 .clearRowsMappedTrusted()
                 .clearRowsDeferred()
                 .clearCounters()
-                .addAllCounters(sumCounters());
+                .addAllCounters(reduces.sumCounters())
+                .setReduceTaskCount(reduces.getFinishedTaskCount());
         for (SliceLedger.Store store : ledger.getStores()) {
             built.setRowsMappedUntrusted(built.getRowsMappedUntrusted() + store.rowsMappedUntrusted)
                     .setRowsMappedTrusted(built.getRowsMappedTrusted() + store.rowsMappedTrusted)
@@ -205,23 +188,8 @@ final class ScheduledJob {
         }
         if (plan.getPartitionCount() > 0) {
             built.setMapProgress(1 - (double) ledger.getUnstoredCount() / Math.max(1, scan.getSliceCount()))
-                    .setReduceProgress((double) finishedPartitions.size() / plan.getPartitionCount());
+                    .setReduceProgress(1 - (double) reduces.getUnfinishedCount() / plan.getPartitionCount());
         }
         return built;
-    }
-
-    private List<CounterValue> sumCounters() {
-        Map<List<String>, CounterValue> sums = new LinkedHashMap<>();
-        for (ReduceFinished partition : finishedPartitions.values()) {
-            for (CounterValue counter : partition.getCountersList()) {
-                sums.merge(
-                        List.of(counter.getGroup(), counter.getName()),
-                        counter,
-                        (left, right) -> left.toBuilder()
-                                .setValue(left.getValue() + right.getValue())
-                                .build());
-            }
-        }
-        return List.copyOf(sums.values());
     }
 }

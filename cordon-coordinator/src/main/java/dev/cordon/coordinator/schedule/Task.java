@@ -12,9 +12,9 @@ sealed interface Task {
 
     record Explain(CompletableFuture<JobExplanation> explanation) implements Task {}
 
-    record Reduce(ScheduledJob job, int partition, int reduceEpoch) implements Task {
+    record Reduce(ScheduledJob job, ReduceLedger.Unit unit) implements Task {
         boolean isCurrent() {
-            return job.phase == ScheduledJob.Phase.RUNNING && job.reduceEpoch == reduceEpoch;
+            return job.phase == ScheduledJob.Phase.RUNNING && job.reduces.isCurrent(unit);
         }
     }
 

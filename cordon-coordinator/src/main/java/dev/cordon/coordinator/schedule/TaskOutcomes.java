@@ -110,13 +110,19 @@ final class TaskOutcomes {
             return;
         }
         if (finished.hasFailure()) {
-            job.unassignedPartitions.set(task.partition());
-            onFailure(job, finished.getFailure());
+            if (task.unit().range() != null && finished.getFailure().getKind() == FailureKind.FAILURE_KIND_JOB) {
+                // Only the whole partition gives the reference's failure, which is that of its first failing group.
+                rejectSplit(job, "a key range failed");
+            } else {
+                job.reduces.giveBack(task.unit());
+                onFailure(job, finished.getFailure());
+            }
             return;
         }
         job.recordProgress();
-        job.finishedPartitions.put(task.partition(), finished);
-        if (job.finishedPartitions.size() == job.plan.getPartitionCount()) {
+        if (!job.reduces.accept(task.unit(), finished)) {
+            rejectSplit(job, "the key ranges were not adjacent");
+        } else if (job.reduces.getUnfinishedCount() == 0) {
             lifecycle.end(job, JobState.JOB_STATE_SUCCEEDED);
         }
     }
@@ -133,7 +139,7 @@ final class TaskOutcomes {
                 }
                 case Task.Reduce task -> {
                     if (task.isCurrent()) {
-                        task.job().unassignedPartitions.set(task.partition());
+                        task.job().reduces.giveBack(task.unit());
                         task.job().addFailedAttempts(1);
                     }
                 }
@@ -147,6 +153,12 @@ final class TaskOutcomes {
                 job.onMapOutputLost();
             }
         }
+    }
+
+    private static void rejectSplit(ScheduledJob job, String cause) {
+        job.addFailedAttempts(1);
+        job.addReason(cause + ", so one task reduces each remaining partition");
+        job.reduces.rejectSplit();
     }
 
     private void holdSlices(WorkerSession session, Task.Map task) {

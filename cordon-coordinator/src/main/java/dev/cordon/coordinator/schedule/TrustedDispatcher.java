@@ -4,6 +4,7 @@ import dev.cordon.coordinator.schedule.UntrustedDispatcher.ReadyResult;
 import dev.cordon.protocol.TableReferences;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobSpec;
+import dev.cordon.protocol.shuffle.KeyRange;
 import dev.cordon.protocol.task.JobSlice;
 import dev.cordon.protocol.task.MapTask;
 import dev.cordon.protocol.task.PlanTask;
@@ -37,6 +38,8 @@ final class TrustedDispatcher {
     private static final long OVERDUE_NANOS = 60_000_000_000L;
 
     private static final int OVERDUE_CPU_MULTIPLE = 20;
+    /** Bounds the message that carries the key ranges of one partition. */
+    private static final int MAX_RANGE_COUNT = 512;
 
     private final JobQueue jobs;
     private final Map<String, WorkerSession> sessions;
@@ -112,19 +115,26 @@ final class TrustedDispatcher {
     }
 
     private void dispatchReduces(long nowNanos) {
+        int maxRangeCount = 0;
         for (ScheduledJob job : jobs.getOrder()) {
-            while (job.isRunnable(nowNanos) && job.isReadyToReduce() && !job.unassignedPartitions.isEmpty()) {
+            while (hasReduceTask(job, nowNanos)) {
                 WorkerSession session = findLeastLoaded().orElseThrow();
                 if (!session.hasCapacity()) {
                     return;
                 }
-                int partition = job.unassignedPartitions.nextSetBit(0);
-                job.unassignedPartitions.clear(partition);
+                maxRangeCount = maxRangeCount > 0 ? maxRangeCount : countThreadsPerPartition(nowNanos);
+                ReduceLedger.Unit unit = job.reduces.takeUnit();
                 ReduceTask.Builder reduce = ReduceTask.newBuilder()
-                        .setTaskId(addTask(session, new Task.Reduce(job, partition, job.reduceEpoch)))
+                        .setTaskId(addTask(session, new Task.Reduce(job, unit)))
                         .setJobId(job.id)
-                        .setPartition(partition)
+                        .setPartition(unit.partition())
                         .setSliceCount(job.scan.getSliceCount());
+                KeyRange range = unit.range();
+                if (range != null) {
+                    reduce.setRange(range);
+                } else if (job.plan.getSplitsReduce() && !job.reduces.isSplitRejected()) {
+                    reduce.setMaxRangeCount(maxRangeCount);
+                }
                 for (SliceLedger.Store store : job.ledger.getStores()) {
                     if (!store.coverage.isEmpty()) {
                         reduce.addStores(StoreReference.newBuilder()
@@ -139,6 +149,27 @@ final class TrustedDispatcher {
                         WorkerCommand.newBuilder().setReduce(reduce).build());
             }
         }
+    }
+
+    private static boolean hasReduceTask(ScheduledJob job, long nowNanos) {
+        return job.isRunnable(nowNanos) && job.reduces.getPendingCount() > 0 && job.isReadyToReduce();
+    }
+
+    /** A partition's share of the threads that are idle now, or of all threads once only reduce tasks remain. */
+    private int countThreadsPerPartition(long nowNanos) {
+        int threadCount = 0;
+        int idleCount = 0;
+        for (WorkerSession session : sessions.values()) {
+            threadCount += session.threadCount;
+            idleCount += Math.max(0, session.threadCount - session.tasks.size());
+        }
+        int readyCount = 0;
+        int unfinishedCount = 0;
+        for (ScheduledJob job : jobs.getOrder()) {
+            readyCount += hasReduceTask(job, nowNanos) ? job.reduces.getPendingCount() : 0;
+            unfinishedCount += job.reduces.getUnfinishedCount();
+        }
+        return Math.clamp(Math.max(idleCount / readyCount, threadCount / unfinishedCount), 1, MAX_RANGE_COUNT);
     }
 
     /** Lets a job of higher priority, or of a run that has had less service, pass a queue of ready results. */

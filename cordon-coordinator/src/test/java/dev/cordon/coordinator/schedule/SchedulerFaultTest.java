@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -18,7 +19,7 @@ class SchedulerFaultTest {
         LongAdder rangeCount = new LongAdder();
         LongStream.range(0, Long.getLong("cordon.seeds", 300)).parallel().forEach(seed -> {
             try {
-                rangeCount.add(runSeed(seed, merges).pool.merges.readRangeCount);
+                rangeCount.add(runSeed(seed, merges, false).pool.merges.readRangeCount);
             } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError("seed " + seed + " failed", e);
             }
@@ -26,7 +27,24 @@ class SchedulerFaultTest {
         assertThat(rangeCount.sum() > 0).as("whether merged ranges were read").isEqualTo(merges);
     }
 
-    private static Simulation runSeed(long seed, boolean merges) {
+    @Test
+    void promisesHoldWhilePartitionsAreSplit() {
+        long splitFileCount = LongStream.range(0, Long.getLong("cordon.seeds", 300))
+                .parallel()
+                .map(seed -> {
+                    try {
+                        return runSeed(seed, seed % 2 == 0, true).ranges.splitFileCount;
+                    } catch (AssertionError | RuntimeException e) {
+                        throw new AssertionError("seed " + seed + " failed", e);
+                    }
+                })
+                .sum();
+        assertThat(splitFileCount)
+                .as("committed files that consist of several ranges")
+                .isGreaterThan(50);
+    }
+
+    private static Simulation runSeed(long seed, boolean merges, boolean splitsPartitions) {
         RandomGenerator random = new SimulatedClock(~seed).getRandom();
         Simulation simulation = new Simulation(
                 seed,
@@ -63,6 +81,9 @@ class SchedulerFaultTest {
         if (merges) {
             injectMergeFaults(simulation, random);
         }
+        if (splitsPartitions) {
+            injectRangeFaults(simulation, random);
+        }
         double makespan = simulation.runToEnd(3000);
         simulation.runUntil(makespan + 60);
         assertThat(simulation.pool.getUnreleasedTaskCount())
@@ -82,6 +103,17 @@ class SchedulerFaultTest {
                         random.nextInt(3) == 0
                                 ? () -> simulation.pool.merges.dropPartials(workerId)
                                 : () -> injectFault(simulation, random));
+            }
+        };
+    }
+
+    /** These faults follow the split of a partition. */
+    private static void injectRangeFaults(Simulation simulation, RandomGenerator random) {
+        int[] faultCount = {random.nextInt(6)};
+        simulation.ranges.isEnabled = true;
+        simulation.ranges.onSplit = () -> {
+            if (random.nextBoolean() && faultCount[0]-- > 0) {
+                simulation.clock.schedule(random.nextDouble(0.7), () -> injectFault(simulation, random));
             }
         };
     }

@@ -1,7 +1,6 @@
 package dev.cordon.coordinator.schedule;
 
 import dev.cordon.protocol.Bitmaps;
-import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.Heartbeat;
 import dev.cordon.protocol.task.HeldPartial;
@@ -240,9 +239,7 @@ final class SimulatedWorker {
                     .mapToDouble(slice -> getSeconds(command.getMap(), slice))
                     .sum();
         }
-        return command.hasPlan()
-                ? 0.005
-                : simulation.getModel(command.getReduce().getJobId()).reduceSeconds();
+        return command.hasPlan() ? 0.005 : simulation.ranges.getSeconds(command.getReduce());
     }
 
     private double getSeconds(MapTask task, JobSlice slice) {
@@ -284,6 +281,7 @@ final class SimulatedWorker {
                         MapperTraits.newBuilder().setDeterministic(model.kind() != JobModel.Kind.NONDETERMINISTIC))
                 .setRewriteMapper(true)
                 .setReducerDecomposed(true)
+                .setSplitsReduce(simulation.ranges.isEnabled)
                 .setPartitionCount(model.partitionCount());
         if (model.kind().mayLeave()) {
             plan.setUntrustedCode(SealedCode.getDefaultInstance());
@@ -361,11 +359,7 @@ final class SimulatedWorker {
             }
             merged.addAll(store.slices());
         }
-        long version = simulation.storeOutput(merged);
-        return finished.addFiles(FileEntry.newBuilder()
-                        .setPath("part-" + task.getPartition())
-                        .setVersion(version))
-                .build();
+        return simulation.ranges.answerTask(task, merged, finished);
     }
 
     private Store findStore(StoreReference reference) {

@@ -48,6 +48,7 @@ final class Simulation implements JobCatalog {
 
     final SimulatedClock clock;
     final SimulatedPool pool;
+    final SimulatedRanges ranges = new SimulatedRanges(this);
     final Map<String, SimulatedWorker> workers = new TreeMap<>();
     final Map<Long, JobReport> endedJobs = new TreeMap<>();
     final int blockCount;
@@ -64,9 +65,7 @@ final class Simulation implements JobCatalog {
     private final List<JobModel> models = new ArrayList<>();
     private final Map<Long, RunningJob> runningJobs = new TreeMap<>();
     private final Map<Long, Placement> placements = new HashMap<>();
-    private final Map<Long, List<MappedSlice>> outputsByVersion = new HashMap<>();
     private Scheduler scheduler;
-    private long lastVersion;
 
     Simulation(long seed, Setup setup) {
         clock = new SimulatedClock(seed);
@@ -154,11 +153,6 @@ final class Simulation implements JobCatalog {
         return taskFaultProbability > 0 && clock.getRandom().nextDouble() < taskFaultProbability;
     }
 
-    long storeOutput(List<MappedSlice> merged) {
-        outputsByVersion.put(++lastVersion, merged);
-        return lastVersion;
-    }
-
     @Override
     public CompletableFuture<JobReport> endJob(JobReport report, List<FileEntry> outputFiles) {
         if (drawTaskFault()) {
@@ -187,7 +181,7 @@ final class Simulation implements JobCatalog {
                 .doesNotHaveDuplicates()
                 .hasSize(model.partitionCount());
         List<List<MappedSlice>> partitions = outputFiles.stream()
-                .map(file -> outputsByVersion.get(file.getVersion()))
+                .flatMap(file -> ranges.checkFile(file).stream())
                 .toList();
         for (List<MappedSlice> merged : partitions) {
             SimulatedMerges.checkCoverage(merged);

@@ -1,5 +1,7 @@
 package dev.cordon.runtime.combine;
 
+import dev.cordon.protocol.shuffle.PartitionLayout;
+import dev.cordon.protocol.shuffle.PartitionQuery;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.LoadedJob;
 import dev.cordon.runtime.Shuffle;
@@ -10,6 +12,7 @@ import dev.cordon.runtime.hadoop.EntryRef;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.hadoop.OutputBuffer;
 import dev.cordon.runtime.shuffle.GroupedRecords;
+import dev.cordon.runtime.shuffle.KeyRanges;
 import dev.cordon.runtime.shuffle.SortBuffer;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -171,7 +174,7 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
     }
 
     @Override
-    public void writePartition(int partition, OutputStream output) throws IOException {
+    public PartitionLayout writePartition(PartitionQuery query, OutputStream output) throws IOException {
         lock.writeLock().lock();
         try {
             flushIdleTables();
@@ -182,8 +185,8 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
         } finally {
             lock.writeLock().unlock();
         }
-        new DataOutputStream(output).writeLong(partition == 0 ? flushedRecordCount.get() : 0);
-        sorted.writePartition(partition, output);
+        new DataOutputStream(output).writeLong(KeyRanges.isFirstRange(query) ? flushedRecordCount.get() : 0);
+        return sorted.writePartition(query, output);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.cordon.runtime.hadoop;
 
+import com.google.protobuf.ByteString;
+import dev.cordon.protocol.shuffle.ShuffleKey;
 import dev.cordon.runtime.EmissionColumn;
 import java.util.Arrays;
 
@@ -12,6 +14,19 @@ public final class EntryRef {
     public int offset;
     public int length;
     private byte[] ownBytes = NO_BYTES;
+
+    public static EntryRef fromMessage(ShuffleKey key) {
+        EntryRef entry = new EntryRef();
+        entry.value = key.getValue();
+        return entry.setBytes(key.getData().toByteArray(), 0, key.getData().size());
+    }
+
+    public ShuffleKey toMessage() {
+        return ShuffleKey.newBuilder()
+                .setValue(value)
+                .setData(ByteString.copyFrom(bytes, offset, length))
+                .build();
+    }
 
     /** Refers to {@code entry} of {@code column} until the column is cleared. */
     public EntryRef set(EntryKind kind, long entry, EmissionColumn column) {

@@ -70,6 +70,11 @@ public final class KeyOrder {
         return new Grouping();
     }
 
+    /** The boundary is valid as long as {@code key}. */
+    public Boundary createBoundary(EntryRef key) {
+        return new Boundary(key);
+    }
+
     public int compare(SortKey first, SortKey second) {
         if (sortForm != KeyForm.NATURAL) {
             return callComparator(sortComparator, first, second);
@@ -176,6 +181,25 @@ public final class KeyOrder {
                 throw new UncheckedIOException(e);
             }
             return this;
+        }
+    }
+
+    /** The start of the group of one key. */
+    public final class Boundary {
+        private final SortKey sortKey;
+        private final SortKey groupKey;
+        private final SortKey otherGroupKey = new SortKey(groupingForm);
+
+        private Boundary(EntryRef key) {
+            sortKey = createSortKey().set(key);
+            groupKey = new SortKey(groupingForm).set(key);
+        }
+
+        /** Whether {@code key}, from which {@code keySortKey} was set, is in an earlier group. */
+        public boolean isPrecededBy(EntryRef key, SortKey keySortKey) {
+            return compare(keySortKey, sortKey) < 0
+                    && (!hasGroupingComparator
+                            || callComparator(groupingComparator, otherGroupKey.set(key), groupKey) != 0);
         }
     }
 

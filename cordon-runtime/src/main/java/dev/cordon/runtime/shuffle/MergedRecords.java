@@ -1,14 +1,18 @@
 package dev.cordon.runtime.shuffle;
 
+import dev.cordon.protocol.shuffle.ShuffleKey;
 import dev.cordon.runtime.SpillSpace;
 import dev.cordon.runtime.hadoop.EntryKind;
 import dev.cordon.runtime.hadoop.EntryRef;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.hadoop.KeyOrder;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A cursor over the records of one partition, in key and position order. Entries are valid until it advances. */
 public final class MergedRecords implements Closeable {
@@ -28,6 +32,10 @@ public final class MergedRecords implements Closeable {
     private long recordCount;
     private boolean repeatsKey;
     private boolean startsGroup;
+    /** The least key after the key range, until the last record has been compared with it. */
+    private @Nullable EntryRef nextKey;
+
+    private boolean endsWithinGroup;
 
     private MergedRecords(ByteLog log, List<ByteLog.Range> runs, KeyOrder order, EntryKind valueKind)
             throws IOException {
@@ -52,7 +60,8 @@ public final class MergedRecords implements Closeable {
             throws IOException {
         ByteLog log = new ByteLog(spillSpace);
         try {
-            List<ByteLog.Range> runs = listRuns(mapOutputs);
+            List<ShuffleKey> nextKeys = new ArrayList<>();
+            List<ByteLog.Range> runs = listRuns(mapOutputs, nextKeys);
             int fanIn = Math.clamp(spillSpace.getLimitBytes() / 8 / RunWriter.FRAME_TARGET_BYTES, 4, MAX_FAN_IN);
             while (runs.size() > fanIn) {
                 List<ByteLog.Range> merged = runs.subList(0, Math.min(fanIn, runs.size() - fanIn + 1));
@@ -60,7 +69,11 @@ public final class MergedRecords implements Closeable {
                 merged.clear();
                 runs.add(run);
             }
-            return new MergedRecords(log, runs, order, valueKind);
+            MergedRecords records = new MergedRecords(log, runs, order, valueKind);
+            if (!nextKeys.isEmpty()) {
+                records.nextKey = EntryRef.fromMessage(KeyRanges.findLeastKey(nextKeys, order));
+            }
+            return records;
         } catch (IOException | RuntimeException | Error e) {
             log.close();
             throw e;
@@ -69,6 +82,7 @@ public final class MergedRecords implements Closeable {
 
     public boolean next() throws IOException {
         if (!advance()) {
+            checkRangeEnd();
             return false;
         }
         startsGroup = grouping.startsGroup(key, repeatsKey);
@@ -93,12 +107,32 @@ public final class MergedRecords implements Closeable {
         return startsGroup;
     }
 
+    /** Throws when a key range ended within a group: the reducer could catch an exception from {@link #next}. */
     @Override
     public void close() throws IOException {
         log.close();
+        if (endsWithinGroup) {
+            throw new IOException("Under the job's comparators, a key range does not end between two groups");
+        }
     }
 
-    private static List<ByteLog.Range> listRuns(List<ByteLog.Range> mapOutputs) {
+    /** Takes the step that a merge of the whole partition would take next, which must start a group. */
+    private void checkRangeEnd() {
+        EntryRef next = nextKey;
+        nextKey = null;
+        if (next != null && recordCount > 0) {
+            // This remains if a comparator throws.
+            endsWithinGroup = true;
+            KeyOrder.SortKey last = order.createSortKey().set(key);
+            KeyOrder.SortKey following = order.createSortKey().set(next);
+            endsWithinGroup = order.compare(last, following) >= 0
+                    || order.compare(following, last) <= 0
+                    || !grouping.startsGroup(next, false);
+        }
+    }
+
+    private static List<ByteLog.Range> listRuns(List<ByteLog.Range> mapOutputs, List<ShuffleKey> nextKeys)
+            throws IOException {
         List<ByteLog.Range> runs = new ArrayList<>();
         for (ByteLog.Range mapOutput : mapOutputs) {
             long start = Long.BYTES;
@@ -108,6 +142,11 @@ public final class MergedRecords implements Closeable {
                 if (run.length() > 0) {
                     runs.add(run);
                 }
+            }
+            if (start < mapOutput.length()) {
+                ByteArrayOutputStream message = new ByteArrayOutputStream();
+                mapOutput.skipBytes(start).writeTo(message);
+                nextKeys.add(ShuffleKey.parseDelimitedFrom(new ByteArrayInputStream(message.toByteArray())));
             }
         }
         return runs;

@@ -1,6 +1,8 @@
 package dev.cordon.runtime.shuffle;
 
 import com.google.protobuf.ByteString;
+import dev.cordon.protocol.shuffle.PartitionLayout;
+import dev.cordon.protocol.shuffle.PartitionQuery;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.EmissionColumn;
 import dev.cordon.runtime.LoadedJob;
@@ -80,8 +82,8 @@ public final class OrderedShuffle implements Shuffle {
             }
 
             @Override
-            public void writePartition(int partition, OutputStream output) throws IOException {
-                buffer.writePartition(partition, output);
+            public PartitionLayout writePartition(PartitionQuery query, OutputStream output) throws IOException {
+                return buffer.writePartition(query, output);
             }
 
             @Override

@@ -26,6 +26,7 @@ final class RunReader {
     private final InputBuffer records = new InputBuffer();
     private byte[] frame = new byte[RunWriter.FRAME_HEADER_BYTES];
     private long offset;
+    private int payloadLength;
 
     RunReader(ByteLog.Range run, KeyOrder order, EntryKind valueKind) {
         log = run.log();
@@ -34,6 +35,19 @@ final class RunReader {
         keyHasSymbols = order.getKind().hasSymbols();
         valueHasSymbols = valueKind.hasSymbols();
         sortKey = order.createSortKey();
+    }
+
+    /** Returns the length, with its header, of the frame at {@code frameOffset} of {@code run}. */
+    static long readFrameLength(ByteLog.Range run, long frameOffset) {
+        // The magic, the payload's length, and half of the checksum.
+        long payloadLength = run.readLong(frameOffset) >>> Short.SIZE & 0xFFFFFFFFL;
+        return run.getPart(frameOffset, RunWriter.FRAME_HEADER_BYTES + payloadLength)
+                .length();
+    }
+
+    /** The offset after the current record in the payload of its frame. */
+    int getPayloadOffset() {
+        return payloadLength - records.available();
     }
 
     /** Returns the next record's tag, or {@link #END}. */
@@ -65,7 +79,8 @@ final class RunReader {
         }
     }
 
-    private void readFrame() {
+    /** Reads and checks the next frame. Returns an array that starts with its payload. */
+    byte[] readFrame() {
         log.readFully(offset, frame, RunWriter.FRAME_HEADER_BYTES);
         offset += RunWriter.FRAME_HEADER_BYTES;
         ByteBuffer header = ByteBuffer.wrap(frame);
@@ -86,5 +101,7 @@ final class RunReader {
             throw StorageException.forCorruption("A frame of map output fails its checksum");
         }
         records.reset(frame, 0, length);
+        payloadLength = length;
+        return frame;
     }
 }

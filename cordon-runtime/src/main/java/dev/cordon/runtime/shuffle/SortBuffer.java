@@ -1,6 +1,9 @@
 package dev.cordon.runtime.shuffle;
 
+import com.google.common.primitives.Longs;
 import dev.cordon.analysis.reducer.ReducerAnalyzer;
+import dev.cordon.protocol.shuffle.PartitionLayout;
+import dev.cordon.protocol.shuffle.PartitionQuery;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.LoadedJob;
 import dev.cordon.runtime.SpillSpace;
@@ -16,8 +19,11 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -26,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects records and turns them into sorted runs, in bounded memory. Thread-safe. {@link #writePartition} writes
- * {@code runCount:int64 (length:int64 run)*}, which {@link MergedRecords} reads.
+ * {@code runCount:int64 (length:int64 run)* nextKey?}, which {@link MergedRecords} reads. The least key after a key
+ * range is a delimited {@code ShuffleKey}.
  */
 public final class SortBuffer implements Closeable {
     /** A stage of this size sorts within the processor's caches. */
@@ -56,6 +63,9 @@ public final class SortBuffer implements Closeable {
     private final ReadWriteLock addLock = new ReentrantReadWriteLock();
     /** For each stage, the offset of each partition's run in {@code log}, and the end offset. Guarded by the log. */
     private final List<long[]> runOffsets = new ArrayList<>();
+
+    /** The runs that were sampled or cut. */
+    private final Map<ByteLog.Range, IndexedRun> indexedRuns = new ConcurrentHashMap<>();
 
     private @Nullable RecordStage stage;
     private long stageBytes;
@@ -115,7 +125,9 @@ public final class SortBuffer implements Closeable {
         }
     }
 
-    public void writePartition(int partition, OutputStream output) throws IOException {
+    public PartitionLayout writePartition(PartitionQuery query, OutputStream output) throws IOException {
+        int partition = query.getPartition();
+        long[] partitionBytes = new long[KeyRanges.isFirstRange(query) ? partitionCount : 0];
         List<ByteLog.Range> runs = new ArrayList<>();
         addLock.writeLock().lock();
         try {
@@ -128,17 +140,25 @@ public final class SortBuffer implements Closeable {
                 }
                 for (long[] offsets : runOffsets) {
                     runs.add(new ByteLog.Range(log, offsets[partition], offsets[partition + 1] - offsets[partition]));
+                    Arrays.setAll(partitionBytes, index -> partitionBytes[index] + offsets[index + 1] - offsets[index]);
                 }
             }
         } finally {
             addLock.writeLock().unlock();
         }
         DataOutputStream data = new DataOutputStream(output);
-        data.writeLong(runs.size());
-        for (ByteLog.Range run : runs) {
-            data.writeLong(run.length());
-            run.writeTo(output);
+        PartitionLayout.Builder layout =
+                PartitionLayout.newBuilder().addAllPartitionBytes(Longs.asList(partitionBytes));
+        if (query.getSampleCount() > 0 || query.hasRange()) {
+            searchRuns(runs, query, data, layout);
+        } else {
+            data.writeLong(runs.size());
+            for (ByteLog.Range run : runs) {
+                data.writeLong(run.length());
+                run.writeTo(output);
+            }
         }
+        return layout.build();
     }
 
     @Override
@@ -149,6 +169,22 @@ public final class SortBuffer implements Closeable {
         }
         idleFunctions.forEach(functions -> JobClassLoaders.releaseLoader(functions.configuration()));
         log.close();
+    }
+
+    private void searchRuns(
+            List<ByteLog.Range> runs, PartitionQuery query, DataOutputStream output, PartitionLayout.Builder layout)
+            throws IOException {
+        List<IndexedRun> indexed = runs.stream()
+                .filter(run -> run.length() > 0)
+                .map(run -> indexedRuns.computeIfAbsent(run, _ -> new IndexedRun(run, valueKind)))
+                .toList();
+        KeyFunctions functions = acquireFunctions();
+        if (query.getSampleCount() > 0) {
+            KeyRanges.addSamples(indexed, query.getSampleCount(), functions.order(), layout);
+        } else {
+            KeyRanges.writeRange(indexed, query.getRange(), functions.order(), output, layout);
+        }
+        idleFunctions.add(functions);
     }
 
     private void addRecords(EmissionBatch batch, long batchPosition, int @Nullable [] knownPartitions)

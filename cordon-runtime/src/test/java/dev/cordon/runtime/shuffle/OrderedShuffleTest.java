@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.cordon.analysis.JobCode;
+import dev.cordon.protocol.shuffle.KeyRange;
+import dev.cordon.protocol.shuffle.PartitionLayout;
+import dev.cordon.protocol.shuffle.PartitionQuery;
 import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.LoadedJob;
@@ -137,6 +140,61 @@ class OrderedShuffleTest {
                 buffer.close();
             }
             assertThat(directory).isEmptyDirectory();
+        }
+    }
+
+    /** With 40 ranges, several cuts fall into one frame, and most runs of the smaller budget are a single frame. */
+    @ParameterizedTest
+    @EnumSource
+    void keyRangesHoldEachGroupOnce(Scenario scenario) throws Exception {
+        for (long limitBytes : new long[] {64 << 20, 256 << 10}) {
+            Random random = new Random(limitBytes);
+            LoadedJob job = createJob(scenario);
+            job.configuration().setLong(KeyRanges.MIN_BYTES_SETTING, 1);
+            Shuffle shuffle = new OrderedShuffle(job);
+            SpillSpace space = new SpillSpace(directory, limitBytes);
+            List<Shuffle.MapOutputBuffer> buffers = List.of(shuffle.createBuffer(space), shuffle.createBuffer(space));
+            List<List<Emission>> slices = new ArrayList<>();
+            for (int slice = 0; slice < 8; slice++) {
+                slices.add(createEmissions(scenario, random, slice, 6000));
+                EmissionBatch batch = new EmissionBatch();
+                encode(job, slices.getLast(), _ -> batch);
+                buffers.get(slice % 2).addBatch(slice, batch);
+            }
+            PartitionQuery query = PartitionQuery.getDefaultInstance();
+            List<PartitionLayout> samples = new ArrayList<>();
+            for (Shuffle.MapOutputBuffer buffer : buffers) {
+                samples.add(
+                        buffer
+                                .writePartition(
+                                        query.toBuilder().setSampleCount(100).build(), createLog())
+                                .toBuilder()
+                                .clearRunCount()
+                                .build());
+            }
+            List<KeyRange> ranges = KeyRanges.chooseRanges(samples, 40, job);
+            List<String> lines = new ArrayList<>();
+            long[] endOffsetSums = new long[buffers.size()];
+            for (KeyRange range : ranges) {
+                List<ByteLog.Range> streams = new ArrayList<>();
+                for (int index = 0; index < buffers.size(); index++) {
+                    ByteLog output = createLog();
+                    PartitionLayout layout = buffers.get(index)
+                            .writePartition(query.toBuilder().setRange(range).build(), output);
+                    assertThat(layout.getStartOffsetSum()).isEqualTo(endOffsetSums[index]);
+                    endOffsetSums[index] = layout.getEndOffsetSum();
+                    streams.add(output.getContent());
+                }
+                lines.addAll(readGroups(shuffle, 0, streams, space));
+            }
+
+            assertThat(lines).isEqualTo(computeGroups(job.configuration(), slices, 0));
+            assertThat(ranges.size() > 3)
+                    .as("whether the partition is split")
+                    .isEqualTo(scenario != Scenario.GROUPING_COMPARATOR);
+            for (Shuffle.MapOutputBuffer buffer : buffers) {
+                buffer.close();
+            }
         }
     }
 

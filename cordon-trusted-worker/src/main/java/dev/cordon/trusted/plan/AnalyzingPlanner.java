@@ -203,6 +203,12 @@ public final class AnalyzingPlanner implements JobPlanner {
                 }
             }
             plan.setHasOwnCommitter(hasOwnCommitter());
+            if (wiring.hasReducer()) {
+                ReduceSplitting.findObstacle(wiring, analyses.analyzer(), plan.getHasOwnCommitter())
+                        .ifPresent(explanation::setReduceSplitObstacle);
+                plan.setSplitsReduce(!explanation.hasReduceSplitObstacle());
+                explanation.setSplitsReduce(plan.getSplitsReduce());
+            }
             return plan.setSliceKind(mapsBlocks ? SliceKind.SLICE_KIND_BLOCK : SliceKind.SLICE_KIND_SPLIT)
                     .setMapperTraits(mapper.traits())
                     .setRewriteMapper(rewritesMapper)

@@ -2,9 +2,12 @@ package dev.cordon.trusted.task;
 
 import dev.cordon.protocol.Bitmaps;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.shuffle.PartitionLayout;
+import dev.cordon.protocol.shuffle.PartitionQuery;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.FetchMapOutputRequest;
 import dev.cordon.protocol.task.MapOutputSummary;
+import dev.cordon.protocol.task.ReduceFinished;
 import dev.cordon.protocol.task.ReduceTask;
 import dev.cordon.protocol.task.StoreReference;
 import dev.cordon.runtime.hadoop.TaskCounters;
@@ -18,6 +21,8 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.apache.hadoop.io.IOUtils;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -33,6 +38,7 @@ final class FetchedPartition implements AutoCloseable {
     private final MapOutputEndpoint localStores;
     private final List<ByteLog> logs = new ArrayList<>();
     private final List<ByteLog.Range> ranges = new ArrayList<>();
+    private final List<PartitionLayout> layouts = new ArrayList<>();
     private final TaskCounters counters = new TaskCounters();
     private final List<FileEntry> files = new ArrayList<>();
     private long cpuNanos;
@@ -43,11 +49,11 @@ final class FetchedPartition implements AutoCloseable {
     }
 
     /** Fails with STORE_LOST unless the stores' coverage holds each slice exactly once. */
-    void fetchStores(ReduceTask message, Task task) throws IOException {
+    void fetchStores(ReduceTask message, PartitionQuery query, Task task) throws IOException {
         RoaringBitmap covered = new RoaringBitmap();
         MergeCoverageCheck merge = new MergeCoverageCheck();
         List<StoreReference> lostStores = new ArrayList<>();
-        for (StoreFetch fetch : runFetches(message, task)) {
+        for (StoreFetch fetch : runFetches(message, query, task)) {
             StoreReference store = fetch.getStore();
             MapOutputSummary summary = fetch.getSummary();
             if (summary.hasFailure()) {
@@ -61,6 +67,7 @@ final class FetchedPartition implements AutoCloseable {
             }
             covered.or(coverage);
             ranges.add(fetch.getData());
+            layouts.add(summary.getLayout());
             merge.add(summary.getMerge());
             CounterValues.addAll(counters, CounterValues.fromMessages(summary.getCountersList()));
             files.addAll(summary.getFilesList());
@@ -84,12 +91,28 @@ final class FetchedPartition implements AutoCloseable {
         return ranges;
     }
 
-    /** The counters of the map stage; empty except in partition 0. */
+    List<PartitionLayout> listLayouts() {
+        return layouts;
+    }
+
+    /** Adds the sums of the stores' layouts to {@code finished}. */
+    void describeLayouts(ReduceFinished.Builder finished) {
+        int partitionCount = layouts.stream()
+                .mapToInt(PartitionLayout::getPartitionBytesCount)
+                .min()
+                .orElse(0);
+        IntStream.range(0, partitionCount)
+                .forEach(index -> finished.addPartitionBytes(sumLayouts(layout -> layout.getPartitionBytes(index))));
+        finished.setStartOffsetSum(sumLayouts(PartitionLayout::getStartOffsetSum))
+                .setEndOffsetSum(sumLayouts(PartitionLayout::getEndOffsetSum));
+    }
+
+    /** The counters of the map stage; empty except in the first range of partition 0. */
     TaskCounters getCounters() {
         return counters;
     }
 
-    /** The files of the map stage; empty except in partition 0. */
+    /** The files of the map stage; empty except in the first range of partition 0. */
     List<FileEntry> getFiles() {
         return files;
     }
@@ -104,14 +127,14 @@ final class FetchedPartition implements AutoCloseable {
     }
 
     /** Returns a finished fetch for each store, in the message's order. Any failure but STORE_LOST is thrown. */
-    private List<StoreFetch> runFetches(ReduceTask message, Task task) {
+    private List<StoreFetch> runFetches(ReduceTask message, PartitionQuery query, Task task) {
         BlockingQueue<StoreFetch> finished = new LinkedBlockingQueue<>();
         List<StoreFetch> fetches = new ArrayList<>();
         for (StoreReference store : message.getStoresList()) {
             logs.add(new ByteLog(services.spillSpace()));
             FetchMapOutputRequest request = FetchMapOutputRequest.newBuilder()
                     .setStore(store)
-                    .setPartition(message.getPartition())
+                    .setQuery(query)
                     .build();
             fetches.add(new StoreFetch(request, logs.getLast(), finished::add));
         }
@@ -134,6 +157,10 @@ final class FetchedPartition implements AutoCloseable {
             }
         }
         return fetches;
+    }
+
+    private long sumLayouts(ToLongFunction<PartitionLayout> field) {
+        return layouts.stream().mapToLong(field).sum();
     }
 
     private boolean isLocal(StoreFetch fetch) {

@@ -47,7 +47,7 @@ final class MapOutputEndpoint extends MapOutputServiceGrpc.MapOutputServiceImplB
             Attempt attempt = new Attempt(job, null);
             return attempt.call(() -> {
                 MapOutputSummary.Builder summary =
-                        store.writePartition(attempt.getResources().findStoreShuffle(), request.getPartition(), output);
+                        store.writePartition(attempt.getResources().findStoreShuffle(), request.getQuery(), output);
                 return summary.setCpuNanos(Task.readThreadCpuNanos() - startNanos)
                         .build();
             });

@@ -1,6 +1,8 @@
 package dev.cordon.trusted.task;
 
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.shuffle.KeyRange;
+import dev.cordon.protocol.shuffle.PartitionQuery;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.ReduceFinished;
 import dev.cordon.protocol.task.ReduceTask;
@@ -9,6 +11,7 @@ import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.runtime.Shuffle;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.TaskCounters;
+import dev.cordon.runtime.shuffle.KeyRanges;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,8 +22,9 @@ import org.apache.hadoop.mapreduce.TaskType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reduces one partition and stores its files. Partition 0 also runs the job's committer, on its own files; when the job
- * has its own committer class, it is the only task, and holds all files.
+ * Reduces one partition, or one key range of it, and stores its files; or answers with the ranges of a large partition.
+ * The first range of partition 0 also runs the job's committer, on its own files; when the job has its own committer
+ * class, it is the only task, and holds all files.
  */
 final class Reduction extends Task {
     private final TaskServices services;
@@ -31,12 +35,19 @@ final class Reduction extends Task {
     private final List<FetchedPartition> laterPartitions = new ArrayList<>();
     private final AttemptOutput output;
     private final Map<String, FileEntry> files = new TreeMap<>();
+    private final ReduceFinished.Builder finished = ReduceFinished.newBuilder();
+    private final PartitionQuery query;
+    /** Not empty when other tasks are to reduce the partition. */
+    private List<KeyRange> ranges = List.of();
+
     private long cpuNanos;
 
     Reduction(TaskServices services, ReduceTask message, JobTable jobs, MapOutputEndpoint localStores) {
         this.services = services;
         this.message = message;
         this.localStores = localStores;
+        PartitionQuery.Builder selected = PartitionQuery.newBuilder().setPartition(message.getPartition());
+        query = (message.hasRange() ? selected.setRange(message.getRange()) : selected).build();
         job = jobs.findJob(message.getJobId());
         fetched = new FetchedPartition(services, localStores);
         output = new AttemptOutput(services, job == null ? "" : job.getSpec().getOutputPath());
@@ -54,7 +65,10 @@ final class Reduction extends Task {
     @Override
     void prepare() throws IOException {
         getJob().loadResources();
-        fetched.fetchStores(message, this);
+        if (message.getMaxRangeCount() > 1 && splitPartition()) {
+            return;
+        }
+        fetched.fetchStores(message, query, this);
         if (!hasOwnCommitter()) {
             fetched.getFiles().forEach(file -> files.put(file.getPath(), file));
             return;
@@ -66,12 +80,16 @@ final class Reduction extends Task {
             laterPartitions.add(new FetchedPartition(services, localStores));
             laterPartitions
                     .getLast()
-                    .fetchStores(message.toBuilder().setPartition(partition).build(), this);
+                    .fetchStores(
+                            message, query.toBuilder().setPartition(partition).build(), this);
         }
     }
 
     @Override
     void run() {
+        if (!ranges.isEmpty()) {
+            return;
+        }
         long startNanos = readThreadCpuNanos();
         Attempt attempt = new Attempt(getJob(), output);
         TaskCounters counters = callAttempt(attempt, () -> {
@@ -81,10 +99,10 @@ final class Reduction extends Task {
             }
             return hasOwnCommitter()
                     ? runWithCommitter(attempt)
-                    : runReducer(attempt, fetched, partition, partition == 0);
+                    : runReducer(attempt, fetched, partition, KeyRanges.isFirstRange(query));
         });
         CounterValues.addAll(fetched.getCounters(), counters);
-        cpuNanos = readThreadCpuNanos() - startNanos;
+        cpuNanos += readThreadCpuNanos() - startNanos;
     }
 
     @Override
@@ -97,11 +115,12 @@ final class Reduction extends Task {
         fetched.close();
         laterPartitions.forEach(FetchedPartition::close);
         output.close();
-        ReduceFinished.Builder finished = ReduceFinished.newBuilder()
-                .setTaskId(message.getTaskId())
-                .setCpuNanos(cpuNanos + fetched.getCpuNanos());
+        finished.setTaskId(message.getTaskId()).setCpuNanos(cpuNanos + fetched.getCpuNanos());
         if (failure == null) {
-            finished.addAllFiles(files.values()).addAllCounters(CounterValues.toMessages(fetched.getCounters()));
+            fetched.describeLayouts(finished);
+            finished.addAllRanges(ranges)
+                    .addAllFiles(files.values())
+                    .addAllCounters(CounterValues.toMessages(fetched.getCounters()));
         } else if (failure.getKind() == FailureKind.FAILURE_KIND_STORE_LOST && failure.getLostStoresCount() == 0) {
             // Corrupt bytes cannot be traced to one store.
             finished.setFailure(failure.toBuilder().addAllLostStores(message.getStoresList()));
@@ -109,6 +128,33 @@ final class Reduction extends Task {
             finished.setFailure(failure);
         }
         return WorkerEvent.newBuilder().setReduceFinished(finished).build();
+    }
+
+    /** Samples the partition, and returns whether it is to be reduced as {@link #ranges}. */
+    private boolean splitPartition() throws IOException {
+        int sampleCount = KeyRanges.getSampleCount(message.getMaxRangeCount(), message.getStoresCount());
+        try (FetchedPartition sample = new FetchedPartition(services, localStores)) {
+            sample.fetchStores(
+                    message, query.toBuilder().setSampleCount(sampleCount).build(), this);
+            cpuNanos += sample.getCpuNanos();
+            Attempt attempt = new Attempt(getJob(), null);
+            List<KeyRange> chosen = callAttempt(
+                    attempt,
+                    () -> KeyRanges.chooseRanges(
+                            sample.listLayouts(),
+                            message.getMaxRangeCount(),
+                            attempt.getResources().getJob()));
+            if (chosen.size() > 1) {
+                ranges = chosen;
+                sample.describeLayouts(finished);
+            }
+        } catch (TaskException e) {
+            // The job's comparators may fail on keys that the whole partition never compares, so that decides.
+            if (e.getFailure().getKind() != FailureKind.FAILURE_KIND_JOB) {
+                throw e;
+            }
+        }
+        return !ranges.isEmpty();
     }
 
     private WorkerJob getJob() {

@@ -2,6 +2,7 @@ package dev.cordon.trusted.task;
 
 import dev.cordon.protocol.Bitmaps;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.shuffle.PartitionQuery;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.MapOutputSummary;
 import dev.cordon.protocol.task.MapStatistics;
@@ -10,6 +11,7 @@ import dev.cordon.protocol.task.StoreState;
 import dev.cordon.runtime.Shuffle;
 import dev.cordon.runtime.SpillSpace;
 import dev.cordon.runtime.hadoop.TaskCounters;
+import dev.cordon.runtime.shuffle.KeyRanges;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -122,8 +124,8 @@ final class Store {
         };
     }
 
-    /** Writes one partition, and returns a summary that describes exactly what was written. */
-    MapOutputSummary.Builder writePartition(@Nullable Shuffle shuffle, int partition, OutputStream output)
+    /** Writes what {@code query} selects, and returns a summary that describes exactly what was written. */
+    MapOutputSummary.Builder writePartition(@Nullable Shuffle shuffle, PartitionQuery query, OutputStream output)
             throws IOException, InterruptedException {
         MapOutputSummary.Builder summary = MapOutputSummary.newBuilder();
         long expectedOpenedSliceCount;
@@ -131,12 +133,12 @@ final class Store {
             expectedOpenedSliceCount = waitForOpenSlices() ? openedSliceCount : -1;
             throwIfChanged(expectedOpenedSliceCount);
             summary.setCoverage(Bitmaps.encode(coverage)).setMerge(mergeLog.describeCoverage());
-            if (partition == 0) {
+            if (KeyRanges.isFirstRange(query)) {
                 summary.addAllCounters(CounterValues.toMessages(counters)).addAllFiles(files);
             }
         }
         if (shuffle != null) {
-            getBuffer(shuffle).writePartition(partition, output);
+            summary.setLayout(getBuffer(shuffle).writePartition(query, output));
         }
         throwIfChanged(expectedOpenedSliceCount);
         return summary;
