@@ -14,7 +14,7 @@ public final class CoordinatorContext implements AutoCloseable {
     private final List<GuardedService> services = new ArrayList<>();
     private final List<Runnable> stopActions = new ArrayList<>();
 
-    CoordinatorContext(Transport transport, ClusterCatalog catalog) {
+    public CoordinatorContext(Transport transport, ClusterCatalog catalog) {
         this.transport = transport;
         this.catalog = catalog;
     }
@@ -40,7 +40,7 @@ public final class CoordinatorContext implements AutoCloseable {
         stopActions.add(action);
     }
 
-    void startServer() throws IOException {
+    public void startServer() throws IOException {
         transport.startServer(services);
     }
 

@@ -1,4 +1,4 @@
-/** The replicated catalog and the scheduler. */
+/** The interfaces between the replicated catalog, the scheduler and the untrusted pool's state. */
 @NullMarked
 package dev.cordon.coordinator;
 

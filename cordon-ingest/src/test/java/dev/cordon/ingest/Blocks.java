@@ -2,9 +2,10 @@ package dev.cordon.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.cordon.ingest.testing.MemoryIngest;
 import dev.cordon.format.BlockView;
 import dev.cordon.format.OriginalView;
-import dev.cordon.ingest.MemoryIngest.IngestedFile;
+import dev.cordon.ingest.testing.MemoryIngest.IngestedFile;
 import dev.cordon.ingest.block.EncodedBlock;
 import dev.cordon.ingest.block.JoinedBlock;
 import dev.cordon.ingest.block.OriginalBlock;

@@ -4,6 +4,7 @@ import static dev.cordon.ingest.Blocks.sanitize;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cordon.ingest.testing.MemoryIngest;
 import dev.cordon.ingest.label.Dictionary;
 import dev.cordon.ingest.label.DictionaryIndex;
 import dev.cordon.ingest.label.DictionarySegment;

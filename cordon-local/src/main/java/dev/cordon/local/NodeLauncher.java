@@ -63,9 +63,9 @@ final class NodeLauncher {
                                         "-XX:ActiveProcessorCount=" + cluster.threadCount()))
                         .toList();
         Program program = switch (member.role()) {
-            case COORDINATOR -> new Program("cordon-coordinator", "dev.cordon.coordinator.CoordinatorMain");
+            case COORDINATOR -> new Program("cordon-coordinator", "dev.cordon.coordinator.server.CoordinatorMain");
             case GATEWAY -> new Program("cordon-gateway", "dev.cordon.gateway.GatewayMain");
-            case TRUSTED_WORKER -> new Program("cordon-trusted-worker", "dev.cordon.trusted.TrustedWorkerMain");
+            case TRUSTED_WORKER -> new Program("cordon-trusted-worker", "dev.cordon.trusted.server.TrustedWorkerMain");
             case UNTRUSTED_WORKER -> new Program("cordon-untrusted-worker", "dev.cordon.untrusted.UntrustedWorkerMain");
             case ADMINISTRATOR, ANALYST, AUDITOR -> throw new IllegalArgumentException(member + " is a user");
         };

@@ -31,7 +31,7 @@ public final class WorkerContext implements AutoCloseable {
         void eraseData(PurgeState state) throws IOException;
     }
 
-    WorkerContext(Transport transport) throws IOException {
+    public WorkerContext(Transport transport) throws IOException {
         this.transport = transport;
         blobStore = new LocalBlobStore(transport.getConfig().directory().resolve("blobs"));
         storage = StorageClient.create(transport, new BlobClient.Worker(blobStore, this::decodeBlock));
@@ -104,7 +104,7 @@ public final class WorkerContext implements AutoCloseable {
         return current.decodeBlock(blob);
     }
 
-    void start() throws IOException {
+    public void start() throws IOException {
         transport.startServer(services);
         startActions.forEach(Runnable::run);
     }

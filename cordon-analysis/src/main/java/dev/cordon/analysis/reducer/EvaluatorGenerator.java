@@ -1,5 +1,6 @@
 package dev.cordon.analysis.reducer;
 
+import dev.cordon.analysis.reducer.symbolic.ValueFunctions;
 import dev.cordon.analysis.reducer.symbolic.Ordering;
 import dev.cordon.analysis.reducer.symbolic.Term;
 import dev.cordon.analysis.reducer.symbolic.Terms;

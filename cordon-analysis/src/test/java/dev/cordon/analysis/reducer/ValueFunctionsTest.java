@@ -2,6 +2,7 @@ package dev.cordon.analysis.reducer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cordon.analysis.reducer.symbolic.ValueFunctions;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

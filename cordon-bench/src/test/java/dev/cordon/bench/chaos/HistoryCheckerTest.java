@@ -11,7 +11,7 @@ import dev.cordon.bench.chaos.Event.LinkMetered;
 import dev.cordon.bench.chaos.Event.Read;
 import dev.cordon.bench.chaos.Event.Write;
 import dev.cordon.bench.chaos.HistoryChecker.Rule;
-import dev.cordon.ingest.MemoryIngest;
+import dev.cordon.ingest.testing.MemoryIngest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

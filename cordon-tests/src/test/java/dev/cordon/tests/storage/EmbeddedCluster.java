@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.cordon.coordinator.CoordinatorMain;
+import dev.cordon.coordinator.server.CoordinatorMain;
 import dev.cordon.protocol.catalog.CoordinatorState;
 import dev.cordon.protocol.catalog.CoordinatorStateServiceGrpc;
 import dev.cordon.protocol.catalog.ExistingFileRule;
@@ -18,7 +18,7 @@ import dev.cordon.provision.ClusterDirectory;
 import dev.cordon.storage.BlobOutputStream;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.StorageClient;
-import dev.cordon.trusted.TrustedWorkerMain;
+import dev.cordon.trusted.server.TrustedWorkerMain;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.InputStream;

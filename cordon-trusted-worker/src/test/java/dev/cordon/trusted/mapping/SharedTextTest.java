@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cordon.format.BlockView;
 import dev.cordon.format.SanitizedBlock;
-import dev.cordon.ingest.MemoryIngest;
+import dev.cordon.ingest.testing.MemoryIngest;
 import dev.cordon.ingest.block.EncodedBlock;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.runtime.BlockMapper.SplitRange;

@@ -2,7 +2,7 @@ package dev.cordon.trusted.mapping;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.cordon.ingest.MemoryIngest;
+import dev.cordon.ingest.testing.MemoryIngest;
 import dev.cordon.ingest.block.EncodedBlock;
 import dev.cordon.runtime.BlockMapper.SplitRange;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.api.Row;
 import dev.cordon.api.RowInputFormat;
-import dev.cordon.ingest.MemoryIngest;
+import dev.cordon.ingest.testing.MemoryIngest;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobSpec;

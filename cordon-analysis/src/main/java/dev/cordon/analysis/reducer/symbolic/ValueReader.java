@@ -1,6 +1,5 @@
 package dev.cordon.analysis.reducer.symbolic;
 
-import dev.cordon.analysis.reducer.ValueFunctions;
 import dev.cordon.analysis.reducer.symbolic.HeapObject.Origin;
 import java.io.DataInput;
 import java.util.List;

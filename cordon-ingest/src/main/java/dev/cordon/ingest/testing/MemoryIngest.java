@@ -1,4 +1,4 @@
-package dev.cordon.ingest;
+package dev.cordon.ingest.testing;
 
 import dev.cordon.ingest.block.BlockCutter;
 import dev.cordon.ingest.block.BlockEncoder;

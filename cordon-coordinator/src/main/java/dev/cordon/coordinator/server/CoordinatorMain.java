@@ -1,5 +1,6 @@
-package dev.cordon.coordinator;
+package dev.cordon.coordinator.server;
 
+import dev.cordon.coordinator.CoordinatorContext;
 import dev.cordon.coordinator.audit.AccessLog;
 import dev.cordon.coordinator.audit.AuditCopyEndpoint;
 import dev.cordon.coordinator.raft.MembershipEndpoint;

@@ -1,4 +1,4 @@
-package dev.cordon.analysis.reducer;
+package dev.cordon.analysis.reducer.symbolic;
 
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;

@@ -1,5 +1,6 @@
-package dev.cordon.trusted;
+package dev.cordon.trusted.server;
 
+import dev.cordon.trusted.WorkerContext;
 import dev.cordon.format.NativeLibraries;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.protocol.node.Provenance;
