@@ -37,8 +37,6 @@ import org.jspecify.annotations.Nullable;
 /** Running jobs with their pinned inputs and reserved outputs, and a bounded history of ended jobs. */
 final class JobTable {
     static final int HISTORY_LIMIT = 5_000;
-    /** A report names at most this many input paths; a larger input is named by its directories. */
-    private static final int INPUT_PATH_LIMIT = 256;
 
     private final NavigableMap<Long, StoredJob> jobs = new TreeMap<>();
     /** For each running job, its pinned inputs and jars by the paths under which it submitted them. */
@@ -90,7 +88,7 @@ final class JobTable {
                 .setRunId(spec.getRunId())
                 .setPriority(spec.getPriority())
                 .setDeadlineMillis(spec.getDeadlineMillis())
-                .addAllInputPaths(summarizeInputPaths(spec)));
+                .addAllInputPaths(StoredJobs.summarizeInputPaths(spec)));
         addJob(job.build(), pins);
         return job.getReport();
     }
@@ -106,17 +104,6 @@ final class JobTable {
             pinsByJobId.put(jobId, pins);
             namespace.addPins(pins.values(), 1);
         }
-    }
-
-    private static List<String> summarizeInputPaths(JobSpec spec) {
-        List<String> paths = spec.getInputFilesList().stream()
-                .map(InputFile::getPath)
-                .distinct()
-                .toList();
-        while (paths.size() > INPUT_PATH_LIMIT) {
-            paths = paths.stream().map(CatalogPaths::getParent).distinct().toList();
-        }
-        return paths;
     }
 
     /** A stage is reused while it runs, and after a success for as long as all of its output files are in place. */
@@ -183,7 +170,7 @@ final class JobTable {
             return job.getReport();
         }
         JobReport updated =
-                mergeReport(job, report).setState(JobState.JOB_STATE_RUNNING).build();
+                StoredJobs.mergeReport(job, report).setState(JobState.JOB_STATE_RUNNING).build();
         jobs.put(report.getId(), job.toBuilder().setReport(updated).build());
         return updated;
     }
@@ -192,44 +179,7 @@ final class JobTable {
     void recordLinkBytes(JobLinkBytes record) {
         record.getBytesByJobMap()
                 .forEach((jobId, bytes) ->
-                        jobs.computeIfPresent(jobId, (_, job) -> mergeLinkBytes(job, record.getIncarnation(), bytes)));
-    }
-
-    private static StoredJob mergeLinkBytes(StoredJob job, long incarnation, LinkBytes bytes) {
-        LinkBytes earlier = job.getLinkBytesByIncarnationOrDefault(incarnation, LinkBytes.getDefaultInstance());
-        StoredJob.Builder merged = job.toBuilder()
-                .putLinkBytesByIncarnation(
-                        incarnation,
-                        LinkBytes.newBuilder()
-                                .setToUntrusted(Math.max(earlier.getToUntrusted(), bytes.getToUntrusted()))
-                                .setToTrusted(Math.max(earlier.getToTrusted(), bytes.getToTrusted()))
-                                .build());
-        Collection<LinkBytes> totals = merged.getLinkBytesByIncarnationMap().values();
-        raiseLinkBytes(
-                merged.getReportBuilder(),
-                totals.stream().mapToLong(LinkBytes::getToUntrusted).sum(),
-                totals.stream().mapToLong(LinkBytes::getToTrusted).sum());
-        return merged.build();
-    }
-
-    /** The scheduler's count and the recorded totals are both lower bounds. */
-    private static JobReport.Builder raiseLinkBytes(JobReport.Builder report, long toUntrusted, long toTrusted) {
-        return report.setLinkBytesToUntrusted(Math.max(report.getLinkBytesToUntrusted(), toUntrusted))
-                .setLinkBytesToTrusted(Math.max(report.getLinkBytesToTrusted(), toTrusted));
-    }
-
-    /** What the submission fixed cannot be changed by a later report. */
-    private static JobReport.Builder mergeReport(StoredJob job, JobReport report) {
-        JobReport submitted = job.getReport();
-        return raiseLinkBytes(
-                        report.toBuilder(), submitted.getLinkBytesToUntrusted(), submitted.getLinkBytesToTrusted())
-                .setName(submitted.getName())
-                .setOutputPath(submitted.getOutputPath())
-                .setSubmittedMillis(submitted.getSubmittedMillis())
-                .setUser(submitted.getUser())
-                .setRunId(submitted.getRunId())
-                .clearInputPaths()
-                .addAllInputPaths(submitted.getInputPathsList());
+                        jobs.computeIfPresent(jobId, (_, job) -> StoredJobs.mergeLinkBytes(job, record.getIncarnation(), bytes)));
     }
 
     JobReport endJob(JobReport report, List<FileEntry> outputFiles, long timeMillis) {
@@ -242,10 +192,10 @@ final class JobTable {
             throw reject(Status.INVALID_ARGUMENT, "job %d cannot end in state %s", jobId, report.getState());
         }
         JobSpec spec = job.getSpec();
-        JobReport.Builder finalReport = mergeReport(job, report);
+        JobReport.Builder finalReport = StoredJobs.mergeReport(job, report);
         StoredJob.Builder ended = StoredJob.newBuilder()
                 .putAllLinkBytesByIncarnation(job.getLinkBytesByIncarnationMap())
-                .addAllSideFilePaths(listSideFilePaths(spec))
+                .addAllSideFilePaths(StoredJobs.listSideFilePaths(spec))
                 .setSpec(JobSpec.newBuilder()
                         .setSubmissionId(spec.getSubmissionId())
                         .setRunId(spec.getRunId())
@@ -268,24 +218,6 @@ final class JobTable {
         namespace.addPins(Objects.requireNonNull(pinsByJobId.remove(jobId)).values(), -1);
         trimHistory(jobId);
         return ended.getReport();
-    }
-
-    private static List<String> listSideFilePaths(JobSpec spec) {
-        return Stream.of("mapreduce.job.cache.files", "mapreduce.job.cache.archives")
-                .flatMap(name -> Splitter.on(',')
-                        .trimResults()
-                        .omitEmptyStrings()
-                        .splitToStream(spec.getSettingsOrDefault(name, "")))
-                .flatMap(uri -> findPath(uri).stream())
-                .toList();
-    }
-
-    private static Optional<String> findPath(String uri) {
-        try {
-            return Optional.ofNullable(new URI(uri).getPath()).filter(path -> path.startsWith(CatalogPaths.ROOT));
-        } catch (URISyntaxException e) {
-            return Optional.empty();
-        }
     }
 
     private void publishOutput(JobSpec spec, List<FileEntry> outputFiles, long timeMillis) {

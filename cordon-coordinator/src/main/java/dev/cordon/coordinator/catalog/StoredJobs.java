@@ -1,0 +1,109 @@
+package dev.cordon.coordinator.catalog;
+
+import static dev.cordon.coordinator.catalog.Rejections.reject;
+
+import com.google.common.base.Splitter;
+import dev.cordon.coordinator.JobCatalog.RunningJob;
+import dev.cordon.protocol.catalog.DerivedOutput;
+import dev.cordon.protocol.catalog.ExistingFileRule;
+import dev.cordon.protocol.catalog.Publish;
+import dev.cordon.protocol.cataloglog.JobLinkBytes;
+import dev.cordon.protocol.cataloglog.StoredJob;
+import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.job.InputFile;
+import dev.cordon.protocol.job.JobReport;
+import dev.cordon.protocol.job.JobSpec;
+import dev.cordon.protocol.job.JobState;
+import dev.cordon.protocol.pool.LinkBytes;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the fields of a {@link StoredJob} from its spec, its reports and the gateways' totals. */
+final class StoredJobs {
+    /** A report names at most this many input paths; a larger input is named by its directories. */
+    private static final int INPUT_PATH_LIMIT = 256;
+
+    private StoredJobs() {}
+
+    static List<String> summarizeInputPaths(JobSpec spec) {
+        List<String> paths = spec.getInputFilesList().stream()
+                .map(InputFile::getPath)
+                .distinct()
+                .toList();
+        while (paths.size() > INPUT_PATH_LIMIT) {
+            paths = paths.stream().map(CatalogPaths::getParent).distinct().toList();
+        }
+        return paths;
+    }
+
+    static StoredJob mergeLinkBytes(StoredJob job, long incarnation, LinkBytes bytes) {
+        LinkBytes earlier = job.getLinkBytesByIncarnationOrDefault(incarnation, LinkBytes.getDefaultInstance());
+        StoredJob.Builder merged = job.toBuilder()
+                .putLinkBytesByIncarnation(
+                        incarnation,
+                        LinkBytes.newBuilder()
+                                .setToUntrusted(Math.max(earlier.getToUntrusted(), bytes.getToUntrusted()))
+                                .setToTrusted(Math.max(earlier.getToTrusted(), bytes.getToTrusted()))
+                                .build());
+        Collection<LinkBytes> totals = merged.getLinkBytesByIncarnationMap().values();
+        raiseLinkBytes(
+                merged.getReportBuilder(),
+                totals.stream().mapToLong(LinkBytes::getToUntrusted).sum(),
+                totals.stream().mapToLong(LinkBytes::getToTrusted).sum());
+        return merged.build();
+    }
+
+    /** The scheduler's count and the recorded totals are both lower bounds. */
+    private static JobReport.Builder raiseLinkBytes(JobReport.Builder report, long toUntrusted, long toTrusted) {
+        return report.setLinkBytesToUntrusted(Math.max(report.getLinkBytesToUntrusted(), toUntrusted))
+                .setLinkBytesToTrusted(Math.max(report.getLinkBytesToTrusted(), toTrusted));
+    }
+
+    /** What the submission fixed cannot be changed by a later report. */
+    static JobReport.Builder mergeReport(StoredJob job, JobReport report) {
+        JobReport submitted = job.getReport();
+        return raiseLinkBytes(
+                        report.toBuilder(), submitted.getLinkBytesToUntrusted(), submitted.getLinkBytesToTrusted())
+                .setName(submitted.getName())
+                .setOutputPath(submitted.getOutputPath())
+                .setSubmittedMillis(submitted.getSubmittedMillis())
+                .setUser(submitted.getUser())
+                .setRunId(submitted.getRunId())
+                .clearInputPaths()
+                .addAllInputPaths(submitted.getInputPathsList());
+    }
+
+    static List<String> listSideFilePaths(JobSpec spec) {
+        return Stream.of("mapreduce.job.cache.files", "mapreduce.job.cache.archives")
+                .flatMap(name -> Splitter.on(',')
+                        .trimResults()
+                        .omitEmptyStrings()
+                        .splitToStream(spec.getSettingsOrDefault(name, "")))
+                .flatMap(uri -> findPath(uri).stream())
+                .toList();
+    }
+
+    private static Optional<String> findPath(String uri) {
+        try {
+            return Optional.ofNullable(new URI(uri).getPath()).filter(path -> path.startsWith(CatalogPaths.ROOT));
+        } catch (URISyntaxException e) {
+            return Optional.empty();
+        }
+    }
+}
