@@ -4,16 +4,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cordon.ingest.testing.MemoryIngest;
 import com.google.common.collect.Iterables;
 import dev.cordon.format.ColumnFacts;
 import dev.cordon.format.ColumnVector;
 import dev.cordon.format.OriginalView;
 import dev.cordon.format.OriginalView.ExcludedRecord;
-import dev.cordon.ingest.testing.MemoryIngest.IngestedFile;
 import dev.cordon.ingest.block.EncodedBlock;
 import dev.cordon.ingest.block.JoinedBlock;
 import dev.cordon.ingest.block.OriginalBlock;
+import dev.cordon.ingest.testing.MemoryIngest;
+import dev.cordon.ingest.testing.MemoryIngest.IngestedFile;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;

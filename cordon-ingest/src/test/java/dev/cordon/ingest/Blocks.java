@@ -2,13 +2,13 @@ package dev.cordon.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.cordon.ingest.testing.MemoryIngest;
 import dev.cordon.format.BlockView;
 import dev.cordon.format.OriginalView;
-import dev.cordon.ingest.testing.MemoryIngest.IngestedFile;
 import dev.cordon.ingest.block.EncodedBlock;
 import dev.cordon.ingest.block.JoinedBlock;
 import dev.cordon.ingest.block.OriginalBlock;
+import dev.cordon.ingest.testing.MemoryIngest;
+import dev.cordon.ingest.testing.MemoryIngest.IngestedFile;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.BlockKind;
 import java.io.ByteArrayOutputStream;

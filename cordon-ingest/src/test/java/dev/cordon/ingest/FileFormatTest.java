@@ -7,10 +7,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.cordon.ingest.testing.MemoryIngest;
-import dev.cordon.ingest.testing.MemoryIngest.IngestedFile;
 import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.ingest.table.TableReader;
+import dev.cordon.ingest.testing.MemoryIngest;
+import dev.cordon.ingest.testing.MemoryIngest.IngestedFile;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

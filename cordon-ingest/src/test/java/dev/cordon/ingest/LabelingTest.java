@@ -4,10 +4,10 @@ import static dev.cordon.ingest.Blocks.sanitize;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cordon.ingest.testing.MemoryIngest;
 import dev.cordon.ingest.label.Dictionary;
 import dev.cordon.ingest.label.DictionaryIndex;
 import dev.cordon.ingest.label.DictionarySegment;
+import dev.cordon.ingest.testing.MemoryIngest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package dev.cordon.analysis.reducer;
 
-import dev.cordon.analysis.reducer.symbolic.ValueFunctions;
 import dev.cordon.analysis.reducer.symbolic.Ordering;
 import dev.cordon.analysis.reducer.symbolic.Term;
 import dev.cordon.analysis.reducer.symbolic.Terms;
 import dev.cordon.analysis.reducer.symbolic.UnprovenException;
+import dev.cordon.analysis.reducer.symbolic.ValueFunctions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

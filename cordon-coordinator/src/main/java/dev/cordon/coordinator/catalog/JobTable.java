@@ -2,7 +2,6 @@ package dev.cordon.coordinator.catalog;
 
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
-import com.google.common.base.Splitter;
 import dev.cordon.coordinator.JobCatalog.RunningJob;
 import dev.cordon.protocol.catalog.DerivedOutput;
 import dev.cordon.protocol.catalog.ExistingFileRule;
@@ -14,11 +13,8 @@ import dev.cordon.protocol.job.InputFile;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
-import dev.cordon.protocol.pool.LinkBytes;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -27,7 +23,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -169,8 +164,9 @@ final class JobTable {
         if (!isRunning(report.getId())) {
             return job.getReport();
         }
-        JobReport updated =
-                StoredJobs.mergeReport(job, report).setState(JobState.JOB_STATE_RUNNING).build();
+        JobReport updated = StoredJobs.mergeReport(job, report)
+                .setState(JobState.JOB_STATE_RUNNING)
+                .build();
         jobs.put(report.getId(), job.toBuilder().setReport(updated).build());
         return updated;
     }
@@ -178,8 +174,8 @@ final class JobTable {
     /** Applies to ended jobs too, since a result that is no longer needed may still be crossing the link. */
     void recordLinkBytes(JobLinkBytes record) {
         record.getBytesByJobMap()
-                .forEach((jobId, bytes) ->
-                        jobs.computeIfPresent(jobId, (_, job) -> StoredJobs.mergeLinkBytes(job, record.getIncarnation(), bytes)));
+                .forEach((jobId, bytes) -> jobs.computeIfPresent(
+                        jobId, (_, job) -> StoredJobs.mergeLinkBytes(job, record.getIncarnation(), bytes)));
     }
 
     JobReport endJob(JobReport report, List<FileEntry> outputFiles, long timeMillis) {

@@ -1,38 +1,17 @@
 package dev.cordon.coordinator.catalog;
 
-import static dev.cordon.coordinator.catalog.Rejections.reject;
-
 import com.google.common.base.Splitter;
-import dev.cordon.coordinator.JobCatalog.RunningJob;
-import dev.cordon.protocol.catalog.DerivedOutput;
-import dev.cordon.protocol.catalog.ExistingFileRule;
-import dev.cordon.protocol.catalog.Publish;
-import dev.cordon.protocol.cataloglog.JobLinkBytes;
 import dev.cordon.protocol.cataloglog.StoredJob;
-import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.InputFile;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
-import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.pool.LinkBytes;
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Derives the fields of a {@link StoredJob} from its spec, its reports and the gateways' totals. */
 final class StoredJobs {

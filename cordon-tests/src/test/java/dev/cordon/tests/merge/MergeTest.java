@@ -46,7 +46,7 @@ class MergeTest {
     private static final long SLOW_BITS_PER_SECOND = 400_000;
 
     private static final Pattern MERGE_LINE = Pattern.compile(
-            "Job (\\d+) merges (\\d+) partials of \\d+ workers in (\\d+) ranges, and recomputes (\\d+)");
+            "Job (\\d+) merges (\\d+) partials of (\\d+) workers in (\\d+) ranges, and recomputes (\\d+)");
 
     enum Victim {
         GROUP_LEADER,
@@ -57,7 +57,7 @@ class MergeTest {
     }
 
     private record LoggedMerge(
-            String coordinatorId, long jobId, int partialCount, int rangeCount, int recomputedCount) {}
+            String coordinatorId, long jobId, int partialCount, int holderCount, int rangeCount, int recomputedCount) {}
 
     @TempDir
     static Path directory;
@@ -118,6 +118,7 @@ class MergeTest {
 
         assertThat(listMerges(report.getId())).singleElement().satisfies(merge -> {
             assertThat(merge.partialCount()).isEqualTo(FILE_COUNT);
+            assertThat(merge.holderCount()).isGreaterThan(1);
             assertThat(merge.rangeCount()).isGreaterThan(1);
             assertThat(merge.recomputedCount()).isZero();
         });
@@ -163,8 +164,10 @@ class MergeTest {
                 .filter(UntrustedWorkerStatus::getLeader)
                 .findFirst()
                 .orElseThrow();
+        // A follower may have mapped all blocks of its group. The other group's only worker is always a holder.
+        boolean allWorkersHold = started.getFirst().holderCount() == workers.size();
         List<String> victimIds = switch (victim) {
-            case GROUP_LEADER -> List.of(leader.getId());
+            case GROUP_LEADER -> allWorkersHold ? List.of(leader.getId()) : List.of(leader.getId(), "untrusted-3");
             case GATEWAY -> List.of(leader.getGatewayId());
             case TRUSTED_WORKER -> List.of("trusted-1");
             case COORDINATOR_LEADER -> List.of(started.getFirst().coordinatorId());
@@ -246,7 +249,8 @@ class MergeTest {
                         Long.parseLong(line.group(1)),
                         Integer.parseInt(line.group(2)),
                         Integer.parseInt(line.group(3)),
-                        Integer.parseInt(line.group(4))));
+                        Integer.parseInt(line.group(4)),
+                        Integer.parseInt(line.group(5))));
             }
         }
         return merges.build().toList();

@@ -1,6 +1,5 @@
 package dev.cordon.trusted.server;
 
-import dev.cordon.trusted.WorkerContext;
 import dev.cordon.format.NativeLibraries;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.protocol.node.Provenance;
@@ -9,6 +8,7 @@ import dev.cordon.protocol.transport.Transport;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.storage.hadoop.AccessListener;
 import dev.cordon.storage.hadoop.CordonFileSystem;
+import dev.cordon.trusted.WorkerContext;
 import dev.cordon.trusted.blob.BlobService;
 import dev.cordon.trusted.ingest.IngestService;
 import dev.cordon.trusted.ingest.SanitizedBlockService;

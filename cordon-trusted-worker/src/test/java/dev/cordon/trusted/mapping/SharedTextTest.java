@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cordon.format.BlockView;
 import dev.cordon.format.SanitizedBlock;
-import dev.cordon.ingest.testing.MemoryIngest;
 import dev.cordon.ingest.block.EncodedBlock;
 import dev.cordon.ingest.block.OriginalBlock;
+import dev.cordon.ingest.testing.MemoryIngest;
 import dev.cordon.runtime.BlockMapper.SplitRange;
 import java.io.IOException;
 import java.nio.file.Files;

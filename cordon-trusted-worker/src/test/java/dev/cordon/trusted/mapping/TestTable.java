@@ -2,8 +2,8 @@ package dev.cordon.trusted.mapping;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.cordon.ingest.testing.MemoryIngest;
 import dev.cordon.ingest.block.EncodedBlock;
+import dev.cordon.ingest.testing.MemoryIngest;
 import dev.cordon.runtime.BlockMapper.SplitRange;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cordon.analysis.JobCode;
-import dev.cordon.ingest.testing.MemoryIngest;
 import dev.cordon.ingest.block.OriginalBlock;
+import dev.cordon.ingest.testing.MemoryIngest;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.Split;
