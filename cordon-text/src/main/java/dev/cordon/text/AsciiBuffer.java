@@ -49,6 +49,7 @@ final class AsciiBuffer {
         return marks;
     }
 
+    @SuppressWarnings("deprecation") // That getBytes drops each character's high byte, which is zero here.
     private boolean copyText(String text) {
         int length = text.length();
         if (length >= characters.length) {
@@ -57,10 +58,19 @@ final class AsciiBuffer {
             indexes = new int[characters.length];
             marks = new long[characters.length / Long.BYTES + 1];
         }
+        ResultTable asciiTexts = SharedCalls.findTable(AsciiBuffer.class, text);
+        if (asciiTexts != null && asciiTexts.findResult(text) != null) {
+            text.getBytes(0, length, bytes, 0);
+            return true;
+        }
         // Both steps are vectorized by the JDK, and together they check every character.
         text.getChars(0, length, characters, 0);
-        return encoder.reset()
+        boolean isAscii = encoder.reset()
                 .encode(CharBuffer.wrap(characters, 0, length), ByteBuffer.wrap(bytes), true)
                 .isUnderflow();
+        if (isAscii && asciiTexts != null) {
+            asciiTexts.addResult(text, true);
+        }
+        return isAscii;
     }
 }

@@ -14,6 +14,9 @@ public final class BlockCache {
     /** From this length on, a library operation on a text costs more than a lookup. */
     static final int MIN_LONG_TEXT_LENGTH = 48;
 
+    /** For more rows, the collector's copying of {@link PlainTokens} costs more than a dictionary. */
+    private static final int MAX_PLAIN_ROW_COUNT = 256;
+
     private static final long BUDGET_BYTES = Math.min(
             256L << 20,
             Runtime.getRuntime().maxMemory() / 4 / Runtime.getRuntime().availableProcessors());
@@ -22,15 +25,18 @@ public final class BlockCache {
     private static final ThreadLocal<@Nullable SoftReference<BlockCache>> LATEST = new ThreadLocal<>();
 
     private final WeakReference<Object> block;
+    private final long budgetBytes;
     private final Map<Object, ResultTable> tables = new HashMap<>();
     private final Map<String, String> longTexts = new HashMap<>();
     private @Nullable TokenDictionary dictionary;
     private @Nullable ResultTable lastTable;
     private long remainingBytes;
+    private boolean hasFewRows;
     private ReuseDetector.Run run = new ReuseDetector.Run(0, 0);
 
     private BlockCache(Object block, long budgetBytes) {
         this.block = new WeakReference<>(block);
+        this.budgetBytes = budgetBytes;
         remainingBytes = budgetBytes;
     }
 
@@ -47,6 +53,8 @@ public final class BlockCache {
             LATEST.set(new SoftReference<>(cache));
         }
         cache.run = new ReuseDetector.Run(cache.run.index() + 1, 0);
+        cache.hasFewRows = false;
+        cache.tables.values().forEach(ResultTable::beginRun);
         ACTIVE.set(cache);
     }
 
@@ -54,6 +62,13 @@ public final class BlockCache {
     public static void identifyJob(Object job) {
         if (ACTIVE.get() instanceof BlockCache cache) {
             cache.run = new ReuseDetector.Run(cache.run.index(), System.identityHashCode(job));
+        }
+    }
+
+    /** Says that the current run maps only {@code rowCount} of the block's rows. It affects only speed. */
+    public static void expectRows(int rowCount) {
+        if (ACTIVE.get() instanceof BlockCache cache) {
+            cache.hasFewRows = rowCount <= MAX_PLAIN_ROW_COUNT;
         }
     }
 
@@ -90,6 +105,11 @@ public final class BlockCache {
             dictionary = new TokenDictionary(this);
         }
         return dictionary;
+    }
+
+    /** A dictionary costs a cache miss for each rare token in every pass, so it serves only to bound the memory. */
+    boolean keepsPlainTokens() {
+        return hasFewRows && remainingBytes > budgetBytes / 2;
     }
 
     boolean hasBudget() {

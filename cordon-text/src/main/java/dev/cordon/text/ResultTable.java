@@ -26,6 +26,7 @@ final class ResultTable {
     final ReuseDetector reuse;
     private final BlockCache cache;
     private final Map<String, Object> results = new HashMap<>();
+    private final CallLog shortCalls = new CallLog();
     /** Pairs of a short argument and its result. A new pair replaces the one in its slot. */
     private @Nullable Object @Nullable [] shortResults;
 
@@ -44,6 +45,10 @@ final class ResultTable {
         this.cache = cache;
         this.operation = operation;
         reuse = new ReuseDetector(operation);
+    }
+
+    void beginRun() {
+        shortCalls.rewindLog();
     }
 
     boolean isDisabled() {
@@ -89,10 +94,10 @@ final class ResultTable {
                 yield string;
             }
             case Integer _, Long _, Double _, Float _, Boolean _, Character _ -> result;
-            case String[] array -> encodeTokens(argument, Arrays.asList(array));
+            case String[] array -> copyTokens(argument, Arrays.asList(array));
             case ArrayList<?> list
             when list.getClass() == ArrayList.class ->
-                encodeTokens(argument, list) instanceof TokenSequence tokens ? new TokenList(tokens) : null;
+                copyTokens(argument, list) instanceof TokenSequence tokens ? new TokenList(tokens) : null;
             default -> null;
         };
         if (stored != null) {
@@ -109,32 +114,55 @@ final class ResultTable {
         if (!cache.hasBudget()) {
             return null;
         }
-        TokenDictionary dictionary = cache.getDictionary();
-        int previousSize = dictionary.getSize();
-        int[] codes = separators.get().encodePieces(text, dictionary, dropsTrailingEmpty);
+        TokenSequence tokens = cutTokens(text, separators.get(), dropsTrailingEmpty);
         // The JDK returns an uncut text itself, which may be a literal.
-        if (codes == null || codes.length == 1) {
+        if (tokens == null || tokens.getCount() == 1) {
             return null;
         }
-        TokenSequence tokens = createSequence(codes, previousSize);
         putResult(text, tokens);
         return tokens;
     }
 
-    private @Nullable TokenSequence encodeTokens(String argument, List<?> elements) {
+    private @Nullable TokenSequence cutTokens(String text, SeparatorClass separators, boolean dropsTrailingEmpty) {
+        if (cache.keepsPlainTokens()) {
+            String[] pieces = separators.cutPieces(text, dropsTrailingEmpty);
+            return pieces == null ? null : createSequence(pieces, text.length());
+        }
         TokenDictionary dictionary = cache.getDictionary();
         int previousSize = dictionary.getSize();
-        int[] codes = new int[elements.size()];
-        for (int index = 0; index < codes.length; index++) {
+        int[] codes = separators.encodePieces(text, dictionary, dropsTrailingEmpty);
+        return codes == null ? null : createSequence(codes, previousSize);
+    }
+
+    private @Nullable TokenSequence copyTokens(String argument, List<?> elements) {
+        String[] tokens = new String[elements.size()];
+        long characterCount = 0;
+        for (int index = 0; index < tokens.length; index++) {
             if (!(elements.get(index) instanceof String token) || token == argument) {
                 return null;
             }
-            codes[index] = dictionary.encodeToken(token);
-            if (!dictionary.mayReplace(token, codes[index])) {
+            tokens[index] = token;
+            characterCount += token.length();
+        }
+        return cache.keepsPlainTokens() ? createSequence(tokens, characterCount) : encodeTokens(tokens);
+    }
+
+    private @Nullable TokenSequence encodeTokens(String[] tokens) {
+        TokenDictionary dictionary = cache.getDictionary();
+        int previousSize = dictionary.getSize();
+        int[] codes = new int[tokens.length];
+        for (int index = 0; index < codes.length; index++) {
+            codes[index] = dictionary.encodeToken(tokens[index]);
+            if (!dictionary.mayReplace(tokens[index], codes[index])) {
                 return null;
             }
         }
         return createSequence(codes, previousSize);
+    }
+
+    private TokenSequence createSequence(String[] tokens, long characterCount) {
+        cache.chargeBytes((long) PlainTokens.TOKEN_BYTES * tokens.length + characterCount);
+        return new PlainTokens(tokens);
     }
 
     private TokenSequence createSequence(int[] codes, int previousDictionarySize) {
@@ -143,12 +171,17 @@ final class ResultTable {
         newTokenCount += dictionary.getSize() - previousDictionarySize;
         disabled |= tokenCount > SAMPLE_TOKEN_COUNT && 2 * newTokenCount > tokenCount;
         cache.chargeBytes((long) Integer.BYTES * codes.length);
-        return new TokenSequence(dictionary, codes);
+        return new EncodedTokens(dictionary, codes);
     }
 
     private void putResult(String argument, Object stored) {
         if (argument.length() >= BlockCache.MIN_LONG_TEXT_LENGTH) {
             results.put(cache.retainText(argument), stored);
+            cache.chargeBytes(ENTRY_BYTES);
+            return;
+        }
+        // The hash table is fast only for a dictionary's tokens, which it compares by identity.
+        if (cache.keepsPlainTokens() && shortCalls.addResult(argument, stored)) {
             cache.chargeBytes(ENTRY_BYTES);
             return;
         }
@@ -163,8 +196,12 @@ final class ResultTable {
     }
 
     private @Nullable Object findShortResult(String argument) {
+        Object logged = shortCalls.findResult(argument);
+        if (logged != null || shortResults == null) {
+            return logged;
+        }
         int index = getShortIndex(argument);
-        return shortResults != null && argument.equals(shortResults[index]) ? shortResults[index + 1] : null;
+        return argument.equals(shortResults[index]) ? shortResults[index + 1] : null;
     }
 
     private static int getShortIndex(String argument) {

@@ -11,6 +11,7 @@ import java.util.Set;
  */
 final class ReuseDetector {
     private static final int SAMPLES_PER_RUN = 256;
+    private static final int MAX_HASHED_CHARACTERS = 256;
     private static final int MAX_PRODUCERS = 4096;
     /** The jobs whose arguments a later job repeated in their latest block on this thread. It affects only speed. */
     private static final ThreadLocal<Set<Producer>> PRODUCERS = ThreadLocal.withInitial(HashSet::new);
@@ -44,7 +45,7 @@ final class ReuseDetector {
         }
         if (sampleCount < SAMPLES_PER_RUN) {
             sampleCount++;
-            if (runsByArgumentHash.putIfAbsent(argument.hashCode(), run) instanceof Run first
+            if (runsByArgumentHash.putIfAbsent(hashArgument(argument), run) instanceof Run first
                     && first.index != run.index) {
                 isConfirmed = true;
                 Set<Producer> producers = PRODUCERS.get();
@@ -55,5 +56,14 @@ final class ReuseDetector {
             }
         }
         return isConfirmed || isExpected;
+    }
+
+    /** Reads a bounded number of characters, since a job that runs alone never needs a long text's hash code. */
+    private static int hashArgument(String argument) {
+        int hash = argument.length();
+        for (int index = 0; index < argument.length(); index += 1 + argument.length() / MAX_HASHED_CHARACTERS) {
+            hash = 31 * hash + argument.charAt(index);
+        }
+        return hash;
     }
 }

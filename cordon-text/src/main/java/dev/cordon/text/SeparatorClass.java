@@ -68,6 +68,22 @@ final class SeparatorClass {
         return pieces;
     }
 
+    /** As {@link String#split} with a limit of 0 if {@code dropsTrailingEmpty}, and else of -1; null if not ASCII. */
+    String @Nullable [] cutPieces(String text, boolean dropsTrailingEmpty) {
+        List<String> pieces = cutPieces(text);
+        if (pieces == null) {
+            return null;
+        }
+        boolean hasMatch = pieces.size() > 1;
+        while (hasMatch
+                && dropsTrailingEmpty
+                && !pieces.isEmpty()
+                && pieces.getLast().isEmpty()) {
+            pieces.removeLast();
+        }
+        return pieces.toArray(new String[0]);
+    }
+
     /** As {@link #cutPieces} for a text that is not empty, with each piece as its code in {@code dictionary}. */
     int @Nullable [] encodePieces(String text, TokenDictionary dictionary, boolean dropsTrailingEmpty) {
         AsciiBuffer buffer = AsciiBuffer.loadText(text);

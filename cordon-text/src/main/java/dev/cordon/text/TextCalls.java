@@ -92,15 +92,8 @@ public final class TextCalls {
     private static String[] split(Pattern pattern, PatternProfile profile, String text, int limit) {
         if (limit <= 0
                 && profile.getAnalysis(text).separators() instanceof SeparatorClass separators
-                && separators.cutPieces(text) instanceof List<String> pieces) {
-            boolean hasMatch = pieces.size() > 1;
-            while (hasMatch
-                    && limit == 0
-                    && !pieces.isEmpty()
-                    && pieces.getLast().isEmpty()) {
-                pieces.removeLast();
-            }
-            return pieces.toArray(new String[0]);
+                && separators.cutPieces(text, limit == 0) instanceof String[] pieces) {
+            return pieces;
         }
         return pattern.split(text, limit);
     }

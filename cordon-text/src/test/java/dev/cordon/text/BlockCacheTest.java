@@ -11,6 +11,8 @@ import java.util.StringTokenizer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockCacheTest {
     private static final String TEXT = "one two three ".repeat(10);
@@ -55,8 +57,28 @@ class BlockCacheTest {
     }
 
     @Test
-    void storesNoMutableElementAndReturnsCopies() {
+    void answersShortArgumentsInAnyOrder() {
+        List<String> words = List.of("one", "three", "seven", "one", "eleven");
+        int hitCount = 0;
+        for (List<String> calls : List.of(words, words, words, words.reversed(), words.subList(1, 4), words)) {
+            BlockCache.enterBlock(block);
+            BlockCache.expectRows(1);
+            hitCount = 0;
+            for (String word : calls) {
+                Object found = SharedCalls.findResult("short", word);
+                hitCount += found == null ? 0 : 1;
+                assertThat(found != null ? found : SharedCalls.addResult(word.length(), "short", word))
+                        .isEqualTo(word.length());
+            }
+        }
+        assertThat(hitCount).isEqualTo(words.size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100_000})
+    void storesNoMutableElementAndReturnsCopies(int rowCount) {
         enterAsSecondJob("builders", "words");
+        BlockCache.expectRows(rowCount);
         SharedCalls.addResult(new ArrayList<>(List.of(new StringBuilder())), "builders", TEXT);
         assertThat(SharedCalls.findResult("builders", TEXT)).isNull();
         SharedCalls.addResult(new ArrayList<>(List.of(TEXT.substring(0, 1), "")), "words", TEXT);
@@ -73,8 +95,9 @@ class BlockCacheTest {
                 .hasSizeBetween(1, 10_000 / TEXT.length());
     }
 
-    @Test
-    void cutsGeneratedTextAsTheJdkDoes() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100_000})
+    void cutsGeneratedTextAsTheJdkDoes(int rowCount) {
         Random random = new Random(1);
         List<String> regexes = List.of(" ", ",", "\\.", "\\t", "\\s+", "\\W", "[^a-c]+", "[ ,]", "a", "|", ", ?", "é");
         String[] pieces = {" ", " ", ",", ".", "\t", "a", "b", "c", "?", "\0", "\177", "bbbbbbbb", "cccccccc", "@"};
@@ -89,6 +112,7 @@ class BlockCacheTest {
                     .toString();
             for (int pass = 0; pass < 2; pass++) {
                 BlockCache.enterBlock(block);
+                BlockCache.expectRows(rowCount);
                 for (String regex : regexes) {
                     int limit = random.nextInt(4) - 1;
                     assertThat(TextCalls.split(text, regex, limit)).isEqualTo(text.split(regex, limit));

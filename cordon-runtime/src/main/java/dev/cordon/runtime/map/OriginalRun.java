@@ -21,6 +21,7 @@ import dev.cordon.runtime.symbolic.SymbolicRow;
 import dev.cordon.runtime.symbolic.SymbolicText;
 import dev.cordon.runtime.vector.VectorMapper;
 import dev.cordon.runtime.vector.VectorRun;
+import dev.cordon.text.BlockCache;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -160,6 +161,7 @@ final class OriginalRun {
         }
         late = new LateResolver(residue, scope, context.offsetInFile(), deferredRows);
         scope.markSparse();
+        BlockCache.expectRows(deferredCount);
         mapRecords(deferredRows);
         MapSummary summary = finishRun(rowCount - deferredCount, deferredCount, residue.getEmissionCount());
         if (emitter.hasOverflowed() || residue.getEmissionCount() < 0) {
