@@ -86,6 +86,9 @@ final class CommandSender {
                         .addNames(control.getMessage().getCommandCase().name().toLowerCase(Locale.ROOT))
                         .addAllSanitizedIds(
                                 control.getMessage().getRemoveBlocks().getSanitizedIdsList());
+                if (control.getMessage().hasImportBlock()) {
+                    record.addSanitizedIds(control.getMessage().getImportBlock().getSanitizedId());
+                }
                 yield control.getMessage();
             }
         };

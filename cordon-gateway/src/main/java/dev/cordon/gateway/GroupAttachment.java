@@ -1,6 +1,7 @@
 package dev.cordon.gateway;
 
 import com.google.common.util.concurrent.RateLimiter;
+import dev.cordon.protocol.link.BlockImport;
 import dev.cordon.protocol.link.LeaderCommand;
 import dev.cordon.protocol.link.LeaderEvent;
 import dev.cordon.protocol.link.LinkServiceGrpc;
@@ -133,6 +134,10 @@ final class GroupAttachment {
     void removeBlocks(List<String> sanitizedIds) throws IOException {
         sanitizedIds.forEach(uploadsById::remove);
         send(Outbound.Control.removeBlocks(sanitizedIds));
+    }
+
+    void importBlock(BlockImport request) throws IOException {
+        send(Outbound.Control.importBlock(request));
     }
 
     void uploadBlock(BlockUpload upload) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.cordon.format.SanitizedBlock;
 import dev.cordon.protocol.link.Appointment;
 import dev.cordon.protocol.link.BlockIds;
+import dev.cordon.protocol.link.BlockImport;
 import dev.cordon.protocol.link.LeaderCommand;
 import dev.cordon.protocol.link.SanitizedIds;
 import dev.cordon.protocol.node.Member;
@@ -124,6 +125,14 @@ final class Outbound {
                 blockIds.addSanitizedIds(checkBlockId(sanitizedId));
             }
             return new Control(LeaderCommand.newBuilder().setRemoveBlocks(blockIds));
+        }
+
+        static Control importBlock(BlockImport request) throws IOException {
+            return new Control(LeaderCommand.newBuilder()
+                    .setImportBlock(BlockImport.newBuilder()
+                            .setSanitizedId(checkBlockId(request.getSanitizedId()))
+                            .setSourceGroup(request.getSourceGroup())
+                            .setSourceMembers(request.getSourceMembers())));
         }
 
         LeaderCommand getMessage() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import dev.cordon.format.SanitizedBlock;
+import dev.cordon.protocol.link.BlockImport;
 import dev.cordon.protocol.node.Provenance;
 import dev.cordon.protocol.task.SealedCode;
 import dev.cordon.protocol.untrusted.MergeRange;
@@ -77,6 +78,19 @@ class OutboundTest {
                 .isEqualTo(merge);
         assertThatThrownBy(() -> Outbound.Control.submitTask(merge, Set.of("untrusted-2")))
                 .hasMessageContaining("worker_id");
+        BlockImport request = BlockImport.newBuilder()
+                .setSanitizedId(BLOCK_ID)
+                .setSourceGroup(1)
+                .setSourceMembers(0b101)
+                .build();
+        assertThat(Outbound.Control.importBlock(
+                                request.toBuilder().setUnknownFields(text).build())
+                        .getMessage()
+                        .getImportBlock())
+                .isEqualTo(request);
+        assertThatThrownBy(() -> Outbound.Control.importBlock(
+                        request.toBuilder().setSanitizedId("/data/patients.csv").build()))
+                .isInstanceOf(IOException.class);
         assertThatThrownBy(() -> Outbound.Control.removeBlocks(List.of("/data/patients.csv")))
                 .isInstanceOf(IOException.class);
     }

@@ -28,7 +28,7 @@ public final class UntrustedWorker implements AutoCloseable {
                 WorkerGroup.listGroups(config).get(config.getSelf().group()));
         BlockStore store = new BlockStore(config.directory());
         EpochFence fence = new EpochFence();
-        member = new MemberEndpoint(transport, group, store, fence, jobLoader);
+        member = new MemberEndpoint(transport, store, fence, jobLoader);
         link = new LinkEndpoint(transport, group, store, fence);
         transport.startServer(
                 List.of(GuardedService.allow(member, Role.UNTRUSTED_WORKER), GuardedService.allow(link, Role.GATEWAY)));

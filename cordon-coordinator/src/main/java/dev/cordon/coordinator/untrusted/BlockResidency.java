@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *                                      new block ───► queued ◄─ its group has settled ── missing
  * </pre>
  *
- * A group's inventory makes a block resident from any other location.
+ * A group's inventory makes a block resident from any other location. A {@link GroupRebalancer} changes the group.
  */
 final class BlockResidency {
     private static final class Location {
@@ -76,6 +76,14 @@ final class BlockResidency {
     boolean isPending(String sanitizedId) {
         Block block = blocks.get(sanitizedId);
         return block != null && block.location.residentGroup < 0;
+    }
+
+    boolean isExpected(String sanitizedId) {
+        return blocks.containsKey(sanitizedId);
+    }
+
+    int getExpectedCount() {
+        return blocks.size();
     }
 
     long getPendingCount() {
@@ -134,6 +142,29 @@ final class BlockResidency {
             }
         }
         return surplus;
+    }
+
+    /** Returns the group's next resident block in a cycle that visits one in {@code stride}, or null when it has none. */
+    @Nullable
+    ExpectedBlock sampleResidentBlock(int group, int stride) {
+        SequencedSet<Block> resident = getLocations(group).resident.blocks;
+        if (resident.isEmpty()) {
+            return null;
+        }
+        for (int i = 0; i < stride; i++) {
+            resident.addLast(resident.getFirst());
+        }
+        return resident.getLast().expected;
+    }
+
+    /** Returns false, and changes nothing, unless the block is resident in {@code sourceGroup}. */
+    boolean transferBlock(String sanitizedId, int sourceGroup, int targetGroup) {
+        Block block = blocks.get(sanitizedId);
+        if (block == null || block.location.residentGroup != sourceGroup) {
+            return false;
+        }
+        move(block, getLocations(targetGroup).resident);
+        return true;
     }
 
     void onBlocksRemoved(int group, List<String> sanitizedIds) {

@@ -2,7 +2,9 @@ package dev.cordon.coordinator.untrusted;
 
 import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.pool.GatewayCommand;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,9 @@ final class GroupState {
         /** Blocks that the group reported, was told to remove, and has not withdrawn. */
         final Set<String> removingIds = new HashSet<>();
 
+        /** The block of each task that the group has not answered. */
+        final Map<Long, String> blockIdsByTask = new HashMap<>();
+
         Attachment(GatewaySession gateway, long epoch) {
             this.gateway = gateway;
             this.epoch = epoch;
@@ -38,12 +43,15 @@ final class GroupState {
     long membershipChangedNanos;
     int uploadFailureCount;
     long nextUploadNanos;
+    int importFailureCount;
+    long nextImportNanos;
 
     GroupState(WorkerGroup workers, long nowNanos) {
         this.workers = workers;
         this.nextAttachNanos = nowNanos;
         this.membershipChangedNanos = nowNanos;
         this.nextUploadNanos = nowNanos;
+        this.nextImportNanos = nowNanos;
     }
 
     int getNumber() {
@@ -56,6 +64,10 @@ final class GroupState {
 
     boolean isComplete() {
         return liveMembers == workers.getAllMembers();
+    }
+
+    int getLiveCount() {
+        return Long.bitCount(liveMembers);
     }
 
     void setLiveMembers(long members, long nowNanos) {

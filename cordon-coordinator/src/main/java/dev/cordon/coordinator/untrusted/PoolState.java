@@ -33,6 +33,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -70,6 +71,7 @@ final class PoolState {
     private final Set<String> excludedWorkerIds = new HashSet<>();
     private final BlockResidency residency;
     private final UploadPlanner uploads;
+    private final GroupRebalancer rebalancer;
     private final JobByteLedger jobBytes;
     private PoolMode mode = PoolMode.getDefaultInstance();
     /** No gateway is admitted until the mode has been read, which follows the announcement of the running jobs. */
@@ -94,6 +96,7 @@ final class PoolState {
         workerGroups.forEach(group -> groups.put(group.number(), new GroupState(group, startNanos)));
         this.residency = new BlockResidency(blocks, countReads);
         this.uploads = new UploadPlanner(residency, groups.values(), findUpload, startNanos);
+        this.rebalancer = new GroupRebalancer(residency, groups.values(), this::recordBlocks);
         this.jobBytes = new JobByteLedger(listener);
     }
 
@@ -116,6 +119,7 @@ final class PoolState {
                     .computeIfAbsent(residency.forgetBlock(sanitizedId), _ -> new ArrayList<>())
                     .add(sanitizedId);
         }
+        rebalancer.finishMoves(clock.getNanos());
         added.forEach(residency::expectBlock);
         for (GroupState group : groups.values()) {
             removeBlocks(group, removedByGroup.getOrDefault(group.getNumber(), List.of()));
@@ -160,12 +164,14 @@ final class PoolState {
                                 .setCode(code)));
             }
         }
+        group.attachment.blockIdsByTask.put(task.getTaskId(), task.getSanitizedId());
         group.send(GatewayCommand.newBuilder().setTask(task));
     }
 
     void releaseTask(int groupNumber, long taskId) {
         GroupState group = groups.get(groupNumber);
-        if (group != null) {
+        if (group != null && group.attachment != null) {
+            group.attachment.blockIdsByTask.remove(taskId);
             group.send(GatewayCommand.newBuilder().setReleaseTaskId(taskId));
         }
     }
@@ -260,8 +266,15 @@ final class PoolState {
                     .filter(group -> group.attachment == null && nowNanos >= group.nextAttachNanos)
                     .forEach(this::attach);
         }
-        uploads.detectLosses(nowNanos, getRemainingResumeMillis() > 0);
+        boolean resuming =
+                getRemainingResumeMillis() > 0 && !groups.values().stream().allMatch(GroupState::isComplete);
+        rebalancer.finishMoves(nowNanos);
+        uploads.detectLosses(nowNanos, resuming);
         uploads.startUploads(nowNanos);
+        // Uploads go to the emptiest group, so they may make a move unnecessary.
+        if (!resuming && uploads.isIdle()) {
+            rebalancer.startMoves(nowNanos);
+        }
     }
 
     /** Why no upload can proceed, or an empty string. */
@@ -293,12 +306,14 @@ final class PoolState {
                 .putAllUsageByGateway(usageByGateway);
         for (GroupState group : groups.values()) {
             Attachment attachment = group.isReachable() ? group.attachment : null;
+            boolean removingBlocks = attachment != null
+                    && (!attachment.removingIds.isEmpty() || rebalancer.isImportingUnexpectedBlock(group));
             for (int index = 0; index < group.workers.getSize(); index++) {
                 status.addWorkersBuilder()
                         .setId(group.workers.getMemberId(index))
                         .setGroup(group.getNumber())
                         .setLive((group.liveMembers >>> index & 1) != 0)
-                        .setRemovingBlocks(attachment != null && !attachment.removingIds.isEmpty())
+                        .setRemovingBlocks(removingBlocks)
                         .setLeader(attachment != null && attachment.leaderIndex == index)
                         .setExcluded(excludedWorkerIds.contains(group.workers.getMemberId(index)))
                         .setGatewayId(attachment == null ? "" : attachment.gateway.gatewayId);
@@ -360,6 +375,7 @@ final class PoolState {
 
     private void loseGroup(GroupState group) {
         residency.onGroupDetached(group.getNumber());
+        rebalancer.onGroupDetached(group);
         group.setLiveMembers(0, clock.getNanos());
         uploads.clearBackoff(group, clock.getNanos());
         listener.onGroupLost(group.getNumber());
@@ -374,25 +390,21 @@ final class PoolState {
                 listener.onGroupStatus(group.getNumber(), status.getThreadCount(), status.getBacklogBytes());
             }
             case BLOCKS_ADDED -> {
-                List<String> surplus = residency.onBlocksAdded(
-                        group.getNumber(), event.getBlocksAdded().getSanitizedIdsList());
-                event.getBlocksAdded().getSanitizedIdsList().forEach(attachment.removingIds::remove);
-                attachment.surplusBlockCount += surplus.size();
-                if (attachment.surplusBlockCount <= MAX_SURPLUS_BLOCKS) {
-                    attachment.removingIds.addAll(surplus);
-                    removeBlocks(group, surplus);
-                }
-                listener.onResidencyChanged();
+                List<String> sanitizedIds = event.getBlocksAdded().getSanitizedIdsList();
+                rebalancer.onBlocksAdded(group, sanitizedIds, clock.getNanos());
+                recordBlocks(group, sanitizedIds);
                 uploads.startUploads(clock.getNanos());
             }
             case BLOCKS_REMOVED -> {
                 event.getBlocksRemoved().getSanitizedIdsList().forEach(attachment.removingIds::remove);
+                rebalancer.onBlocksRemoved(group, event.getBlocksRemoved().getSanitizedIdsList(), clock.getNanos());
                 residency.onBlocksRemoved(
                         group.getNumber(), event.getBlocksRemoved().getSanitizedIdsList());
                 listener.onResidencyChanged();
             }
             case TASK_FINISHED -> onTaskFinished(group, attachment, event.getTaskFinished());
             case TASK_FAILED -> {
+                attachment.blockIdsByTask.remove(event.getTaskFailed().getTaskId());
                 reportAttempts(
                         event.getTaskFailed().getTaskId(), event.getTaskFailed().getAttempts());
                 listener.onTaskFailed(event.getTaskFailed().getTaskId());
@@ -402,7 +414,21 @@ final class PoolState {
         }
     }
 
+    /** Records that the group holds the blocks, and has it remove those that are surplus. */
+    private void recordBlocks(GroupState group, List<String> sanitizedIds) {
+        Attachment attachment = Objects.requireNonNull(group.attachment);
+        List<String> surplus = residency.onBlocksAdded(group.getNumber(), sanitizedIds);
+        sanitizedIds.forEach(attachment.removingIds::remove);
+        attachment.surplusBlockCount += surplus.size();
+        if (attachment.surplusBlockCount <= MAX_SURPLUS_BLOCKS) {
+            attachment.removingIds.addAll(surplus);
+            removeBlocks(group, surplus);
+        }
+        listener.onResidencyChanged();
+    }
+
     private void onTaskFinished(GroupState group, Attachment attachment, ResultHeader header) {
+        attachment.blockIdsByTask.remove(header.getTaskId());
         reportAttempts(header.getTaskId(), header.getAttempts());
         UntrustedResultReference reference = UntrustedResultReference.newBuilder()
                 .setGatewayId(attachment.gateway.gatewayId)

@@ -87,8 +87,12 @@ final class UploadPlanner {
         return (residency.getUploadedBytes() - uploadedBytesWhenIdle) * 1e9 / Math.max(1, nowNanos - lastIdleNanos);
     }
 
+    boolean isIdle() {
+        return groups.stream().allMatch(group -> residency.getUploadCount(group.getNumber()) == 0);
+    }
+
     void startUploads(long nowNanos) {
-        if (groups.stream().allMatch(group -> residency.getUploadCount(group.getNumber()) == 0)) {
+        if (isIdle()) {
             lastIdleNanos = nowNanos;
             uploadedBytesWhenIdle = residency.getUploadedBytes();
         }
@@ -123,6 +127,6 @@ final class UploadPlanner {
     }
 
     private double getBytesPerWorker(GroupState group) {
-        return (double) residency.getAssignedBytes(group.getNumber()) / Long.bitCount(group.liveMembers);
+        return (double) residency.getAssignedBytes(group.getNumber()) / group.getLiveCount();
     }
 }

@@ -6,6 +6,7 @@ import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.coordinator.untrusted.PoolCatalog.ExpectedBlock;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.link.BlockIds;
+import dev.cordon.protocol.link.BlockImport;
 import dev.cordon.protocol.link.ResultHeader;
 import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.node.Member;
@@ -17,6 +18,7 @@ import dev.cordon.protocol.pool.GatewayHeartbeat;
 import dev.cordon.protocol.pool.GroupStatus;
 import dev.cordon.protocol.pool.LinkBytes;
 import dev.cordon.protocol.pool.PoolMode;
+import dev.cordon.protocol.untrusted.UntrustedTask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -24,10 +26,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
     private static final long SECOND = 1_000_000_000L;
@@ -45,6 +50,10 @@ class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
     private final Deque<Runnable> deliveries = new ArrayDeque<>();
     private final List<String> calls = new ArrayList<>();
     private final List<String> uploadedIds = new ArrayList<>();
+    private final List<Runnable> heldImports = new ArrayList<>();
+    private boolean holdsImports;
+    private boolean failsImports;
+    private int importCount;
     private long nowNanos;
     private long term;
     private int uploadCount;
@@ -134,6 +143,110 @@ class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
         assertThat(uploadCount).isZero();
         runFor(3);
         assertThat(uploadCount).isEqualTo(disks.get(1).size());
+    }
+
+    @Test
+    void emptyGroupReceivesItsShareWithOneCopyOfEachBlock() {
+        startUnbalancedTerm(PoolMode.getDefaultInstance());
+        runFor(120);
+        assertBalanced(95, 100);
+        assertThat(importCount).isEqualTo(disks.get(1).size());
+    }
+
+    @Test
+    void shrunkenGroupGivesBlocksAwayOnlyAfterGracePeriod() {
+        liveMembers[0] = 0b11;
+        detach(findEpoch(0));
+        runFor(UploadPlanner.LOSS_GRACE_NANOS / SECOND - 1);
+        assertThat(importCount).isZero();
+        runFor(60);
+        assertBalanced(195, 200);
+    }
+
+    @Test
+    void nothingMovesWhileSuspendedOrResuming() {
+        startUnbalancedTerm(PoolMode.newBuilder().setSuspended(true).build());
+        runFor(60);
+        liveMembers[0] = 0b11;
+        state.setMode(PoolMode.newBuilder().setResumedMillis(getCurrentMillis()).build());
+        runFor(PoolState.RESUME_GRACE.toSeconds() - 1);
+        assertThat(importCount).isZero();
+        runFor(60);
+        assertBalanced(195, 200);
+    }
+
+    @Test
+    void failedImportsBackOffAndRemoveNothing() {
+        failsImports = true;
+        startUnbalancedTerm(PoolMode.getDefaultInstance());
+        runFor(600);
+        assertBalanced(0, 0);
+        assertThat(importCount).isBetween(8, 80);
+    }
+
+    @Test
+    void sourceKeepsBlockUntilItsTaskIsAnswered() {
+        holdsImports = true;
+        startUnbalancedTerm(PoolMode.getDefaultInstance());
+        runFor(1);
+        for (int index = 0; index < BLOCKS.size(); index++) {
+            state.submitTask(
+                    0,
+                    UntrustedTask.newBuilder()
+                            .setTaskId(index)
+                            .setSanitizedId("block" + index)
+                            .build());
+        }
+        holdsImports = false;
+        runFor(60);
+        assertThat(disks.get(0)).hasSize(BLOCKS.size());
+        assertThat(disks.get(1)).allMatch(blockId -> state.findGroup(blockId) == 1);
+        IntStream.range(0, BLOCKS.size()).forEach(index -> state.releaseTask(0, index));
+        runFor(1);
+        assertBalanced(95, 100);
+    }
+
+    @Test
+    void lossOfTheTargetBeforeTheSourceHasDrainedSendsNothing() {
+        startUnbalancedTerm(PoolMode.getDefaultInstance());
+        runFor(2);
+        assertThat(disks.get(1)).isNotEmpty();
+        disks.get(1).clear();
+        loseGroup(1);
+        runFor(60);
+        assertBalanced(0, 0);
+    }
+
+    @Test
+    void blocksDeletedDuringTheirMoveLeaveBothGroups() {
+        startUnbalancedTerm(PoolMode.getDefaultInstance());
+        runFor(1);
+        holdsImports = true;
+        runFor(1);
+        state.onBlocksChanged(
+                List.of(), BLOCKS.stream().map(ExpectedBlock::sanitizedId).toList());
+        heldImports.forEach(Runnable::run);
+        heldImports.clear();
+        runFor(1);
+        assertThat(disks).allMatch(Set::isEmpty);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void failoversAndDetachmentsDuringMovesLoseNoBlock(int seed) {
+        Random random = new Random(seed);
+        startUnbalancedTerm(PoolMode.getDefaultInstance());
+        for (int fault = 0; fault < 12; fault++) {
+            runFor(1 + random.nextInt(4));
+            if (random.nextInt(3) == 0) {
+                deliveries.clear();
+                startTerm(PoolMode.getDefaultInstance(), BLOCKS);
+            } else {
+                detach(findEpoch(random.nextInt(2)));
+            }
+        }
+        runFor(60);
+        assertBalanced(95, 104);
     }
 
     @Test
@@ -235,12 +348,54 @@ class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
                 disks.get(attachments.get(epoch).group).add(blockId);
                 sendAdded(epoch, List.of(blockId));
             }
+            case IMPORT_BLOCK -> {
+                importCount++;
+                heldImports.add(() -> importBlock(epoch, command.getImportBlock()));
+            }
             case REMOVE_BLOCKS ->
                 command.getRemoveBlocks()
                         .getSanitizedIdsList()
                         .forEach(disks.get(attachments.get(epoch).group)::remove);
             default -> {}
         }
+    }
+
+    private void importBlock(long epoch, BlockImport request) {
+        Attachment attachment = attachments.get(epoch);
+        String blockId = request.getSanitizedId();
+        if (attachment == null) {
+            return;
+        }
+        if (failsImports || !disks.get(request.getSourceGroup()).contains(blockId)) {
+            sendEvent(
+                    epoch,
+                    GatewayEvent.newBuilder()
+                            .setBlocksRemoved(BlockIds.newBuilder().addSanitizedIds(blockId)));
+        } else {
+            disks.get(attachment.group).add(blockId);
+            sendAdded(epoch, List.of(blockId));
+        }
+    }
+
+    /** Starts a term in which the first group holds every block. */
+    private void startUnbalancedTerm(PoolMode mode) {
+        disks.get(0).addAll(disks.get(1));
+        disks.get(1).clear();
+        startTerm(mode, BLOCKS);
+    }
+
+    private long findEpoch(int group) {
+        return attachments.keySet().stream()
+                .filter(epoch -> attachments.get(epoch).group == group)
+                .findAny()
+                .orElseThrow();
+    }
+
+    private void assertBalanced(int minSecondGroupSize, int maxSecondGroupSize) {
+        assertThat(disks.get(1)).hasSizeBetween(minSecondGroupSize, maxSecondGroupSize);
+        assertThat(disks.get(0)).hasSize(BLOCKS.size() - disks.get(1).size()).noneMatch(disks.get(1)::contains);
+        assertThat(state.getStatus().getBlocksPendingUpload()).isZero();
+        assertThat(uploadCount).isZero();
     }
 
     private void loseGroup(int group) {
@@ -274,6 +429,10 @@ class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
             nowNanos += SECOND / 10;
             gateways.values().forEach(gateway -> state.onGatewayEvent(gateway, heartbeat));
             state.tick();
+            if (!holdsImports) {
+                heldImports.forEach(Runnable::run);
+                heldImports.clear();
+            }
             while (!deliveries.isEmpty()) {
                 deliveries.removeFirst().run();
             }

@@ -9,6 +9,7 @@ import dev.cordon.protocol.group.MemberEvent;
 import dev.cordon.protocol.link.Appointment;
 import dev.cordon.protocol.link.AttemptCounts;
 import dev.cordon.protocol.link.BlockIds;
+import dev.cordon.protocol.link.BlockImport;
 import dev.cordon.protocol.link.CodeDecoder;
 import dev.cordon.protocol.link.FailedTask;
 import dev.cordon.protocol.link.LeaderCommand;
@@ -50,6 +51,7 @@ final class GroupLeader implements EpochFence.Session {
 
     private final Transport transport;
     private final WorkerGroup group;
+    private final Map<Integer, WorkerGroup> allGroups;
     private final int selfIndex;
     private final long epoch;
     private final StreamSender<LeaderEvent> gateway;
@@ -75,6 +77,7 @@ final class GroupLeader implements EpochFence.Session {
     GroupLeader(Transport transport, WorkerGroup group, Appointment appointment, StreamSender<LeaderEvent> gateway) {
         this.transport = transport;
         this.group = group;
+        this.allGroups = WorkerGroup.listGroups(transport.getConfig());
         this.selfIndex = group.findIndex(transport.getConfig().id());
         this.epoch = appointment.getEpoch();
         this.gateway = gateway;
@@ -187,8 +190,41 @@ final class GroupLeader implements EpochFence.Session {
             }
             case REMOVE_BLOCKS ->
                 command.getRemoveBlocks().getSanitizedIdsList().forEach(replicas::removeBlock);
+            case IMPORT_BLOCK -> importBlock(command.getImportBlock());
             case APPOINTMENT, COMMAND_NOT_SET -> end();
         }
+    }
+
+    /** A source that this worker's configuration lacks fails the import. */
+    private void importBlock(BlockImport request) {
+        String blockId = request.getSanitizedId();
+        WorkerGroup source = allGroups.get(request.getSourceGroup());
+        List<String> sourceIds = source == null
+                ? List.of()
+                : listWorkerIds(
+                        source,
+                        ReplicaOwners.chooseOwners(blockId, request.getSourceMembers() & source.getAllMembers()));
+        replicas.startImport(blockId).ifPresent(member -> sendCopyCommand(member, blockId, sourceIds));
+    }
+
+    private void sendCopyCommand(int member, String blockId, List<String> sourceIds) {
+        sendToMember(
+                member,
+                MemberCommand.newBuilder()
+                        .setCopyBlock(BlockSources.newBuilder()
+                                .setSanitizedId(blockId)
+                                .addAllSourceWorkerIds(sourceIds)));
+    }
+
+    private void sendToMember(int member, MemberCommand.Builder command) {
+        MemberConnection connection = connections.get(member);
+        if (connection != null) {
+            connection.send(command);
+        }
+    }
+
+    private static List<String> listWorkerIds(WorkerGroup group, long members) {
+        return MemberSets.toList(members).stream().map(group::getMemberId).toList();
     }
 
     private void releaseJob(long jobId) {
@@ -322,7 +358,7 @@ final class GroupLeader implements EpochFence.Session {
                             .setStartAttempt(Attempt.newBuilder()
                                     .setAttemptId(attemptId)
                                     .setTask(task)
-                                    .addAllSourceMembers(MemberSets.toList(sourceMembers))));
+                                    .addAllSourceWorkerIds(listWorkerIds(group, sourceMembers))));
         }
 
         @Override
@@ -343,12 +379,7 @@ final class GroupLeader implements EpochFence.Session {
 
         @Override
         public void copyBlock(int member, String blockId, long sourceMembers) {
-            sendToMember(
-                    member,
-                    MemberCommand.newBuilder()
-                            .setCopyBlock(BlockSources.newBuilder()
-                                    .setSanitizedId(blockId)
-                                    .addAllSourceMembers(MemberSets.toList(sourceMembers))));
+            sendCopyCommand(member, blockId, listWorkerIds(group, sourceMembers));
         }
 
         @Override
@@ -371,13 +402,6 @@ final class GroupLeader implements EpochFence.Session {
             CompletableFuture<Boolean> upload = uploads.remove(blockId);
             if (upload != null) {
                 upload.complete(present);
-            }
-        }
-
-        private void sendToMember(int member, MemberCommand.Builder command) {
-            MemberConnection connection = connections.get(member);
-            if (connection != null) {
-                connection.send(command);
             }
         }
     }

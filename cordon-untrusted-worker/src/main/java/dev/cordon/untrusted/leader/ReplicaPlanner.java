@@ -1,24 +1,23 @@
 package dev.cordon.untrusted.leader;
 
-import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.SequencedSet;
 import java.util.function.LongSupplier;
 
 /**
  * Tracks which live members hold each block, and moves replicas to the block's two owners. Not thread-safe.
  *
- * <p>Owners are chosen by rendezvous hashing over the live members, so every leader picks the same ones, and a member
+ * <p>{@link ReplicaOwners} are chosen among the live members, and a member
  * that joins or leaves moves only its own share. While a member is missing, repairs wait until membership has been
  * stable for a while, so that a restart or a resumed pool moves nothing.
  */
 final class ReplicaPlanner {
-    static final int REPLICA_COUNT = 2;
     static final long REPAIR_DELAY_NANOS = 5_000_000_000L;
     /** A surplus replica, which a member fetched to run a task, stays until the block has been unused this long. */
     static final long SURPLUS_RETENTION_NANOS = 60_000_000_000L;
@@ -59,12 +58,15 @@ final class ReplicaPlanner {
     private final int memberCount;
     private final long earliestRepairNanos;
     private final Map<String, Block> blocks = new HashMap<>();
-    /** Uploaded blocks that are not yet on their owners. */
+    /** Uploaded and imported blocks that are not yet on their owners. */
     private final SequencedSet<Block> staged = new LinkedHashSet<>();
 
     private final SequencedSet<Block> unreviewed = new LinkedHashSet<>();
     /** For each removed block, the members that have not confirmed its deletion. */
     private final Map<String, Long> deletingMembersByBlock = new HashMap<>();
+
+    /** For each block that is being copied from another group, the member that fetches it. */
+    private final Map<String, Integer> importingMemberByBlock = new HashMap<>();
 
     private final int[] copyCounts;
     private final long[] backoffUntilNanos;
@@ -100,6 +102,7 @@ final class ReplicaPlanner {
     void removeMember(int member) {
         liveMembers &= ~MemberSets.of(member);
         List.copyOf(deletingMembersByBlock.keySet()).forEach(blockId -> endDeletion(blockId, member));
+        List.copyOf(importingMemberByBlock.keySet()).forEach(blockId -> failImport(member, blockId));
         for (Block block : List.copyOf(blocks.values())) {
             endCopy(block, member);
             if (MemberSets.contains(block.holders, member)) {
@@ -117,6 +120,21 @@ final class ReplicaPlanner {
         review(block);
     }
 
+    /**
+     * Returns the member that must fetch the block from another group. The block is then staged like an upload, or
+     * withdrawn when the fetch fails or no member can store it.
+     */
+    OptionalInt startImport(String blockId) {
+        long owners = chooseOwners(blockId, findHolders(blockId));
+        if (owners == 0) {
+            output.withdrawBlock(blockId);
+            return OptionalInt.empty();
+        }
+        int member = Long.numberOfTrailingZeros(owners);
+        importingMemberByBlock.put(blockId, member);
+        return OptionalInt.of(member);
+    }
+
     void recordUse(String blockId) {
         Block block = blocks.get(blockId);
         if (block != null) {
@@ -125,6 +143,9 @@ final class ReplicaPlanner {
     }
 
     void onReplicaAdded(int member, String blockId) {
+        if (importingMemberByBlock.remove(blockId, member)) {
+            stageUpload(member, blockId);
+        }
         unreviewed.addFirst(recordReplica(member, blockId));
         reviewBlocks();
     }
@@ -139,6 +160,7 @@ final class ReplicaPlanner {
 
     /** The member, whose disk may be full, owns no further block for a while. */
     void onCopyFailed(int member, String blockId) {
+        failImport(member, blockId);
         Block block = blocks.get(blockId);
         if (block != null) {
             backoffUntilNanos[member] = clockNanos.getAsLong() + COPY_BACKOFF_NANOS;
@@ -178,6 +200,12 @@ final class ReplicaPlanner {
         return block;
     }
 
+    private void failImport(int member, String blockId) {
+        if (importingMemberByBlock.remove(blockId, member) && !blocks.containsKey(blockId)) {
+            output.withdrawBlock(blockId);
+        }
+    }
+
     private void onMembershipChanged() {
         membershipChangedNanos = clockNanos.getAsLong();
         unreviewed.addAll(blocks.values());
@@ -201,7 +229,7 @@ final class ReplicaPlanner {
 
     /** Starts the block's missing copies or removes its surplus; returns false when an owner is too busy to copy. */
     private boolean review(Block block) {
-        long owners = chooseOwners(block);
+        long owners = chooseOwners(block.id, block.holders);
         if ((owners & ~block.holders) == 0) {
             if (staged.remove(block)) {
                 announce(block);
@@ -225,33 +253,15 @@ final class ReplicaPlanner {
         return started;
     }
 
-    private long chooseOwners(Block block) {
+    private long chooseOwners(String blockId, long holders) {
         long nowNanos = clockNanos.getAsLong();
-        long blockHash =
-                Hashing.farmHashFingerprint64().hashUnencodedChars(block.id).asLong();
-        long owners = 0;
-        for (int i = 0; i < REPLICA_COUNT; i++) {
-            long best = 0;
-            long bestScore = Long.MIN_VALUE;
-            for (long rest = liveMembers & ~owners; rest != 0; rest &= rest - 1) {
-                int member = Long.numberOfTrailingZeros(rest);
-                long score = computeScore(blockHash, member);
-                if (score >= bestScore
-                        && (nowNanos >= backoffUntilNanos[member] || MemberSets.contains(block.holders, member))) {
-                    best = MemberSets.of(member);
-                    bestScore = score;
-                }
+        long candidates = liveMembers;
+        for (int member = 0; member < memberCount; member++) {
+            if (nowNanos < backoffUntilNanos[member] && !MemberSets.contains(holders, member)) {
+                candidates &= ~MemberSets.of(member);
             }
-            owners |= best;
         }
-        return owners;
-    }
-
-    private static long computeScore(long blockHash, int member) {
-        long multiplier = 0x9E3779B97F4A7C15L;
-        long score = blockHash + member * multiplier;
-        score = (score ^ score >>> 32) * multiplier;
-        return (score ^ score >>> 29) * multiplier;
+        return ReplicaOwners.chooseOwners(blockId, candidates);
     }
 
     private void announce(Block block) {

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.cordon.protocol.group.BlockData;
 import dev.cordon.protocol.group.FetchBlockRequest;
 import dev.cordon.protocol.group.MemberServiceGrpc;
-import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.transport.Transport;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -28,32 +27,30 @@ final class BlockFetcher {
     private static final int THREAD_COUNT = 4;
 
     private final Transport transport;
-    private final WorkerGroup group;
     private final BlockStore store;
     private final Executor executor = Executors.newFixedThreadPool(
             THREAD_COUNT, Thread.ofPlatform().daemon().name("fetch-", 0).factory());
     private final Map<String, CompletableFuture<Boolean>> fetches = new HashMap<>();
 
-    BlockFetcher(Transport transport, WorkerGroup group, BlockStore store) {
+    BlockFetcher(Transport transport, BlockStore store) {
         this.transport = transport;
-        this.group = group;
         this.store = store;
     }
 
     /** Completes with whether the store holds the block. */
-    synchronized CompletableFuture<Boolean> obtainBlock(String blockId, List<Integer> sourceMembers) {
+    synchronized CompletableFuture<Boolean> obtainBlock(String blockId, List<String> sourceIds) {
         if (store.containsBlock(blockId)) {
             return CompletableFuture.completedFuture(true);
         }
         return fetches.computeIfAbsent(
-                blockId, _ -> CompletableFuture.supplyAsync(() -> fetchFromAny(blockId, sourceMembers), executor));
+                blockId, _ -> CompletableFuture.supplyAsync(() -> fetchFromAny(blockId, sourceIds), executor));
     }
 
-    private boolean fetchFromAny(String blockId, List<Integer> sourceMembers) {
-        List<Integer> sources = new ArrayList<>(sourceMembers);
+    private boolean fetchFromAny(String blockId, List<String> sourceIds) {
+        List<String> sources = new ArrayList<>(sourceIds);
         Collections.shuffle(sources);
         try {
-            return sources.stream().anyMatch(source -> fetchBlock(blockId, group.getMemberId(source), false));
+            return sources.stream().anyMatch(source -> fetchBlock(blockId, source, false));
         } finally {
             synchronized (this) {
                 fetches.remove(blockId);

@@ -14,7 +14,6 @@ import dev.cordon.protocol.group.MemberHello;
 import dev.cordon.protocol.group.MemberServiceGrpc;
 import dev.cordon.protocol.link.CodeDecoder;
 import dev.cordon.protocol.link.CodeDefinition;
-import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.transport.StreamReceiver;
 import dev.cordon.protocol.transport.StreamSender;
 import dev.cordon.protocol.transport.Transport;
@@ -63,16 +62,12 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
     private volatile @Nullable FollowerSession current;
 
     public MemberEndpoint(
-            Transport transport,
-            WorkerGroup group,
-            BlockStore store,
-            EpochFence fence,
-            Function<UntrustedCode, MapJob> jobLoader) {
+            Transport transport, BlockStore store, EpochFence fence, Function<UntrustedCode, MapJob> jobLoader) {
         this.store = store;
         this.fence = fence;
         this.jobLoader = jobLoader;
         this.threadCount = transport.getConfig().threadCount();
-        this.fetcher = new BlockFetcher(transport, group, store);
+        this.fetcher = new BlockFetcher(transport, store);
         this.runner = new TaskRunner(store, threadCount);
         this.merges = new MergeRunner(transport, threadCount);
         timer.scheduleWithFixedDelay(this::enforceTimeouts, 1, 1, TimeUnit.SECONDS);
@@ -277,7 +272,7 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
                     attempt.getAttemptId(),
                     attempt.getTask(),
                     taskJobs,
-                    fetcher.obtainBlock(attempt.getTask().getSanitizedId(), attempt.getSourceMembersList()),
+                    fetcher.obtainBlock(attempt.getTask().getSanitizedId(), attempt.getSourceWorkerIdsList()),
                     finished -> {
                         executions.remove(finished.getAttemptId());
                         send(MemberEvent.newBuilder().setAttemptFinished(finished));
@@ -288,7 +283,7 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
 
         private void copyBlock(BlockSources copy) {
             String blockId = copy.getSanitizedId();
-            fetcher.obtainBlock(blockId, copy.getSourceMembersList()).whenComplete((_, _) -> {
+            fetcher.obtainBlock(blockId, copy.getSourceWorkerIdsList()).whenComplete((_, _) -> {
                 if (!store.reportBlock(blockId)) {
                     send(MemberEvent.newBuilder().setCopyFailedBlockId(blockId));
                 }
