@@ -56,19 +56,20 @@ final class Merge {
 
     double waitedNanos;
 
-    private final long unitId;
     private final ByteString unitSlices;
     private final List<HeldPartial> recomputed = new ArrayList<>();
     private final List<ByteString> stateSamples = new ArrayList<>();
     private long unitLength;
+
+    /** The ID of the unit's first task, or zero before that. */
+    private long unitId;
     /** The checksums of the unit's partials, less those of the ranges that were added. */
     private long checksumBalance;
 
     private int addedCount;
 
-    Merge(ScheduledJob job, long unitId, long nowNanos) {
+    Merge(ScheduledJob job, long nowNanos) {
         this.job = job;
-        this.unitId = unitId;
         progressNanos = nowNanos;
         Map<String, PartialHolder.Builder> holdersById = new TreeMap<>();
         RoaringBitmap slices = new RoaringBitmap();
@@ -151,6 +152,7 @@ final class Merge {
     }
 
     UntrustedTask createUntrustedTask(long taskId, int rangeIndex, int group) {
+        unitId = unitId == 0 ? taskId : unitId;
         MergeRange.Builder range = MergeRange.newBuilder()
                 .setUnitId(unitId)
                 .setRangeIndex(rangeIndex)

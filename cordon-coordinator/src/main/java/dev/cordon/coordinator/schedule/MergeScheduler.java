@@ -54,7 +54,7 @@ final class MergeScheduler {
             Map<String, WorkerSession> sessions,
             JobLifecycle lifecycle,
             VerificationSampler sampler,
-            UntrustedPool pool,
+            RangeTasks ranges,
             LongSupplier newId,
             Scheduler.Environment environment) {
         this.jobs = jobs;
@@ -63,7 +63,7 @@ final class MergeScheduler {
         this.sampler = sampler;
         this.newId = newId;
         this.environment = environment;
-        ranges = new RangeTasks(pool, newId);
+        this.ranges = ranges;
         poolSeenNanos = environment.getNanos();
     }
 
@@ -181,7 +181,7 @@ final class MergeScheduler {
                     && job.phase == ScheduledJob.Phase.RUNNING
                     && !job.merging.isComplete(job.ledger)) {
                 job.merging.mergesInside |= !job.mayOffload();
-                Merge merge = new Merge(job, newId.getAsLong(), nowNanos);
+                Merge merge = new Merge(job, nowNanos);
                 job.merging.merge = merge;
                 merges.add(merge);
                 LOGGER.info(

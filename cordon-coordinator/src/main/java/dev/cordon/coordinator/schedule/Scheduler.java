@@ -74,6 +74,7 @@ public final class Scheduler implements UntrustedPool.Listener {
 
     private PlacementPolicy.Decision decision = PlacementPolicy.Decision.IDLE;
     private long lastId;
+    private long lastUntrustedId;
     private boolean hasInheritedJobs;
     private boolean needsDecision;
     private long burstStartNanos;
@@ -89,12 +90,16 @@ public final class Scheduler implements UntrustedPool.Listener {
         // Task and store IDs carry the term, so none repeats under a later leader.
         lastId = term << TERM_SHIFT;
         LongSupplier newId = () -> ++lastId;
+        // With one sequence, the gaps would tell the untrusted pool how many tasks the trusted pool runs.
+        lastUntrustedId = lastId;
+        LongSupplier newUntrustedId = () -> ++lastUntrustedId;
         VerificationSampler sampler = new VerificationSampler(environment.getRandom());
-        untrusted = new UntrustedDispatcher(pool, jobs, newId, nowNanos);
+        untrusted = new UntrustedDispatcher(pool, jobs, newUntrustedId, nowNanos);
         trusted = new TrustedDispatcher(jobs, sessions, untrusted, sampler, newId);
         lifecycle = new JobLifecycle(sessions, jobs, untrusted, sampler, catalog, pool, environment);
         outcomes = new TaskOutcomes(jobs, lifecycle, sampler, pool, environment);
-        merges = new MergeScheduler(jobs, sessions, lifecycle, sampler, pool, newId, environment);
+        RangeTasks ranges = new RangeTasks(pool, newUntrustedId);
+        merges = new MergeScheduler(jobs, sessions, lifecycle, sampler, ranges, newId, environment);
         recoveryEndNanos = nowNanos + RECONNECT_NANOS;
         startMillis = environment.getCurrentMillis();
         startAtNanos = nowNanos;

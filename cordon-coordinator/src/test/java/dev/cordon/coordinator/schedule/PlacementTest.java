@@ -103,6 +103,18 @@ class PlacementTest {
     }
 
     @Test
+    void untrustedTaskIdsDoNotCountTrustedTasks() {
+        Simulation simulation = new Simulation(1, new Simulation.Setup(2, 1, 3, 8, 58e6, BLOCK_COUNT));
+        simulation.addJob(MERGEABLE, Placement.PLACEMENT_UNTRUSTED, 1, "");
+        simulation.addJob(ROLLUP, Placement.PLACEMENT_TRUSTED, 1, "");
+        simulation.runToEnd(10_000);
+
+        assertThat(simulation.pool.taskCount).isGreaterThan(BLOCK_COUNT);
+        assertThat(simulation.pool.disclosedIds.last() - simulation.pool.disclosedIds.first() + 1)
+                .isEqualTo(simulation.pool.taskCount);
+    }
+
+    @Test
     void smallJobPassesARunningNight() {
         Simulation simulation = createSimulation(58e6);
         NIGHT.forEach(job -> simulation.addJob(job, Placement.PLACEMENT_AUTO, 0, "night"));

@@ -13,7 +13,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** Worker groups behind one first-in, first-out link. It may deliver a result twice, or long after its release. */
@@ -36,6 +38,7 @@ final class SimulatedPool implements UntrustedPool {
     final Map<Long, Long> linkBytesByJob = new HashMap<>();
     final SimulatedMerges merges;
     final Set<Long> disclosedResultLimits = new HashSet<>();
+    final NavigableSet<Long> disclosedIds = new TreeSet<>();
     long taskCount;
 
     private final Simulation simulation;
@@ -104,10 +107,12 @@ final class SimulatedPool implements UntrustedPool {
     @Override
     public void submitTask(int index, UntrustedTask task) {
         taskCount++;
+        disclosedIds.add(task.getTaskId());
         task.getJobsList().forEach(slice -> disclosedJobIds.add(slice.getJobId()));
         unreleasedTaskIds.add(task.getTaskId());
         Group group = groups[index];
         if (task.hasMerge()) {
+            disclosedIds.add(task.getMerge().getUnitId());
             group.holdersByUnit.putIfAbsent(
                     task.getMerge().getUnitId(), task.getMerge().getHoldersList());
         }
