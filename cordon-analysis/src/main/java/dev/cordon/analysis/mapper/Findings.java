@@ -25,6 +25,9 @@ final class Findings {
     boolean hasMutableStatics;
     boolean reusesFailedParser;
 
+    /** Some code compares two immutable values by identity, which shows whether one of them came from a cache. */
+    boolean comparesValueIdentity;
+
     void rejectOperation(Site site, String operation) {
         nondeterminism.add(site.createReason(
                 "the code uses " + operation + ", which is not known to be deterministic and free of I/O",

@@ -186,7 +186,7 @@ public final class MapperAnalyzer {
                 analysis.findings.recordWrites.removeIf(location -> LoggedCounts.isOnlyLogged(analysis, location));
             }
             Set<Site> sites = Site.collectSites(entries);
-            if (mapperObject != null) {
+            if (mapperObject != null && !analysis.findings.comparesValueIdentity) {
                 stateTraits.setHasCache(Caches.removeCaches(sites, analysis.findings.recordWrites));
             }
             StateFlow flow = new StateFlow(analysis, LazyInitializers.findBlocks(analysis, sites));

@@ -136,6 +136,9 @@ final class MethodInterpreter extends Interpreter<ValueSet> implements Opcodes {
         if (opcode == PUTFIELD) {
             return writeField((FieldInsnNode) instruction, left, right);
         }
+        if (opcode == IF_ACMPEQ || opcode == IF_ACMPNE) {
+            analysis.findings.comparesValueIdentity |= mayBeValue(left) && mayBeValue(right);
+        }
         if (opcode >= IALOAD && opcode <= SALOAD) {
             ValueSet elements = analysis.library.readElement(invocation.getSite(instruction), left, right);
             if (opcode == AALOAD) {
@@ -143,6 +146,10 @@ final class MethodInterpreter extends Interpreter<ValueSet> implements Opcodes {
             }
         }
         return createUnknown(SIZES.binaryOperation(instruction, BasicValue.INT_VALUE, BasicValue.INT_VALUE));
+    }
+
+    private static boolean mayBeValue(ValueSet values) {
+        return values.referents().stream().anyMatch(referent -> !(referent instanceof HeapObject));
     }
 
     @Override

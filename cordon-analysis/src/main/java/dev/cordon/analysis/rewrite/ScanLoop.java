@@ -152,8 +152,16 @@ final class ScanLoop implements Opcodes {
                 || (opcode >= ICONST_M1 && opcode <= ICONST_5)
                 || List.of(BIPUSH, SIPUSH, ALOAD, GETSTATIC, GETFIELD, DUP, POP, IADD, ISUB, ARRAYLENGTH)
                         .contains(opcode)
-                || ScanRewriter.readsLength(instruction);
+                || readsConstantLength(instruction);
         return isPure && hasInvariantOperands(instruction);
+    }
+
+    /** Any other CharSequence than the text may be the builder that the loop appends to. */
+    private boolean readsConstantLength(AbstractInsnNode instruction) {
+        return ScanRewriter.readsLength(instruction)
+                && (((MethodInsnNode) instruction).owner.equals(Types.STRING.getInternalName())
+                        || (sources.findOnlySource(instruction, 0) instanceof VarInsnNode text
+                                && text.var == textLocal));
     }
 
     private boolean hasInvariantOperands(AbstractInsnNode consumer) {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.IincInsnNode;
 import org.objectweb.asm.tree.InsnList;
@@ -52,6 +53,7 @@ final class ScanRewriter implements Opcodes {
         if (Arrays.stream(method.instructions.toArray()).anyMatch(ScanRewriter::startsScan)) {
             ScanRewriter rewriter = new ScanRewriter(owner, method, runtime);
             rewriter.findTaggedValues();
+            rewriter.guardUntaggedInputs(method);
             rewriter.replaceOperations();
         }
     }
@@ -121,6 +123,56 @@ final class ScanRewriter implements Opcodes {
 
     private boolean isTagged(AbstractInsnNode consumer, int operandIndex) {
         return !Collections.disjoint(sources.getOperands(consumer).get(operandIndex).insns, tagged);
+    }
+
+    /** An ordinary int that has the bits of a tag must not reach an operation, or a local, that accepts tags. */
+    private void guardUntaggedInputs(MethodNode method) {
+        Set<AbstractInsnNode> inputs = new LinkedHashSet<>();
+        for (AbstractInsnNode consumer : sources.getConsumers()) {
+            if (tagged.contains(consumer) || hasTaggedOperand(consumer)) {
+                IntStream.range(0, sources.getOperands(consumer).size())
+                        .filter(index -> acceptsTaggedInt(consumer, index))
+                        .forEach(index ->
+                                inputs.addAll(sources.getOperands(consumer).get(index).insns));
+            }
+        }
+        inputs.removeIf(input -> tagged.contains(input) || input.getOpcode() <= SIPUSH);
+        for (AbstractInsnNode input : inputs) {
+            switch (input) {
+                case IincInsnNode increment -> instructions.insert(input, createLocalGuard(increment.var));
+                case VarInsnNode store
+                when store.getOpcode() == ISTORE -> instructions.insert(input, createLocalGuard(store.var));
+                default -> instructions.insert(input, createCall("requirePlain", "(I)I"));
+            }
+        }
+        int localIndex = (method.access & ACC_STATIC) == 0 ? 1 : 0;
+        for (Type parameter : Type.getArgumentTypes(method.desc)) {
+            if (parameter.getSort() == Type.INT) {
+                instructions.insert(createLocalGuard(localIndex));
+            }
+            localIndex += parameter.getSize();
+        }
+    }
+
+    private boolean acceptsTaggedInt(AbstractInsnNode consumer, int operandIndex) {
+        int opcode = consumer.getOpcode();
+        if (consumer instanceof MethodInsnNode call) {
+            return createReplacement(call).size() > 0
+                    && Types.getOperandTypes(call).get(operandIndex).equals(Type.INT_TYPE);
+        }
+        return opcode == ILOAD
+                || opcode == ISTORE
+                || (opcode != ARRAYLENGTH
+                        && (opcode != CALOAD || operandIndex == 1)
+                        && createReplacement(consumer).size() > 0);
+    }
+
+    private InsnList createLocalGuard(int localIndex) {
+        InsnList guard = new InsnList();
+        guard.add(new VarInsnNode(ILOAD, localIndex));
+        guard.add(createCall("requirePlain", "(I)I"));
+        guard.add(new InsnNode(POP));
+        return guard;
     }
 
     private void replaceOperations() {

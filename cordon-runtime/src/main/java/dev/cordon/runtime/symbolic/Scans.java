@@ -19,8 +19,9 @@ public final class Scans {
 
     private Scans() {}
 
+    /** Also defers an ordinary number with the bits of a tag, which could name an outline that is created later. */
     public static int requirePlain(int value) {
-        if (findOutline(value) != null) {
+        if (hasTag(value)) {
             throw RowScope.deferCurrentRow();
         }
         return value;
@@ -280,9 +281,13 @@ public final class Scans {
                 : null;
     }
 
+    private static boolean hasTag(int value) {
+        return (value & TAG_MASK) == INDEX_TAG || (value & TAG_MASK) == GAP_TAG;
+    }
+
     /** Returns null unless {@code value} is tagged. */
     private static @Nullable LineOutline findOutline(int value) {
-        if ((value & TAG_MASK) != INDEX_TAG && (value & TAG_MASK) != GAP_TAG) {
+        if (!hasTag(value)) {
             return null;
         }
         List<LineOutline> outlines = ContainerState.getCurrent().outlines;
