@@ -52,7 +52,7 @@ public final class JobCode {
         return new JobCode(classFiles, jars).convertRunOverrides();
     }
 
-    /** Returns code that behaves the same, in which the mappers that {@link RunOverrides} accepts do not override run. */
+    /** Returns code that behaves the same, in which the mappers that {@link RunOverrides} accepts can also map by record. */
     public JobCode convertRunOverrides() {
         return replaceClasses(RunOverrides.convertOverrides(classFiles));
     }

@@ -27,14 +27,16 @@ import org.objectweb.asm.tree.TableSwitchInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
- * Converts a mapper whose {@code run} is Hadoop's loop with another body into one that does the same in {@code map}. The
- * body stays in a private method, whose loop gets one record for each call.
+ * Gives a mapper whose {@code run} is Hadoop's loop with another body a {@code map} that does the same for a line or a
+ * row. The body is copied to a private method, whose loop gets one record for each call. {@code run} stays as it is,
+ * since another record reader may throw or allocate in {@code getCurrentValue}.
  */
-final class RunOverrides implements Opcodes {
+public final class RunOverrides implements Opcodes {
     private static final String MAPPER = "org/apache/hadoop/mapreduce/Mapper";
     private static final String CONTEXT = MAPPER + "$Context";
     private static final String RUN_DESCRIPTOR = "(L" + CONTEXT + ";)V";
     private static final String MAP_DESCRIPTOR = "(Ljava/lang/Object;Ljava/lang/Object;L" + CONTEXT + ";)V";
+    private static final String LOOP_NAME = "cordon$runLoop";
     private static final String OBJECT = "Ljava/lang/Object;";
 
     private final ClassNode node;
@@ -45,6 +47,13 @@ final class RunOverrides implements Opcodes {
         this.node = node;
         this.run = run;
         instructions = run.instructions;
+    }
+
+    /** Whether {@code method} is a {@code run} whose work on one record the class's {@code map} also does. */
+    public static boolean isConverted(ClassNode node, MethodNode method) {
+        return method.name.equals("run")
+                && method.desc.equals(RUN_DESCRIPTOR)
+                && findMethod(node, LOOP_NAME, RUN_DESCRIPTOR) != null;
     }
 
     /** Returns the class files that replace some of {@code classFiles}. */
@@ -70,6 +79,9 @@ final class RunOverrides implements Opcodes {
             reader.accept(node, 0);
             if (findMethod(node, "run", RUN_DESCRIPTOR) instanceof MethodNode run
                     && new RunOverrides(node, run).convert()) {
+                ClassNode original = new ClassNode();
+                reader.accept(original, 0);
+                node.methods.add(findMethod(original, "run", RUN_DESCRIPTOR));
                 ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
                 node.accept(writer);
                 converted.put(name, writer.toByteArray());
@@ -108,7 +120,7 @@ final class RunOverrides implements Opcodes {
         consumeRecord.add(new InsnNode(ICONST_0));
         consumeRecord.add(new FieldInsnNode(PUTFIELD, node.name, "cordon$hasRecord", "Z"));
         instructions.insert(exit, consumeRecord);
-        run.name = "cordon$runLoop";
+        run.name = LOOP_NAME;
         run.access = ACC_PRIVATE | ACC_SYNTHETIC;
         node.methods.remove(map);
         addMapMethod();

@@ -1,6 +1,7 @@
 package dev.cordon.analysis.mapper;
 
 import dev.cordon.analysis.JobCode;
+import dev.cordon.analysis.RunOverrides;
 import dev.cordon.analysis.mapper.PointsToAnalysis.Call;
 import dev.cordon.analysis.mapper.PointsToAnalysis.GiveUpException;
 import dev.cordon.analysis.mapper.Referent.Opaque;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -246,7 +248,10 @@ public final class MapperAnalyzer {
             ValueSet value = ValueSet.of(line);
             if (hierarchy.isSubtype(type, NEW_MAPPER)) {
                 JobMethod run = hierarchy.findOverride(type, "run", "(" + CONTEXT + ")V");
-                if (run == null || !run.owner().equals(NEW_MAPPER)) {
+                if (run == null
+                        || !(run.owner().equals(NEW_MAPPER)
+                                || RunOverrides.isConverted(
+                                        Objects.requireNonNull(hierarchy.findClass(run.owner())), run.node()))) {
                     throw new GiveUpException("the mapper overrides run, and so reads its own records");
                 }
                 callEntry(setup, "setup", "(" + CONTEXT + ")V", mapper, context);

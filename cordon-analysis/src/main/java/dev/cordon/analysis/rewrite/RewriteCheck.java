@@ -1,6 +1,7 @@
 package dev.cordon.analysis.rewrite;
 
 import dev.cordon.analysis.JobCode;
+import dev.cordon.analysis.RunOverrides;
 import dev.cordon.protocol.job.PlacementReason;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -110,10 +111,12 @@ public final class RewriteCheck {
         for (ClassNode node = code.readClass(mapperName);
                 node != null && node.superName != null && !node.name.equals("org/apache/hadoop/mapreduce/Mapper");
                 node = code.readClass(node.superName)) {
-            if (node.methods.stream()
-                    .anyMatch(method -> RUN_OVERRIDE.matches(method.name)
-                            && method.desc.equals("(Lorg/apache/hadoop/mapreduce/Mapper$Context;)V"))) {
-                return RUN_OVERRIDE.describe(node.name, "run", 0);
+            for (MethodNode method : node.methods) {
+                if (RUN_OVERRIDE.matches(method.name)
+                        && method.desc.equals("(Lorg/apache/hadoop/mapreduce/Mapper$Context;)V")
+                        && !RunOverrides.isConverted(node, method)) {
+                    return RUN_OVERRIDE.describe(node.name, "run", 0);
+                }
             }
         }
         reachMember(mapperName, "<init>", "()V");
@@ -205,8 +208,9 @@ public final class RewriteCheck {
         boolean declared = false;
         for (MethodNode method : node.methods) {
             boolean matches = method.name.equals(name) && method.desc.equals(descriptor);
-            boolean isVirtual =
-                    (method.access & (Opcodes.ACC_STATIC | Opcodes.ACC_PRIVATE)) == 0 && !method.name.equals("<init>");
+            boolean isVirtual = (method.access & (Opcodes.ACC_STATIC | Opcodes.ACC_PRIVATE)) == 0
+                    && !method.name.equals("<init>")
+                    && !RunOverrides.isConverted(node, method);
             declared |= matches;
             if ((matches || method.name.equals("<clinit>") || (isVirtual && name.equals("<init>")))
                     && reachedMethods.add(method)) {

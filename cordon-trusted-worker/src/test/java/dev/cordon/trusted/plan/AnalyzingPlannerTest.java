@@ -65,6 +65,15 @@ class AnalyzingPlannerTest {
         }
     }
 
+    public static class LoopMapper extends Mapper<LongWritable, Text, Text, Text> {
+        @Override
+        public void run(Context context) throws IOException, InterruptedException {
+            while (context.nextKeyValue()) {
+                context.write(new Text(context.getCurrentValue().toString().split(",")[1]), new Text());
+            }
+        }
+    }
+
     /** Filters on the sensitive column, by a way that only a run can follow. */
     public static class MapFilterMapper extends Mapper<LongWritable, Text, Text, Text> {
         @Override
@@ -247,6 +256,13 @@ class AnalyzingPlannerTest {
     }
 
     @Test
+    void offloadsAMapperWhoseRunIsHadoopsLoop() throws IOException {
+        JobPlan plan = planJob(spec -> spec.putSettings(MRJobConfig.MAP_CLASS_ATTR, LoopMapper.class.getName()));
+
+        assertThat(plan.hasUntrustedCode()).as("%s", plan.getExplanation()).isTrue();
+    }
+
+    @Test
     void mapsBySplitWhenTheSplitsLeaveAGap() throws IOException {
         JobPlan plan = planJob(spec -> spec.setSplits(0, Split.newBuilder().setLength(FILE.length / 2)));
 
@@ -286,7 +302,7 @@ class AnalyzingPlannerTest {
                 classFiles.put(name, Objects.requireNonNull(input).readAllBytes());
             }
         }
-        JobCode code = new JobCode(classFiles, List.of());
+        JobCode code = new JobCode(classFiles, List.of()).convertRunOverrides();
         FileEntry entry = FileEntry.newBuilder()
                 .setPath("/data/visits.csv")
                 .setLength(FILE.length)
