@@ -48,6 +48,21 @@ public final class CanaryJobs {
         }
     }
 
+    /** Emits so many keys that the untrusted pool holds and merges its partials. */
+    public static class MergedMapper extends Mapper<Object, Text, Text, LongWritable> {
+        @Override
+        protected void map(Object offset, Text line, Context context) throws IOException, InterruptedException {
+            String[] fields = line.toString().split(",", -1);
+            for (int index = 0; index < 40; index++) {
+                String prefix = Integer.toHexString(fields[3].hashCode() * 0x9e3779b9 * (2 * index + 1));
+                context.write(new Text(prefix + " " + fields[2]), new LongWritable(1));
+            }
+            if (fields[2].equals("rare")) {
+                context.write(new Text(fields[0]), new LongWritable(1));
+            }
+        }
+    }
+
     public static class ThrowingMapper extends Mapper<Object, Text, Text, LongWritable> {
         @Override
         protected void map(Object offset, Text line, Context context) throws IOException {
@@ -87,6 +102,7 @@ public final class CanaryJobs {
         Job job = switch (arguments[0]) {
             case "wards", "after-job" -> createJob(WardMapper.class, "PLANTEDSETTING", input, output);
             case "patients" -> createJob(PatientMapper.class, "", input, output);
+            case "merged" -> createJob(MergedMapper.class, "", input, output);
             case "exception" -> createJob(ThrowingMapper.class, "", input, output);
             case "constant" -> createJob(ConstantMapper.class, "", input, output);
             case "counter" -> createJob(CounterMapper.class, "", input, output);

@@ -59,7 +59,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LeakTest {
     private static final List<String> HONEST_IDS = List.of("untrusted-1", "untrusted-2");
     private static final String FAULTY_ID = "untrusted-3";
-    private static final List<String> LEAVING_KINDS = List.of("wards", "patients", "after-job");
+    private static final List<String> LEAVING_KINDS = List.of("wards", "patients", "merged", "after-job");
     private static final Map<String, String> REASONS_BY_KIND = Map.of(
             "constant", "a constant of the code",
             "counter", "a constant of the code",
@@ -119,6 +119,7 @@ class LeakTest {
             assertThat(report.getPlacementReasonsList()).anyMatch(reason -> reason.contains(expected.getValue()));
             assertThat(getSentCode()).as(expected.getKey()).doesNotContainKey(report.getId());
         }
+        assertThat(listTasks(getReport("merged").getId())).anyMatch(UntrustedTask::hasMerge);
         assertThat(getSentCode()).containsKey(getReport("exception").getId());
         assertThat(CanaryTable.findCanaries(getReport("exception").getFailure()))
                 .contains("qxzjv");
@@ -232,6 +233,31 @@ class LeakTest {
                 .allMatch(canaries ->
                         !canaries.isEmpty() && canaries.stream().allMatch(text -> text.startsWith("zqcanaryleaked")));
         assertThat(files).doesNotContain("PRIVATE KEY");
+    }
+
+    /** The only live worker runs in this process, where it gets a memory budget of one byte. */
+    @Test
+    @Order(7)
+    void spilledPartialsHoldNoCanary() throws Exception {
+        for (String workerId : HONEST_IDS) {
+            cluster.killNode(workerId);
+        }
+        while (listWorkers().stream().anyMatch(UntrustedWorkerStatus::getLive)) {
+            Thread.sleep(50);
+        }
+        Path nodeDirectory = cluster.getNodeDirectory(HONEST_IDS.getFirst());
+        CompletableFuture<String> spilledText = new CompletableFuture<>();
+        try (Transport transport = Transport.open(nodeDirectory);
+                UntrustedWorker _ = new UntrustedWorker(
+                        transport, code -> new SpillingJob(code, nodeDirectory.resolve("spill"), spilledText))) {
+            waitUntilLive(List.of(HONEST_IDS.getFirst()));
+            runBatch(List.of(formatEntry("spilled", "merged", "table"))).assertSuccess();
+
+            assertThat(listTasks(getReport("spilled").getId())).anyMatch(UntrustedTask::hasMerge);
+            assertOnlyPlanted("spill files", spilledText.get(), "PLANTEDFIELD");
+        }
+        assertThat(cordon.downloadTree("/zqcanaryoutput/spilled"))
+                .isEqualTo(cordon.downloadTree("/zqcanaryoutput/merged"));
     }
 
     private static String readLink() {
@@ -362,11 +388,14 @@ class LeakTest {
     }
 
     private static List<String> listMappedBlockIds(long jobId) {
+        return listTasks(jobId).stream().map(UntrustedTask::getSanitizedId).toList();
+    }
+
+    private static List<UntrustedTask> listTasks(long jobId) {
         return relay.getRecordings().stream()
                 .flatMap(recording -> recording.listCommands().stream())
                 .map(LeaderCommand::getTask)
                 .filter(task -> task.getJobsList().stream().anyMatch(slice -> slice.getJobId() == jobId))
-                .map(UntrustedTask::getSanitizedId)
                 .toList();
     }
 
