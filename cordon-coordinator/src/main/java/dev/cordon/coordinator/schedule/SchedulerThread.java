@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.schedule;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cordon.coordinator.JobCatalog;
 import dev.cordon.coordinator.JobCatalog.RunningJob;
 import dev.cordon.coordinator.UntrustedPool;
@@ -30,6 +31,16 @@ public final class SchedulerThread implements JobCatalog.Listener, UntrustedPool
     private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
     private final Map<Long, CompletableFuture<JobReport>> endsByJob = new ConcurrentHashMap<>();
     private final RandomGenerator random = new SecureRandom();
+    private final Thread thread = Thread.ofPlatform()
+            .name("scheduler")
+            .daemon()
+            .uncaughtExceptionHandler((_, error) -> {
+                // The soft state can no longer be relied on; another coordinator rebuilds it.
+                LOGGER.error("The scheduler failed, so this coordinator stops", error);
+                Runtime.getRuntime().halt(1);
+            })
+            .unstarted(this::run);
+    private volatile boolean stopping;
     private @Nullable Scheduler scheduler;
 
     public SchedulerThread(JobCatalog catalog, UntrustedPool pool) {
@@ -38,15 +49,13 @@ public final class SchedulerThread implements JobCatalog.Listener, UntrustedPool
     }
 
     public void start() {
-        Thread.ofPlatform()
-                .name("scheduler")
-                .daemon()
-                .uncaughtExceptionHandler((_, error) -> {
-                    // The soft state can no longer be relied on; another coordinator rebuilds it.
-                    LOGGER.error("The scheduler failed, so this coordinator stops", error);
-                    Runtime.getRuntime().halt(1);
-                })
-                .start(this::run);
+        thread.start();
+    }
+
+    /** Must precede the closing of the transport, after which a write to a session throws. */
+    public void stop() {
+        stopping = true;
+        Uninterruptibles.joinUninterruptibly(thread);
     }
 
     /** Fails with UNAVAILABLE when this coordinator does not lead. */
@@ -168,7 +177,7 @@ public final class SchedulerThread implements JobCatalog.Listener, UntrustedPool
     private void run() {
         List<Runnable> batch = new ArrayList<>();
         long nextTickNanos = getNanos();
-        while (true) {
+        while (!stopping) {
             try {
                 Runnable first = events.poll(nextTickNanos - getNanos(), TimeUnit.NANOSECONDS);
                 if (first != null) {

@@ -57,6 +57,7 @@ public final class CoordinatorMain {
         context.addService(TaskEndpoint.createService(scheduler));
         pool.start(scheduler);
         scheduler.start();
+        context.addStopAction(scheduler::stop);
         context.addStopAction(member::stop);
         context.startServer();
         member.start(onFailure);

@@ -118,9 +118,11 @@ public final class PoolThread implements UntrustedPool, AutoCloseable {
         return current == null ? -1 : current.findGroup(sanitizedId);
     }
 
+    /** Waits for the running event, which may write to a gateway's session. */
     @Override
     public void close() {
         thread.shutdownNow();
+        thread.close();
     }
 
     PoolCatalog getCatalog() {
