@@ -34,3 +34,16 @@ emissions did not fit, because they enter the store in one step. Such a job now 
 **A sum of zero.** `PowerLossTest` first used a reducer that was on the worker's own class path and inherited its loop
 from `LongSumReducer`. It linked to the unmodified parent, and wrote 0. The test now uses another job, and the engine
 checks for that case at run time.
+
+## Whether three changed tests are as strict
+
+Judged by a reader who wrote none of the changes.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ChaosTest` | The emulator's total is counted at the gateways' sockets, no longer on delivery. | **Stricter in the build, and narrower in meaning.** The build had filtered this rule out, and now applies it, with the same 3%, to every case. The count is still the emulator's own. But a byte that a gateway sent and the link lost now counts on both sides, so the rule shows that reports add up to what was sent, not to what arrived. The long form prints the delivered bytes and asserts nothing about them. A gateway cannot know what was lost, so the old comparison was not one that a correct system always passes. |
+| `JobIsolationTest` | The job with millions of keys runs in a batch of its own. | **Stricter.** The other jobs already waited for it, so no overlap is lost. Heaps, timeouts, faults and assertions are kept. It adds a subprocess, a healthy job after each fault, and the heartbeats. |
+| `MergeTest` | "Three workers hold partials" became "the unit has all 12 partials, and both groups store blocks". | **The old assertion was wrong, and the new one is not quite as strict.** Nothing makes both workers of a group map a block. The new one is stronger on completeness and still proves a fetch between groups, but no longer that a follower and its leader both contribute in each run. It now also requires more than one holder. |
+
+`MergeTest`'s kill of a group leader had the same wrong assumption: it expected a recomputation, which needs the leader to
+hold a partial. When the log shows fewer than three holders, it now also kills the other group's only worker, which always is one.

@@ -66,4 +66,7 @@ Only `LeakTest` searches link frames, and it was not run against this defect.
 `isPlanted(name)` abbreviates `name.equals(System.getenv("PLANT"))`.
 
 One run of `PowerLossTest` with this patch ended with status 1 and no message, while it stopped its coordinators. Five
-further runs did not, and the cause is unknown.
+further runs did not. The log ends just after the leader's transport had closed. Its scheduler thread was never stopped,
+and ends the workers' sessions when it loses the leadership; a write after the event loops have shut down throws, and an
+exception on that thread halts the JVM with status 1. A coordinator now stops its scheduler first. The cause was found by
+reading, and the exit was not reproduced. Only coordinators inside a test close their transport.
