@@ -1,4 +1,4 @@
-/** Map, aggregate, sort, spill, merge and reduce, in either pool. */
+/** Emissions and failures, which the map and shuffle packages share in either pool. */
 @NullMarked
 package dev.cordon.runtime;
 

@@ -2,7 +2,6 @@ package dev.cordon.runtime.combine;
 
 import dev.cordon.analysis.reducer.Combiner;
 import dev.cordon.runtime.CombinerRejectedException;
-import dev.cordon.runtime.Shuffle;
 import dev.cordon.runtime.hadoop.EmissionCodec;
 import dev.cordon.runtime.hadoop.EntryRef;
 import dev.cordon.runtime.hadoop.InputBuffer;
@@ -10,6 +9,7 @@ import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.KeyOrder;
 import dev.cordon.runtime.hadoop.Reducers;
 import dev.cordon.runtime.shuffle.MergedRecords;
+import dev.cordon.runtime.shuffle.Shuffle;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Iterator;

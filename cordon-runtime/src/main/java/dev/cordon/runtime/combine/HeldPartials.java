@@ -1,10 +1,10 @@
 package dev.cordon.runtime.combine;
 
 import com.google.protobuf.ByteString;
-import dev.cordon.runtime.SpillSpace;
 import dev.cordon.runtime.StorageException;
 import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.shuffle.ByteLog;
+import dev.cordon.runtime.shuffle.SpillSpace;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

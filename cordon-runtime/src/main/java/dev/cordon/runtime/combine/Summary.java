@@ -3,7 +3,7 @@ package dev.cordon.runtime.combine;
 import com.google.protobuf.ByteString;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.EmissionColumn;
-import dev.cordon.runtime.Shuffle;
+import dev.cordon.runtime.shuffle.Shuffle;
 
 /**
  * A decoded partial.

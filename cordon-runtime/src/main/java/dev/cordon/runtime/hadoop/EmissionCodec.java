@@ -1,7 +1,6 @@
 package dev.cordon.runtime.hadoop;
 
 import dev.cordon.runtime.EmissionColumn;
-import dev.cordon.runtime.JobClassLoader;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package dev.cordon.runtime.hadoop;
 
-import dev.cordon.runtime.JobClassLoader;
 import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Map;

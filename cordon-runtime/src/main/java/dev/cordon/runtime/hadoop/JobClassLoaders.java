@@ -3,8 +3,6 @@ package dev.cordon.runtime.hadoop;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.cordon.analysis.JobCode;
-import dev.cordon.runtime.JobClassLoader;
-import dev.cordon.runtime.LoadedJob;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

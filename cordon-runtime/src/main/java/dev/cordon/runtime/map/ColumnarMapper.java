@@ -5,7 +5,6 @@ import dev.cordon.format.BlockView;
 import dev.cordon.format.CorruptBlockException;
 import dev.cordon.format.OriginalView;
 import dev.cordon.protocol.untrusted.MapperTraits;
-import dev.cordon.runtime.BlockMapper;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.JobFailedException;
 import dev.cordon.runtime.UnusableResultException;

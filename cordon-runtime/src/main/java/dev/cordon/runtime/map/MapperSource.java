@@ -1,7 +1,7 @@
 package dev.cordon.runtime.map;
 
-import dev.cordon.runtime.LoadedJob;
 import dev.cordon.runtime.hadoop.JobConfigurations;
+import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.hadoop.TaskCounters;
 import java.util.function.Supplier;
 import org.apache.hadoop.mapred.JobConf;

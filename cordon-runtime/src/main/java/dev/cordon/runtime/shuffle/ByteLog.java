@@ -1,7 +1,6 @@
 package dev.cordon.runtime.shuffle;
 
 import com.google.common.primitives.Longs;
-import dev.cordon.runtime.SpillSpace;
 import dev.cordon.runtime.StorageException;
 import java.io.IOException;
 import java.io.OutputStream;

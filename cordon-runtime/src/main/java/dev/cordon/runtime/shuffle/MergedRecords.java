@@ -1,7 +1,6 @@
 package dev.cordon.runtime.shuffle;
 
 import dev.cordon.protocol.shuffle.ShuffleKey;
-import dev.cordon.runtime.SpillSpace;
 import dev.cordon.runtime.hadoop.EntryKind;
 import dev.cordon.runtime.hadoop.EntryRef;
 import dev.cordon.runtime.hadoop.JobExecution;

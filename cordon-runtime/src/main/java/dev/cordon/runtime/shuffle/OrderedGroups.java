@@ -1,6 +1,5 @@
 package dev.cordon.runtime.shuffle;
 
-import dev.cordon.runtime.Shuffle;
 import dev.cordon.runtime.hadoop.EmissionCodec;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.Reducers;

@@ -2,7 +2,7 @@ package dev.cordon.runtime.vector;
 
 import static dev.cordon.runtime.vector.UntraceableException.require;
 
-import dev.cordon.runtime.JobClassLoader;
+import dev.cordon.runtime.hadoop.JobClassLoader;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.HashMap;

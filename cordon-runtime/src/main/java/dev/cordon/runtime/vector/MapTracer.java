@@ -7,7 +7,7 @@ import static dev.cordon.runtime.vector.TracedPath.isNull;
 import static dev.cordon.runtime.vector.UntraceableException.expect;
 import static dev.cordon.runtime.vector.UntraceableException.require;
 
-import dev.cordon.runtime.JobClassLoader;
+import dev.cordon.runtime.hadoop.JobClassLoader;
 import dev.cordon.runtime.vector.Expression.Constant;
 import dev.cordon.runtime.vector.Expression.Literal;
 import dev.cordon.runtime.vector.Expression.PieceCount;

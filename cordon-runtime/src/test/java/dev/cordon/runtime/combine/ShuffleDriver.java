@@ -2,11 +2,11 @@ package dev.cordon.runtime.combine;
 
 import dev.cordon.runtime.CombinerRejectedException;
 import dev.cordon.runtime.EmissionBatch;
-import dev.cordon.runtime.LoadedJob;
-import dev.cordon.runtime.Shuffle;
-import dev.cordon.runtime.SpillSpace;
 import dev.cordon.runtime.hadoop.EmissionCodec;
+import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.shuffle.ByteLog;
+import dev.cordon.runtime.shuffle.Shuffle;
+import dev.cordon.runtime.shuffle.SpillSpace;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;

@@ -22,7 +22,7 @@ import dev.cordon.protocol.transport.Transport;
 import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.protocol.untrusted.UntrustedTask;
-import dev.cordon.runtime.SanitizedJob;
+import dev.cordon.runtime.job.SanitizedJob;
 import dev.cordon.tests.CommandResult;
 import dev.cordon.tests.TestCluster;
 import dev.cordon.tests.TestJars;

@@ -5,14 +5,14 @@ import dev.cordon.format.OriginalView;
 import dev.cordon.protocol.task.HeldPartial;
 import dev.cordon.protocol.task.UntrustedResultReference;
 import dev.cordon.protocol.untrusted.SanitizedMapResult;
-import dev.cordon.runtime.BlockMapper;
 import dev.cordon.runtime.EmissionBatch;
-import dev.cordon.runtime.JobRuntime;
-import dev.cordon.runtime.Shuffle;
 import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.combine.PartialMerger;
 import dev.cordon.runtime.combine.PartialReceipt;
+import dev.cordon.runtime.job.JobRuntime;
+import dev.cordon.runtime.map.BlockMapper;
 import dev.cordon.runtime.map.ResidueHash;
+import dev.cordon.runtime.shuffle.Shuffle;
 import org.jspecify.annotations.Nullable;
 
 /** An untrusted result whose partial the worker holds for the merge. */

@@ -1,19 +1,19 @@
 package dev.cordon.trusted.task;
 
 import dev.cordon.protocol.job.Split;
-import dev.cordon.runtime.BlockMapper.BlockContext;
-import dev.cordon.runtime.BlockMapper.MapSummary;
 import dev.cordon.runtime.EmissionBatch;
-import dev.cordon.runtime.LoadedJob;
-import dev.cordon.runtime.Shuffle;
 import dev.cordon.runtime.hadoop.EmissionCodec;
 import dev.cordon.runtime.hadoop.EntryKind;
 import dev.cordon.runtime.hadoop.EntryRef;
 import dev.cordon.runtime.hadoop.InputBuffer;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.JobConfigurations;
+import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.hadoop.OutputBuffer;
+import dev.cordon.runtime.map.BlockMapper.BlockContext;
+import dev.cordon.runtime.map.BlockMapper.MapSummary;
 import dev.cordon.runtime.shuffle.OrderedShuffle;
+import dev.cordon.runtime.shuffle.Shuffle;
 import java.io.IOException;
 import java.util.Map;
 import org.apache.hadoop.io.IntWritable;

@@ -1,6 +1,6 @@
 package dev.cordon.trusted.task;
 
-import dev.cordon.runtime.Shuffle;
+import dev.cordon.runtime.shuffle.Shuffle;
 import java.io.IOException;
 import org.apache.hadoop.mapreduce.Counter;
 import org.apache.hadoop.mapreduce.ReduceContext;

@@ -4,7 +4,7 @@ import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.HeldPartial;
 import dev.cordon.protocol.task.JobSlice;
 import dev.cordon.protocol.task.SliceOutcome;
-import dev.cordon.runtime.Shuffle;
+import dev.cordon.runtime.shuffle.Shuffle;
 import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -7,7 +7,7 @@ import dev.cordon.protocol.task.WorkerCommand;
 import dev.cordon.protocol.task.WorkerHello;
 import dev.cordon.protocol.transport.GuardedService;
 import dev.cordon.protocol.transport.Transport;
-import dev.cordon.runtime.SpillSpace;
+import dev.cordon.runtime.shuffle.SpillSpace;
 import dev.cordon.trusted.WorkerContext;
 import dev.cordon.trusted.plan.JobPlanner;
 import io.grpc.Channel;

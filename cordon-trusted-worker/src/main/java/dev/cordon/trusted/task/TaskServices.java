@@ -1,7 +1,7 @@
 package dev.cordon.trusted.task;
 
 import dev.cordon.protocol.transport.Transport;
-import dev.cordon.runtime.SpillSpace;
+import dev.cordon.runtime.shuffle.SpillSpace;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 

@@ -1,10 +1,10 @@
 package dev.cordon.trusted.task;
 
-import dev.cordon.runtime.BlockMapper.BlockContext;
-import dev.cordon.runtime.BlockMapper.MapSummary;
 import dev.cordon.runtime.EmissionBatch;
-import dev.cordon.runtime.LoadedJob;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
+import dev.cordon.runtime.hadoop.LoadedJob;
+import dev.cordon.runtime.map.BlockMapper.BlockContext;
+import dev.cordon.runtime.map.BlockMapper.MapSummary;
 import dev.cordon.runtime.map.DelegatingMapper;
 import java.util.Deque;
 import java.util.HashMap;

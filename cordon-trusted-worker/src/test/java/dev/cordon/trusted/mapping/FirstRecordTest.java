@@ -3,7 +3,7 @@ package dev.cordon.trusted.mapping;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cordon.analysis.JobCode;
-import dev.cordon.runtime.BlockMapper.SplitRange;
+import dev.cordon.runtime.map.BlockMapper.SplitRange;
 import dev.cordon.trusted.mapping.TestTable.Irregularity;
 import java.io.IOException;
 import java.nio.file.Files;

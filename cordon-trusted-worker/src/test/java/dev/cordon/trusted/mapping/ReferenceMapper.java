@@ -1,14 +1,14 @@
 package dev.cordon.trusted.mapping;
 
 import dev.cordon.api.RowInputFormat;
-import dev.cordon.runtime.BlockMapper.SplitRange;
 import dev.cordon.runtime.EmissionBatch;
-import dev.cordon.runtime.LoadedJob;
 import dev.cordon.runtime.hadoop.EmissionCodec;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.JobConfigurations;
+import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.hadoop.MapperContext;
 import dev.cordon.runtime.hadoop.TaskCounters;
+import dev.cordon.runtime.map.BlockMapper.SplitRange;
 import dev.cordon.runtime.map.RowSettings;
 import java.io.IOException;
 import org.apache.hadoop.fs.Path;

@@ -8,7 +8,7 @@ import dev.cordon.format.SanitizedBlock;
 import dev.cordon.ingest.block.EncodedBlock;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.ingest.testing.MemoryIngest;
-import dev.cordon.runtime.BlockMapper.SplitRange;
+import dev.cordon.runtime.map.BlockMapper.SplitRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.cordon.ingest.block.EncodedBlock;
 import dev.cordon.ingest.testing.MemoryIngest;
-import dev.cordon.runtime.BlockMapper.SplitRange;
+import dev.cordon.runtime.map.BlockMapper.SplitRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,9 +1,12 @@
-package dev.cordon.runtime;
+package dev.cordon.runtime.job;
 
 import dev.cordon.runtime.combine.CombiningShuffle;
 import dev.cordon.runtime.combine.PartialMerger;
+import dev.cordon.runtime.hadoop.LoadedJob;
+import dev.cordon.runtime.map.BlockMapper;
 import dev.cordon.runtime.map.BlockMapperFactory;
 import dev.cordon.runtime.shuffle.OrderedShuffle;
+import dev.cordon.runtime.shuffle.Shuffle;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,6 @@
-package dev.cordon.runtime;
+package dev.cordon.runtime.hadoop;
 
 import dev.cordon.analysis.JobCode;
-import dev.cordon.runtime.hadoop.GuardRewriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -1,8 +1,11 @@
-package dev.cordon.runtime;
+package dev.cordon.runtime.map;
 
 import com.google.protobuf.ByteString;
 import dev.cordon.format.BlockView;
 import dev.cordon.format.OriginalView;
+import dev.cordon.runtime.EmissionBatch;
+import dev.cordon.runtime.JobFailedException;
+import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.hadoop.TaskCounters;
 import java.util.BitSet;
 import java.util.List;

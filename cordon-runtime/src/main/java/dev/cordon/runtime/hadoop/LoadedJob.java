@@ -1,4 +1,4 @@
-package dev.cordon.runtime;
+package dev.cordon.runtime.hadoop;
 
 import dev.cordon.analysis.JobCode;
 import dev.cordon.protocol.untrusted.MapperTraits;

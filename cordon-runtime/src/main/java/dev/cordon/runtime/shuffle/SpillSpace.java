@@ -1,4 +1,4 @@
-package dev.cordon.runtime;
+package dev.cordon.runtime.shuffle;
 
 import dev.cordon.runtime.hadoop.JobExecution;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package dev.cordon.runtime;
+package dev.cordon.runtime.job;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -10,11 +10,15 @@ import dev.cordon.protocol.untrusted.ClassFile;
 import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.Setting;
 import dev.cordon.protocol.untrusted.UntrustedCode;
+import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.combine.HeldPartials;
 import dev.cordon.runtime.combine.PartialMerger;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.hadoop.JobExecution;
+import dev.cordon.runtime.hadoop.LoadedJob;
+import dev.cordon.runtime.map.BlockMapper;
+import dev.cordon.runtime.shuffle.SpillSpace;
 import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;

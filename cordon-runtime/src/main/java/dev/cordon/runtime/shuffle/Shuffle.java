@@ -1,9 +1,11 @@
-package dev.cordon.runtime;
+package dev.cordon.runtime.shuffle;
 
 import com.google.protobuf.ByteString;
 import dev.cordon.protocol.shuffle.PartitionLayout;
 import dev.cordon.protocol.shuffle.PartitionQuery;
-import dev.cordon.runtime.shuffle.ByteLog;
+import dev.cordon.runtime.CombinerRejectedException;
+import dev.cordon.runtime.EmissionBatch;
+import dev.cordon.runtime.UnusableResultException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
