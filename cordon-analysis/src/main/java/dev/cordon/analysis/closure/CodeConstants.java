@@ -1,5 +1,6 @@
 package dev.cordon.analysis.closure;
 
+import dev.cordon.analysis.reducer.ValueEvaluator;
 import dev.cordon.protocol.untrusted.ClassFile;
 import java.math.BigDecimal;
 import java.util.Collection;
@@ -40,7 +41,10 @@ public final class CodeConstants {
             new ClassReader(classFile.getBytecode().toByteArray()).accept(node, ClassReader.SKIP_FRAMES);
             node.fields.forEach(field -> collector.addConstant(field.value));
             for (MethodNode method : node.methods) {
-                method.instructions.forEach(collector::addOperands);
+                // A combiner's layout only counts its sums and selections, but its digits can spell a labeled value.
+                if (!node.name.equals(ValueEvaluator.CLASS_NAME) || !method.name.equals("getLayout")) {
+                    method.instructions.forEach(collector::addOperands);
+                }
             }
         }
         return collector.constants;

@@ -70,7 +70,6 @@ public record CombinerLayout(
                 .count();
     }
 
-    /** Writes single digits and small numbers, which the code check cannot take for data. */
     String format() {
         List<String> fields = new ArrayList<>();
         for (int number :

@@ -48,7 +48,7 @@ class AnalyzingPlannerTest {
     private static final String POLICY = "format: csv\ncolumns: {patient: sensitive, ward: public, cost: public}\n";
     private static final byte[] FILE = IntStream.range(0, 100)
             .mapToObj(row -> "PT9000" + row + ",ward" + row % 3 + "," + row + "\n")
-            .collect(Collectors.joining("", "patient,ward,cost\n", ""))
+            .collect(Collectors.joining("", "patient,ward,cost\n", "0010,ward0,7\n"))
             .getBytes(StandardCharsets.UTF_8);
 
     /** Emits the rows whose field in the column {@code column} starts with {@code prefix}. */
@@ -180,6 +180,19 @@ class AnalyzingPlannerTest {
         assertThat(plan.getReducerDecomposed()).as("%s", plan.getExplanation()).isEqualTo(keyClass == CleanKey.class);
     }
 
+    /** The layout of one sum is "0 0 1 0", which normalizes to the labeled value 0010. */
+    @Test
+    void sealsCombinerWhoseLayoutSpellsALabeledValue() throws IOException {
+        JobPlan plan =
+                planJob(spec -> spec.putSettings(MRJobConfig.MAP_OUTPUT_VALUE_CLASS, LongWritable.class.getName())
+                        .putSettings("mapred.reducer.new-api", "true")
+                        .putSettings(MRJobConfig.REDUCE_CLASS_ATTR, LongSumReducer.class.getName()));
+
+        assertThat(plan.getUntrustedCode().getCode().toString(StandardCharsets.ISO_8859_1))
+                .as("%s", plan.getExplanation())
+                .contains("0 0 1 0");
+    }
+
     @Test
     void sealsOnlyTheColumnNamesThatTheJobHolds() throws IOException {
         JobPlan plan = planJob(spec -> configureRows(spec, RowMapper.class));
@@ -222,6 +235,7 @@ class AnalyzingPlannerTest {
     @ParameterizedTest
     @CsvSource({
         "prefix, PT900042, contains a labeled value",
+        "prefix, 0010, contains a labeled value",
         "column, 0, filters on the sensitive column patient",
         "prefix, ${cohort}, may hold a cohort",
         "prefix, ${mapreduce.job.name}, never leave",
