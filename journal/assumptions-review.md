@@ -2,7 +2,7 @@
 
 ## Problem
 
-The pool merge, shared text, column loops, the second mapper rewrite and membership changes were written quickly, and
+The pool merge, shared text, column loops, the second mapper rewrite, key ranges and membership changes were written quickly, and
 tested only by their authors. A model that wrote none of them read them, and ran each suspicion as a test before any fix.
 
 ## Findings
@@ -10,6 +10,7 @@ tested only by their authors. A model that wrote none of them read them, and ran
 | Finding | Evidence | Fix |
 |---|---|---|
 | **Leak.** Task and unit IDs shared a counter with trusted tasks and stores. The gaps counted them, also for jobs over wholly sensitive files and for blocks that were mapped again. | `PlacementTest` | A sequence of its own; a unit takes the ID of its first task. |
+| **Wrong answer.** A reducer's `if (top == null) top = key.toString()` counted as lazy initialization, because the reused key is allocated once. Each key range would have kept its own first key. | `ReducerIndependenceTest` | The key, the value and their parts are never invariant. |
 | **Wrong failure.** The converted `run` was used by every execution. Hadoop's loop then called `getCurrentValue` outside the job's `try`, so a job that skips the records of a lazy reader failed. The sampled comparison used the same class. | `RunOverridesTest` | `run` stays, and `map` is added beside it. |
 | **Wrong answer.** In a method that scans the line, an ordinary `int` from 0x7D000000 on was taken for a tagged index. | Three cases of `parsers.txt` | Each untagged input of such an operation is checked, and defers its row. |
 | **Wrong answer.** A scan loop could read the length of its own builder through `CharSequence`, so its iterations were not alike. | `BuilderLengthInLoop` | Only the length of a `String` or of the scanned text is constant. |
@@ -33,6 +34,7 @@ The check of tags costs a deferral for 0.2% of the hash codes that a scanning me
 | `min_held_bytes` | 0 or 4,096, by measured CPU time | By timing |
 | Holders and their task IDs | The pool's own receipts, in slice order | A rejected partial cancels the whole list |
 | Range index and count | The receipts' sizes. Ranges are hash intervals, so no key is sent. | No |
+| Block import: ID, source group, its live members | The pool's own reports and sanitized sizes | No |
 | Cancel, release, remove blocks | IDs | By timing; a relabel removes the blocks that hold the value |
 | Heartbeats, probes, gRPC headers | Constants. `cancel` sends RST_STREAM without its text, and the gateway serves the pool no call. | No |
 
@@ -43,6 +45,7 @@ The check of tags costs a deferral for 0.2% of the hash codes that a scanning me
 - **Column loops.** All of `runtime.vector`, by reading: each opcode, division, NaN, checks that a condition absorbs,
   piece counts, and state that only a rejected path writes.
 - **Analysis.** About 40 more mappers with caches, views of caches, flags and lazy initialization got a safe verdict.
+- **Key ranges.** 16 more reducers that keep an input, or depend on a reused buffer, were not split.
 - **Containers and parsers.** 35 more mappers that scan lines, or pass withheld fields through collections, streams,
   comparators, joiners and Commons CSV, equalled the unmodified classes. opencsv was compared from memory of its parser,
   not from its source.
@@ -55,5 +58,5 @@ from beyond the line's end would throw, and that a loop over a wrapped context w
 ## Open
 
 - The guard for a reused opencsv parser looks only for two double quotes, not for another quote character. Not tested.
-- Not read: the sanitizer and the cutter of joined blocks, `SettingsCheck`, `FilterCheck`, the reducer analysis, the
-  shuffle, and gRPC's source.
+- Not read: the sanitizer and the cutter of joined blocks, the derivation of combiners, most of the
+  shuffle, Hadoop's source and gRPC's source.

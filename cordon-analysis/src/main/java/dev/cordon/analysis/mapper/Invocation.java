@@ -9,7 +9,14 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 /** One method in one calling context. */
 final class Invocation {
     /** @param className the class whose initializer or entry point runs */
-    record Root(Phase phase, String className) {}
+    record Root(Phase phase, String className) {
+        /** Ends the name of the root that creates a reducer's key and value, which the runtime refills for each record. */
+        static final String INPUT_SUFFIX = "$<input>";
+
+        boolean createsInput() {
+            return className.endsWith(INPUT_SUFFIX);
+        }
+    }
 
     final Root root;
     final JobMethod method;

@@ -158,7 +158,9 @@ final class LazyInitializers implements Opcodes {
 
     static boolean isInvariant(Referent referent) {
         return referent instanceof HeapObject object
-                ? object.site.getPhase().outlivesRecord() && object.isSingleton()
+                ? object.site.getPhase().outlivesRecord()
+                        && !object.site.invocation.root.createsInput()
+                        && object.isSingleton()
                 : referent == Opaque.CONTEXT || referent == Opaque.CONFIGURATION;
     }
 }

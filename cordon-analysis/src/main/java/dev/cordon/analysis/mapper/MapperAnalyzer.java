@@ -140,7 +140,7 @@ public final class MapperAnalyzer {
             record = PointsToAnalysis.createEntry(Phase.RECORD, type);
             cleanup = PointsToAnalysis.createEntry(Phase.CLEANUP, type);
             codec = PointsToAnalysis.createEntry(Phase.CODEC, type);
-            reduceInput = PointsToAnalysis.createEntry(Phase.SETUP, type + "$<input>");
+            reduceInput = PointsToAnalysis.createEntry(Phase.SETUP, type + Invocation.Root.INPUT_SUFFIX);
         }
 
         MapperAnalysis analyze(Consumer<Run> entryPoints) {

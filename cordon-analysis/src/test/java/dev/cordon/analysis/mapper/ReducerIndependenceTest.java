@@ -66,6 +66,23 @@ class ReducerIndependenceTest {
                     false, READ, "", "if (last != null) context.write(key, last.number); for (V v : values) last = v;"),
             new Case(false, READ, "boolean started;", "if (!started) context.write(\"header\", 0); started = true;"),
             new Case(false, READ, "", "for (V v : values) { context.write(key, v.list.size()); v.list.add(\"\"); }"),
+            new Case(false, READ, "String top;", "if (top == null) top = key.toString(); context.write(key, top);"),
+            new Case(false, READ, "Text top;", "if (top == null) top = key; context.write(key, top);"),
+            new Case(
+                    false,
+                    READ,
+                    "boolean seen; int getFirst(V v) { if (!seen) { seen = true; total = v.number; } return total; }",
+                    "for (V v : values) context.write(key, getFirst(v));"),
+            new Case(
+                    false,
+                    READ,
+                    "String top; String getFirst(Text t) { if (top == null) top = t.toString(); return top; }",
+                    "for (V v : values) context.write(key, getFirst(v.text));"),
+            new Case(
+                    true,
+                    READ,
+                    "String unit;",
+                    "if (unit == null) unit = context.getConfiguration().get(\"u\"); context.write(key, unit);"),
             new Case(false, READ, "", "key.set(\"\"); context.write(key, 1);"),
             new Case(false, READ, "", "context.write(key, key.getBytes().length);"),
             new Case(false, READ, "", "context.write(key, Math.random());"),
