@@ -72,7 +72,7 @@ rows equals the reference.
 
 - **A parallel final reduce.** All reduce tasks together are 6 to 7% of a trusted worker's profile, and the night's jobs
   with many keys already ask for several reducers. Key ranges would need a proof that the reducer keeps no state across keys,
-  and boundaries that survive a lost store. A job with one reducer and very many keys still ends on one core.
+  and boundaries that survive a lost store. It was [built later](key-ranges.md).
 - **One key dictionary for a worker's jobs.** Hashing is 4 to 5% of the profile, and a dictionary helps only while a worker
   sees each key many times, which it does not with 50 million patients on 70 workers.
 - **Touching a table sequentially before the lookups** took 25 ns a lookup against 14 for random loads that overlap, and

@@ -1,5 +1,6 @@
 package dev.cordon.trusted.task;
 
+import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.format.OriginalView;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
@@ -63,9 +64,12 @@ final class LocalClusterFiles implements ClusterFiles {
         throw new IOException("No file is ingested");
     }
 
-    /** The view has only its bytes, which is all that an unmodified mapper needs. */
+    /** The view of a block without rows has only its bytes, which is all that an unmodified mapper needs. */
     @Override
     public OriginalView openOriginal(Block block) {
+        if (block.getRowCount() > 0) {
+            return OriginalBlock.open(readBlob(block));
+        }
         return (OriginalView) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {OriginalView.class},

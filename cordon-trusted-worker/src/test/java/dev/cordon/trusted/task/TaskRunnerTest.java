@@ -3,6 +3,7 @@ package dev.cordon.trusted.task;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.CounterValue;
 import dev.cordon.protocol.job.InputFile;
@@ -67,6 +68,7 @@ class TaskRunnerTest {
     private final List<AutoCloseable> resources = new ArrayList<>();
     private final Session[] workers = new Session[2];
     private final SilentStores silentStores = new SilentStores();
+    private final ScriptedResults results = new ScriptedResults();
     private Path input;
     private long jobId;
 
@@ -131,7 +133,10 @@ class TaskRunnerTest {
     @BeforeAll
     void startWorkers(@TempDir Path directory) throws Exception {
         input = Files.write(directory.resolve("input.txt"), CONTENT);
-        ClusterDirectory cluster = ClusterDirectory.provisionLoopback(directory.resolve("cluster"), 1, 0, 3, 0);
+        ClusterDirectory cluster = ClusterDirectory.provisionLoopback(directory.resolve("cluster"), 1, 1, 3, 0);
+        Transport gateway = cluster.openNodeTransport("gateway-1");
+        resources.add(gateway);
+        gateway.startServer(List.of(GuardedService.allow(results, Role.TRUSTED_WORKER)));
         Transport silentWorker = cluster.openNodeTransport("trusted-3");
         resources.add(silentWorker);
         silentWorker.startServer(List.of(GuardedService.allow(silentStores, Role.TRUSTED_WORKER)));
@@ -259,6 +264,31 @@ class TaskRunnerTest {
         assertThat(mapSplit(workers[0], 0, 1).getFailure().getKind()).isEqualTo(FailureKind.FAILURE_KIND_STORE_LOST);
         assertThat(reduce(0, 0, workers[0]).getFailure().getLostStoresList())
                 .containsExactly(createReference(workers[0]));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "FAILED, WRONG, FAILURE_KIND_MISMATCH, false",
+        "MALFORMED, WRONG, FAILURE_KIND_MISMATCH, false",
+        "FAILED, RIGHT, , true",
+        "RIGHT, RIGHT, , false"
+    })
+    void comparisonMovesToNextJobWhenChosenJobFails(
+            ScriptedResults.Kind chosen, ScriptedResults.Kind next, FailureKind expectedFailure, boolean passesComparison, @TempDir Path directory)
+            throws Exception {
+        JobDefinition.Builder definition = results.prepareResults(directory, List.of(chosen, next));
+        MapTask.Builder task = results.createTask(files);
+        for (int index = 0; index < 2; index++) {
+            workers[0].send(WorkerCommand.newBuilder().setDefineJob(definition.setJobId(++jobId)));
+            task.addJobs(JobSlice.newBuilder().setJobId(jobId).setStoreId(1).setResultIndex(index).setVerify(index == 0));
+        }
+
+        List<SliceOutcome> outcomes = workers[0].runTask(WorkerCommand.newBuilder().setMap(task)).getMapFinished().getOutcomesList();
+
+        assertThat(outcomes.getFirst().hasFailure()).as("%s", outcomes).isEqualTo(chosen != ScriptedResults.Kind.RIGHT);
+        SliceOutcome outcome = outcomes.getLast();
+        assertThat(outcome.hasFailure() ? outcome.getFailure().getKind() : null).as("%s", outcome).isEqualTo(expectedFailure);
+        assertThat(outcome.getVerificationCpuNanos() > 0).isEqualTo(passesComparison);
     }
 
     /** Returns the number of splits. */

@@ -1,0 +1,131 @@
+package dev.cordon.trusted.task;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.cordon.analysis.JobCode;
+import dev.cordon.ingest.testing.MemoryIngest;
+import dev.cordon.ingest.block.EncodedBlock;
+import dev.cordon.format.SanitizedBlock;
+import dev.cordon.runtime.EmissionBatch;
+import dev.cordon.runtime.job.JobRuntime;
+import dev.cordon.runtime.hadoop.LoadedJob;
+import dev.cordon.runtime.hadoop.JobConfigurations;
+import dev.cordon.runtime.hadoop.JobClassLoaders;
+import com.google.protobuf.ByteString;
+import dev.cordon.protocol.gateway.FetchResultRequest;
+import dev.cordon.protocol.gateway.ResultChunk;
+import dev.cordon.protocol.gateway.ResultServiceGrpc;
+import dev.cordon.protocol.job.InputFile;
+import dev.cordon.protocol.job.JobSpec;
+import dev.cordon.protocol.job.Split;
+import dev.cordon.protocol.task.JobDefinition;
+import dev.cordon.protocol.task.JobPlan;
+import dev.cordon.protocol.task.MapTask;
+import dev.cordon.protocol.task.SliceKind;
+import dev.cordon.protocol.task.UntrustedResultReference;
+import dev.cordon.protocol.untrusted.MapperTraits;
+import dev.cordon.protocol.untrusted.SanitizedMapResult;
+import dev.cordon.protocol.untrusted.UntrustedTaskResult;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.apache.hadoop.io.LongWritable;
+import org.apache.hadoop.io.Text;
+import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.hadoop.mapreduce.Mapper;
+
+/** A gateway that serves an untrusted worker's results for one small block, right or wrong as a test asks. */
+final class ScriptedResults extends ResultServiceGrpc.ResultServiceImplBase {
+    private static final byte[] CONTENT = "name,amount\na,1\nb,2\n".getBytes(UTF_8);
+    private static final String PATH = "/table.csv";
+    private static final MapperTraits TRAITS =
+            MapperTraits.newBuilder().setDeterministic(true).setIndependent(true).build();
+    private static final Map<String, String> SETTINGS = Map.of(
+            "mapred.mapper.new-api", "true",
+            MRJobConfig.MAP_CLASS_ATTR, NameMapper.class.getName(),
+            MRJobConfig.OUTPUT_KEY_CLASS, Text.class.getName());
+
+    enum Kind {
+        RIGHT,
+        /** Well-formed, but without its last emission. */
+        WRONG,
+        MALFORMED,
+        FAILED
+    }
+
+    public static class NameMapper extends Mapper<LongWritable, Text, Text, Text> {
+        @Override
+        protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
+            context.write(new Text(line.toString().split(",", -1)[0]), new Text("1"));
+        }
+    }
+
+    private volatile UntrustedTaskResult served = UntrustedTaskResult.getDefaultInstance();
+
+    @Override
+    public void fetchResult(FetchResultRequest request, StreamObserver<ResultChunk> response) {
+        response.onNext(ResultChunk.newBuilder().setData(served.toByteString()).build());
+        response.onCompleted();
+    }
+
+    /** Serves one result of each of {@code kinds}, and returns the definition of their jobs, without an ID. */
+    JobDefinition.Builder prepareResults(Path directory, List<Kind> kinds) throws IOException {
+        Path jar = writeJar(directory.resolve("job.jar"));
+        JobCode code = JobCode.readJars(List.of(jar));
+        JobRuntime runtime = new JobRuntime(
+                new LoadedJob(code, JobConfigurations.create(SETTINGS, JobClassLoaders.getSharedLoader(code)), TRAITS), false);
+        UntrustedTaskResult.Builder results = UntrustedTaskResult.newBuilder();
+        for (Kind kind : kinds) {
+            EmissionBatch batch = new EmissionBatch();
+            ByteString residue = runtime.acquireMapper().mapSanitized(SanitizedBlock.open(ingestBlock().sanitizedBytes()), batch);
+            batch.resize(batch.getSize() - (kind == Kind.WRONG ? 1 : 0));
+            ByteString partial = runtime.getShuffle().encodePartial(0, batch);
+            results.addResults(SanitizedMapResult.newBuilder()
+                    .setFailed(kind == Kind.FAILED)
+                    .setResidue(residue)
+                    .setPartial(kind == Kind.MALFORMED ? partial.substring(1) : partial));
+        }
+        served = results.build();
+        return JobDefinition.newBuilder()
+                .setSpec(JobSpec.newBuilder()
+                        .setReduceCount(1)
+                        .addJarPaths(jar.toString())
+                        .addInputFiles(InputFile.newBuilder().setPath(PATH))
+                        .addSplits(Split.newBuilder().setLength(CONTENT.length))
+                        .putAllSettings(SETTINGS))
+                .setPlan(JobPlan.newBuilder()
+                        .setSliceKind(SliceKind.SLICE_KIND_BLOCK)
+                        .setMapperTraits(TRAITS)
+                        .setRewriteMapper(true)
+                        .setPartitionCount(1));
+    }
+
+    /** Returns a task, without jobs, that completes the served results. */
+    MapTask.Builder createTask(LocalClusterFiles files) throws IOException {
+        EncodedBlock block = ingestBlock();
+        return MapTask.newBuilder()
+                .setPath(PATH)
+                .setBlock(block.block().toBuilder().setBlobId(files.addBlob(block.originalBytes()).getBlobId()))
+                .setUntrustedResult(UntrustedResultReference.newBuilder().setGatewayId("gateway-1").setUntrustedWorkerId("untrusted-1"));
+    }
+
+    private static EncodedBlock ingestBlock() throws IOException {
+        return MemoryIngest.ingest("format: csv\ndefault: public\n", CONTENT).blocks().getFirst();
+    }
+
+    private static Path writeJar(Path jar) throws IOException {
+        String name = NameMapper.class.getName().replace('.', '/') + ".class";
+        try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(jar));
+                InputStream bytecode = NameMapper.class.getClassLoader().getResourceAsStream(name)) {
+            output.putNextEntry(new ZipEntry(name));
+            bytecode.transferTo(output);
+        }
+        return jar;
+    }
+}
