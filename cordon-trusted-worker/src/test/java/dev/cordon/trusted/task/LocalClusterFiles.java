@@ -1,7 +1,7 @@
 package dev.cordon.trusted.task;
 
-import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.format.OriginalView;
+import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import java.io.ByteArrayInputStream;

@@ -2,16 +2,11 @@ package dev.cordon.trusted.task;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.cordon.analysis.JobCode;
-import dev.cordon.ingest.testing.MemoryIngest;
-import dev.cordon.ingest.block.EncodedBlock;
-import dev.cordon.format.SanitizedBlock;
-import dev.cordon.runtime.EmissionBatch;
-import dev.cordon.runtime.job.JobRuntime;
-import dev.cordon.runtime.hadoop.LoadedJob;
-import dev.cordon.runtime.hadoop.JobConfigurations;
-import dev.cordon.runtime.hadoop.JobClassLoaders;
 import com.google.protobuf.ByteString;
+import dev.cordon.analysis.JobCode;
+import dev.cordon.format.SanitizedBlock;
+import dev.cordon.ingest.block.EncodedBlock;
+import dev.cordon.ingest.testing.MemoryIngest;
 import dev.cordon.protocol.gateway.FetchResultRequest;
 import dev.cordon.protocol.gateway.ResultChunk;
 import dev.cordon.protocol.gateway.ResultServiceGrpc;
@@ -26,6 +21,11 @@ import dev.cordon.protocol.task.UntrustedResultReference;
 import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.UntrustedTaskResult;
+import dev.cordon.runtime.EmissionBatch;
+import dev.cordon.runtime.hadoop.JobClassLoaders;
+import dev.cordon.runtime.hadoop.JobConfigurations;
+import dev.cordon.runtime.hadoop.LoadedJob;
+import dev.cordon.runtime.job.JobRuntime;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,12 +44,17 @@ import org.apache.hadoop.mapreduce.Mapper;
 final class ScriptedResults extends ResultServiceGrpc.ResultServiceImplBase {
     private static final byte[] CONTENT = "name,amount\na,1\nb,2\n".getBytes(UTF_8);
     private static final String PATH = "/table.csv";
-    private static final MapperTraits TRAITS =
-            MapperTraits.newBuilder().setDeterministic(true).setIndependent(true).build();
+    private static final MapperTraits TRAITS = MapperTraits.newBuilder()
+            .setDeterministic(true)
+            .setIndependent(true)
+            .build();
     private static final Map<String, String> SETTINGS = Map.of(
-            "mapred.mapper.new-api", "true",
-            MRJobConfig.MAP_CLASS_ATTR, NameMapper.class.getName(),
-            MRJobConfig.OUTPUT_KEY_CLASS, Text.class.getName());
+            "mapred.mapper.new-api",
+            "true",
+            MRJobConfig.MAP_CLASS_ATTR,
+            NameMapper.class.getName(),
+            MRJobConfig.OUTPUT_KEY_CLASS,
+            Text.class.getName());
 
     enum Kind {
         RIGHT,
@@ -79,11 +84,13 @@ final class ScriptedResults extends ResultServiceGrpc.ResultServiceImplBase {
         Path jar = writeJar(directory.resolve("job.jar"));
         JobCode code = JobCode.readJars(List.of(jar));
         JobRuntime runtime = new JobRuntime(
-                new LoadedJob(code, JobConfigurations.create(SETTINGS, JobClassLoaders.getSharedLoader(code)), TRAITS), false);
+                new LoadedJob(code, JobConfigurations.create(SETTINGS, JobClassLoaders.getSharedLoader(code)), TRAITS),
+                false);
         UntrustedTaskResult.Builder results = UntrustedTaskResult.newBuilder();
         for (Kind kind : kinds) {
             EmissionBatch batch = new EmissionBatch();
-            ByteString residue = runtime.acquireMapper().mapSanitized(SanitizedBlock.open(ingestBlock().sanitizedBytes()), batch);
+            ByteString residue = runtime.acquireMapper()
+                    .mapSanitized(SanitizedBlock.open(ingestBlock().sanitizedBytes()), batch);
             batch.resize(batch.getSize() - (kind == Kind.WRONG ? 1 : 0));
             ByteString partial = runtime.getShuffle().encodePartial(0, batch);
             results.addResults(SanitizedMapResult.newBuilder()
@@ -111,12 +118,17 @@ final class ScriptedResults extends ResultServiceGrpc.ResultServiceImplBase {
         EncodedBlock block = ingestBlock();
         return MapTask.newBuilder()
                 .setPath(PATH)
-                .setBlock(block.block().toBuilder().setBlobId(files.addBlob(block.originalBytes()).getBlobId()))
-                .setUntrustedResult(UntrustedResultReference.newBuilder().setGatewayId("gateway-1").setUntrustedWorkerId("untrusted-1"));
+                .setBlock(block.block().toBuilder()
+                        .setBlobId(files.addBlob(block.originalBytes()).getBlobId()))
+                .setUntrustedResult(UntrustedResultReference.newBuilder()
+                        .setGatewayId("gateway-1")
+                        .setUntrustedWorkerId("untrusted-1"));
     }
 
     private static EncodedBlock ingestBlock() throws IOException {
-        return MemoryIngest.ingest("format: csv\ndefault: public\n", CONTENT).blocks().getFirst();
+        return MemoryIngest.ingest("format: csv\ndefault: public\n", CONTENT)
+                .blocks()
+                .getFirst();
     }
 
     private static Path writeJar(Path jar) throws IOException {

@@ -3,7 +3,6 @@ package dev.cordon.trusted.task;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.CounterValue;
 import dev.cordon.protocol.job.InputFile;
@@ -53,6 +52,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
@@ -274,20 +274,33 @@ class TaskRunnerTest {
         "RIGHT, RIGHT, , false"
     })
     void comparisonMovesToNextJobWhenChosenJobFails(
-            ScriptedResults.Kind chosen, ScriptedResults.Kind next, FailureKind expectedFailure, boolean passesComparison, @TempDir Path directory)
+            ScriptedResults.Kind chosen,
+            ScriptedResults.Kind next,
+            FailureKind expectedFailure,
+            boolean passesComparison,
+            @TempDir Path directory)
             throws Exception {
         JobDefinition.Builder definition = results.prepareResults(directory, List.of(chosen, next));
         MapTask.Builder task = results.createTask(files);
         for (int index = 0; index < 2; index++) {
             workers[0].send(WorkerCommand.newBuilder().setDefineJob(definition.setJobId(++jobId)));
-            task.addJobs(JobSlice.newBuilder().setJobId(jobId).setStoreId(1).setResultIndex(index).setVerify(index == 0));
+            task.addJobs(JobSlice.newBuilder()
+                    .setJobId(jobId)
+                    .setStoreId(1)
+                    .setResultIndex(index)
+                    .setVerify(index == 0));
         }
 
-        List<SliceOutcome> outcomes = workers[0].runTask(WorkerCommand.newBuilder().setMap(task)).getMapFinished().getOutcomesList();
+        List<SliceOutcome> outcomes = workers[0]
+                .runTask(WorkerCommand.newBuilder().setMap(task))
+                .getMapFinished()
+                .getOutcomesList();
 
         assertThat(outcomes.getFirst().hasFailure()).as("%s", outcomes).isEqualTo(chosen != ScriptedResults.Kind.RIGHT);
         SliceOutcome outcome = outcomes.getLast();
-        assertThat(outcome.hasFailure() ? outcome.getFailure().getKind() : null).as("%s", outcome).isEqualTo(expectedFailure);
+        assertThat(outcome.hasFailure() ? outcome.getFailure().getKind() : null)
+                .as("%s", outcome)
+                .isEqualTo(expectedFailure);
         assertThat(outcome.getVerificationCpuNanos() > 0).isEqualTo(passesComparison);
     }
 
