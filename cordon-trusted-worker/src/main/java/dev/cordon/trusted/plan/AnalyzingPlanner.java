@@ -47,17 +47,6 @@ public final class AnalyzingPlanner implements JobPlanner {
     /** Reduce tasks that write the output of a job with no reducer. */
     private static final int MAX_WRITER_TASKS = 64;
 
-    private static final String WRITABLE = "org/apache/hadoop/io/Writable";
-    private static final String OUTPUT_COMMITTER = "org/apache/hadoop/mapreduce/OutputCommitter";
-    /** Library classes that act only on the job's own input and output. */
-    private static final Set<String> HARMLESS_LIBRARY_CLASSES = Stream.of(
-                    "Reducer IdentityReducer IntSumReducer LongSumReducer HashPartitioner KeyFieldBasedPartitioner",
-                    "BinaryPartitioner TotalOrderPartitioner TextInputFormat KeyValueTextInputFormat NLineInputFormat",
-                    "SequenceFileInputFormat CombineTextInputFormat RowInputFormat TextOutputFormat NullOutputFormat",
-                    "SequenceFileOutputFormat MapFileOutputFormat")
-            .flatMap(names -> Stream.of(names.split(" ")))
-            .collect(Collectors.toUnmodifiableSet());
-
     /** Opens what the untrusted pool would see of a block. */
     public interface SanitizedBlocks {
         BlockView openSanitized(Block block) throws IOException;
@@ -125,6 +114,7 @@ public final class AnalyzingPlanner implements JobPlanner {
         private final List<FileEntry> inputs;
         private final JobWiring wiring;
         private final CodeAnalyses analyses;
+        private final WiredClasses classes;
         private final List<MapperInputs> mappers;
 
         /** Holds for all of {@link #mappers}. */
@@ -146,6 +136,7 @@ public final class AnalyzingPlanner implements JobPlanner {
                     code,
                     _ -> new CodeAnalyses(
                             new MapperAnalyzer(OpenCsvStandIns.replaceLibrary(code)), new ConcurrentHashMap<>()));
+            classes = new WiredClasses(code, wiring, analyses.analyzer());
             mapper = delegates
                     ? MapperAnalysis.merge(
                             mappers.stream().map(this::analyzeMapper).toList(),
@@ -174,13 +165,13 @@ public final class AnalyzingPlanner implements JobPlanner {
         JobPlan complete() throws IOException {
             explanation.addAllReasons(mapper.reasons());
             boolean mapsBlocks =
-                    passes(BlockSlicing.findObstacle(spec, wiring, inputs, analyses.analyzer(), mapper.traits()))
+                    passesCheck(BlockSlicing.findObstacle(spec, wiring, inputs, analyses.analyzer(), mapper.traits()))
                             && mapper.isMappableByBlock();
             boolean rewritesMapper = mapsBlocks
                     && mappers.stream()
                             .allMatch(selected ->
-                                    passes(findRewriteObstacle(selected.wiring().getMapper())));
-            if (wiring.hasReducer() && passes(findKeyState())) {
+                                    passesCheck(findRewriteObstacle(selected.wiring().getMapper())));
+            if (wiring.hasReducer() && passesCheck(classes.findKeyState())) {
                 switch (ReducerAnalyzer.analyze(code, configuration)) {
                     case ReducerAnalysis.Decomposed decomposed -> combiner = decomposed;
                     case ReducerAnalysis.Ordered ordered -> explanation.addReasons(ordered.reason());
@@ -202,7 +193,7 @@ public final class AnalyzingPlanner implements JobPlanner {
                     plan.putConvertedLengths(index, inputs.get(index).getConvertedLength());
                 }
             }
-            plan.setHasOwnCommitter(hasOwnCommitter());
+            plan.setHasOwnCommitter(classes.hasOwnCommitter());
             if (wiring.hasReducer()) {
                 ReduceSplitting.findObstacle(wiring, analyses.analyzer(), plan.getHasOwnCommitter())
                         .ifPresent(explanation::setReduceSplitObstacle);
@@ -214,33 +205,9 @@ public final class AnalyzingPlanner implements JobPlanner {
                     .setRewriteMapper(rewritesMapper)
                     .setReducerDecomposed(combiner != null)
                     .setPartitionCount(plan.getHasOwnCommitter() ? 1 : partitionCount)
-                    .setHasSideEffects(mayHaveSideEffects())
+                    .setHasSideEffects(classes.mayHaveSideEffects(mapper.traits()))
                     .setExplanation(explanation.setMapsUntrusted(plan.hasUntrustedCode()))
                     .build();
-        }
-
-        /** A combiner deserializes a key once for many records, where Hadoop does so for each. */
-        private Optional<PlacementReason> findKeyState() {
-            String key = wiring.getKeyClass();
-            String internalName = key.replace('.', '/');
-            ClassHierarchy hierarchy = analyses.analyzer().getHierarchy();
-            if (!hierarchy.isJobClass(internalName)
-                    || hierarchy.findMethod(internalName, "readFields", "(Ljava/io/DataInput;)V") == null) {
-                return Optional.empty();
-            }
-            return analyses.analyzer().analyzeDeserialization(wiring.createSubject(key)).reasons().stream()
-                    .findFirst()
-                    .flatMap(reason -> Reasons.createAt(
-                            reason,
-                            "no combiner: the key's readFields may depend on earlier keys: " + reason.getMessage(),
-                            "overwrite or clear every field in readFields"));
-        }
-
-        /** The committer's commitJob must see the files of all tasks. */
-        private boolean hasOwnCommitter() {
-            ClassHierarchy hierarchy = analyses.analyzer().getHierarchy();
-            return wiring.listCommitterSources().stream().anyMatch(name -> hierarchy.isJobClass(name.replace('.', '/')))
-                    && code.getClassNames().stream().anyMatch(name -> hierarchy.isSubtype(name, OUTPUT_COMMITTER));
         }
 
         /** A split that fails over columns is mapped again, so only a deterministic mapper qualifies. */
@@ -256,7 +223,7 @@ public final class AnalyzingPlanner implements JobPlanner {
             }
         }
 
-        private boolean passes(Optional<PlacementReason> obstacle) {
+        private boolean passesCheck(Optional<PlacementReason> obstacle) {
             obstacle.ifPresent(explanation::addReasons);
             return obstacle.isEmpty();
         }
@@ -276,7 +243,7 @@ public final class AnalyzingPlanner implements JobPlanner {
         /** Also drops a combiner that fails at once. */
         private ProbeResult probeMapper(MapperInputs selected) throws IOException {
             List<Table> tables = selected.listTables();
-            boolean isUnfiltered = passes(FilterCheck.findFilter(analyzeMapper(selected), configuration, tables));
+            boolean isUnfiltered = passesCheck(FilterCheck.findFilter(analyzeMapper(selected), configuration, tables));
             FileEntry input = selected.files().stream()
                     .filter(file ->
                             file.getBlocksCount() > 0 && file.getBlocks(0).getRowCount() > 0)
@@ -295,7 +262,7 @@ public final class AnalyzingPlanner implements JobPlanner {
                             input.getTable().getColumns(index).getName()));
             if (outcome.rejectsCombiner()) {
                 combiner = null;
-                passes(Reasons.create(
+                passesCheck(Reasons.create(
                         "the combiner's run-time check fails on the first rows, as for a floating-point sum of"
                                 + " fractions, so the reducer gets ordered values",
                         "sum whole numbers, such as cents in a long, or BigDecimal values"));
@@ -305,12 +272,12 @@ public final class AnalyzingPlanner implements JobPlanner {
                     .setMethodName("map")
                     .build();
             if (!isUnfiltered
-                    || !passes(FilterCheck.findAssumedFilter(
+                    || !passesCheck(FilterCheck.findAssumedFilter(
                             outcome.assumptions(), position, configuration, input.getTable()))) {
                 return ProbeResult.FILTERS;
             }
             if (outcome.defersEveryRow()) {
-                passes(Reasons.createAt(
+                passesCheck(Reasons.createAt(
                         position,
                         "the mapper needs withheld content for each of the first rows",
                         "use sensitive fields only in the emitted key or value"));
@@ -353,10 +320,10 @@ public final class AnalyzingPlanner implements JobPlanner {
 
         private void addUntrustedCode() {
             SettingsCheck settings = new SettingsCheck(spec, configuration);
-            if (passes(checkOutputClasses())
-                    && passes(settings.findObstacle(
+            if (passesCheck(classes.checkOutputClasses())
+                    && passesCheck(settings.findObstacle(
                             mapper, wiring.getMapStageSettings().keySet()))
-                    && passes(checkCombinerSettings())) {
+                    && passesCheck(checkCombinerSettings())) {
                 Map<String, String> values = new HashMap<>(settings.getValues());
                 values.putAll(columnSettings);
                 codeCheck
@@ -369,19 +336,6 @@ public final class AnalyzingPlanner implements JobPlanner {
                                 explanation::addReasons)
                         .ifPresent(plan::setUntrustedCode);
             }
-        }
-
-        private Optional<PlacementReason> checkOutputClasses() {
-            for (String name : List.of(wiring.getKeyClass(), wiring.getValueClass())) {
-                if (wiring.hasReducer()
-                        && !analyses.analyzer().getHierarchy().isSubtype(name.replace('.', '/'), WRITABLE)) {
-                    return Reasons.create(
-                            "the map output class " + name + " is not a Writable, and no other serialization is"
-                                    + " applied to bytes from the untrusted pool",
-                            "emit Writables");
-                }
-            }
-            return Optional.empty();
         }
 
         /** The combiner is derived from the classes that settings name. */
@@ -399,16 +353,5 @@ public final class AnalyzingPlanner implements JobPlanner {
                             "configure the job before the driver reads any data");
         }
 
-        private boolean mayHaveSideEffects() {
-            Stream<String> reduceClasses =
-                    wiring.hasReducer() ? Stream.of(wiring.getReducer(), wiring.getPartitioner()) : Stream.empty();
-            Stream<String> mapperClass =
-                    mapper.traits().getDeterministic() ? Stream.empty() : Stream.of(wiring.getMapper());
-            return Stream.of(Stream.of(wiring.getInputFormat(), wiring.getOutputFormat()), reduceClasses, mapperClass)
-                    .flatMap(names -> names)
-                    .anyMatch(name -> code.findClassFile(name.replace('.', '/')) != null
-                            ? analyses.analyzer().mayHaveSideEffects(name)
-                            : !HARMLESS_LIBRARY_CLASSES.contains(name.substring(name.lastIndexOf('.') + 1)));
-        }
     }
 }
