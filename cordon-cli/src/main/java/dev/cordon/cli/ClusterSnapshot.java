@@ -32,7 +32,7 @@ record ClusterSnapshot(
         long linkBytesToTrusted,
         long blocksPendingUpload) {
 
-    static ClusterSnapshot take(Transport transport) throws IOException {
+    static ClusterSnapshot fetchSnapshot(Transport transport) throws IOException {
         ClusterHealth health = ClusterHealth.probe(transport);
         Map<String, Boolean> upByNode = new TreeMap<>();
         transport.getConfig().members().forEach(member -> upByNode.put(member.id(), false));

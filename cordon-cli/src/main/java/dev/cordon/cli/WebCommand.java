@@ -45,13 +45,13 @@ final class WebCommand implements Callable<Integer> {
             throw new IOException(passwordFile + " holds no password");
         }
         try (Transport transport = cluster.openTransport();
-                WebServer server = new WebServer(port, password, linkBitsPerSecond, ClusterSnapshot.take(transport))) {
+                WebServer server = new WebServer(port, password, linkBitsPerSecond, ClusterSnapshot.fetchSnapshot(transport))) {
             System.out.println("http://" + (passwordFile == null ? "cordon:" + password + "@" : "") + "127.0.0.1:"
                     + server.getPort() + "/");
             while (true) {
                 Thread.sleep(SAMPLE_INTERVAL);
                 try {
-                    server.update(ClusterSnapshot.take(transport));
+                    server.update(ClusterSnapshot.fetchSnapshot(transport));
                 } catch (ClusterUnavailableException e) {
                     // The leader was lost during the snapshot; the next one shows that.
                     System.err.println("cordon: " + e.getMessage());

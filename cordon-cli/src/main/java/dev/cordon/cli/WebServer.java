@@ -30,7 +30,7 @@ final class WebServer implements AutoCloseable {
         snapshot = first;
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-        server.createContext("/", this::respond).setAuthenticator(new BasicAuthenticator("Cordon") {
+        server.createContext("/", this::handleRequest).setAuthenticator(new BasicAuthenticator("Cordon") {
             @Override
             public boolean checkCredentials(String user, String given) {
                 return MessageDigest.isEqual(
@@ -58,7 +58,7 @@ final class WebServer implements AutoCloseable {
         return new WebPages(snapshot, List.copyOf(history), linkBitsPerSecond);
     }
 
-    private void respond(HttpExchange exchange) throws IOException {
+    private void handleRequest(HttpExchange exchange) throws IOException {
         try (exchange) {
             String path = exchange.getRequestURI().getPath();
             WebPages pages = getPages();

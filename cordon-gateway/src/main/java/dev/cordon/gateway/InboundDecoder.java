@@ -76,7 +76,7 @@ final class InboundDecoder {
     }
 
     private GroupStatus.Builder decodeStatus(LeaderStatus status) throws ProtocolException {
-        check((status.getLiveMembers() & ~group.getAllMembers()) == 0, "live_members names an unconfigured worker");
+        checkProtocol((status.getLiveMembers() & ~group.getAllMembers()) == 0, "live_members names an unconfigured worker");
         checkRange(
                 status.getThreadCount(),
                 (long) Long.bitCount(status.getLiveMembers()) * LinkLimits.MAX_THREADS_PER_WORKER,
@@ -91,7 +91,7 @@ final class InboundDecoder {
 
     private static BlockIds.Builder decodeBlockIds(BlockIds blockIds) throws ProtocolException {
         checkRange(blockIds.getSanitizedIdsCount(), LinkLimits.MAX_BLOCK_IDS_PER_MESSAGE, "the number of block IDs");
-        check(blockIds.getSanitizedIdsList().stream().allMatch(SanitizedIds::isValid), "a block ID is malformed");
+        checkProtocol(blockIds.getSanitizedIdsList().stream().allMatch(SanitizedIds::isValid), "a block ID is malformed");
         return BlockIds.newBuilder().addAllSanitizedIds(blockIds.getSanitizedIdsList());
     }
 
@@ -138,7 +138,7 @@ final class InboundDecoder {
         }
     }
 
-    private static void check(boolean condition, String problem) throws ProtocolException {
+    private static void checkProtocol(boolean condition, String problem) throws ProtocolException {
         if (!condition) {
             throw new ProtocolException(problem);
         }
@@ -161,11 +161,11 @@ final class InboundDecoder {
 
         /** Blocks at the start of a result until the buffer has room for all of it. */
         void decodeFrame(ResultFrame frame) throws ProtocolException, InterruptedException {
-            check(frame.hasHeader() == (header == null), "a result header is missing or misplaced");
+            checkProtocol(frame.hasHeader() == (header == null), "a result header is missing or misplaced");
             ResultHeader current = header != null ? header : startResult(decodeHeader(frame.getHeader()));
             linkBytes += LinkMeter.addFraming(frame.getSerializedSize());
             int length = frame.getData().size();
-            check(
+            checkProtocol(
                     length == Math.min(LinkLimits.FRAME_DATA_BYTES, totalBytes - receivedBytes),
                     "a result frame's length contradicts its header");
             if (data != null) {
@@ -209,7 +209,7 @@ final class InboundDecoder {
                     .sum();
             checkRange(declaredBytes, LinkLimits.MAX_RESULT_BYTES, "the size of a result");
             jobIds = tasks.findJobIds(decoded.getTaskId());
-            check(jobIds.isEmpty() || jobIds.size() == decoded.getJobsCount(), "a result has the wrong job count");
+            checkProtocol(jobIds.isEmpty() || jobIds.size() == decoded.getJobsCount(), "a result has the wrong job count");
             totalBytes = (int) declaredBytes;
             receivedBytes = 0;
             linkBytes = 0;

@@ -83,7 +83,7 @@ final class LibraryCalls {
         if (callbacks.hasJobCode(reached)) {
             // Library code may also pass containers of its own making to job code.
             HeapObject container = analysis.allocate(site, "container", null);
-            link(
+            linkView(
                     container,
                     reached.stream()
                             .filter(object -> object.type == null && object.lambda == null)
@@ -196,7 +196,7 @@ final class LibraryCalls {
 
     private void applyAccess(Site site, Call call, Access access, List<HeapObject> receivers, ValueSet elements) {
         if (call.name().equals("<init>")) {
-            receivers.forEach(receiver -> construct(call, receiver, elements));
+            receivers.forEach(receiver -> applyConstructor(call, receiver, elements));
         }
         site.isWeak |= access != Access.OVERWRITE && access != Access.CLEAR && access != Access.DRAIN;
         site.empties = access == Access.CLEAR || access == Access.DRAIN;
@@ -243,14 +243,14 @@ final class LibraryCalls {
     /** An ArrayWritable keeps the array that it is given. */
     private void linkArrays(Call call, HeapObject receiver) {
         if (call.owner().endsWith("/ArrayWritable")) {
-            call.getParameters().forEach(parameter -> link(receiver, parameter.getObjects()));
+            call.getParameters().forEach(parameter -> linkView(receiver, parameter.getObjects()));
         }
     }
 
-    private void construct(Call call, HeapObject object, ValueSet elements) {
+    private void applyConstructor(Call call, HeapObject object, ValueSet elements) {
         storeElements(object, elements);
         if (!isContainer(call.owner())) {
-            call.getParameters().forEach(parameter -> link(object, parameter.getObjects()));
+            call.getParameters().forEach(parameter -> linkView(object, parameter.getObjects()));
         } else if (call.descriptor().equals("()V")
                 || (call.descriptor().equals("(I)V") && !call.owner().startsWith("org/"))) {
             object.traits.add(Trait.STARTS_EMPTY);
@@ -288,7 +288,7 @@ final class LibraryCalls {
         }
         HeapObject result = analysis.allocate(site, method + call.descriptor(), type);
         if (!isCopy) {
-            call.arguments().forEach(argument -> link(result, argument.getObjects()));
+            call.arguments().forEach(argument -> linkView(result, argument.getObjects()));
         }
         if (method.equals("java/security/MessageDigest.getInstance")) {
             result.traits.add(Trait.STARTS_EMPTY);
@@ -378,7 +378,7 @@ final class LibraryCalls {
         }
     }
 
-    private void link(HeapObject view, Collection<HeapObject> backing) {
+    private void linkView(HeapObject view, Collection<HeapObject> backing) {
         for (HeapObject object : backing) {
             if (object != view) {
                 analysis.recordChange(view.backing.add(object));

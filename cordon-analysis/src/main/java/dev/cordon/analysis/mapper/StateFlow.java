@@ -241,7 +241,7 @@ final class StateFlow implements Opcodes {
                 analysis.countSteps(1);
                 Facts facts = factsByPoint.get(point);
                 if (facts != null) {
-                    step(point.index(), new State(point.truths(), facts));
+                    applyInstruction(point.index(), new State(point.truths(), facts));
                 }
             }
             List<State> states = new ArrayList<>();
@@ -263,7 +263,7 @@ final class StateFlow implements Opcodes {
             flowTo(instructions.indexOf(label), state);
         }
 
-        private void step(int index, State state) {
+        private void applyInstruction(int index, State state) {
             AbstractInsnNode instruction = instructions.get(index);
             Site site = invocation.sites.get(instruction);
             State unknown = state.withTruth(TOP, null);

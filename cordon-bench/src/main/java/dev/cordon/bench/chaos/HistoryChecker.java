@@ -81,9 +81,9 @@ public final class HistoryChecker {
     private void checkInspections() {
         List<Inspection> inspections = selectEvents(history, Inspection.class);
         for (Inspection inspection : inspections) {
-            check(inspection.canaryCount() == 0 && inspection.failure().isEmpty(), Rule.P1_NO_LEAK, inspection);
+            checkRule(inspection.canaryCount() == 0 && inspection.failure().isEmpty(), Rule.P1_NO_LEAK, inspection);
         }
-        check(
+        checkRule(
                 inspections.stream().anyMatch(inspection -> inspection.publicValueCount() > 0),
                 Rule.P1_NO_LEAK,
                 "no inspection found any data to search");
@@ -91,7 +91,7 @@ public final class HistoryChecker {
 
     private void checkJob(JobRun job) {
         boolean isAcknowledged = job.failure().isEmpty();
-        check(isAcknowledged, Rule.P4_JOB_FINISHES, job.path() + ": " + job.failure());
+        checkRule(isAcknowledged, Rule.P4_JOB_FINISHES, job.path() + ": " + job.failure());
         List<Read> reads = readsByPath.getOrDefault(job.path(), List.of());
         for (Read read : reads) {
             Map<String, String> content = read.content();
@@ -99,14 +99,14 @@ public final class HistoryChecker {
             Map<String, String> expected =
                     Maps.filterKeys(job.reference(), name -> content.containsKey(getDirectory(name) + SUCCESS_MARKER));
             if (!content.keySet().equals(expected.keySet())) {
-                check(false, Rule.P3_WHOLE_VERSION, read);
+                checkRule(false, Rule.P3_WHOLE_VERSION, read);
                 continue;
             }
-            check(content.equals(expected), Rule.P2_EXACT_OUTPUT, read);
+            checkRule(content.equals(expected), Rule.P2_EXACT_OUTPUT, read);
             checkCopyCount(job.interval(), read);
             if (content.size() < job.reference().size()) {
-                check(!(isAcknowledged && job.interval().precedes(read.interval())), Rule.P3_DURABLE, read);
-                check(
+                checkRule(!(isAcknowledged && job.interval().precedes(read.interval())), Rule.P3_DURABLE, read);
+                checkRule(
                         reads.stream()
                                 .noneMatch(earlier -> earlier.interval().precedes(read.interval())
                                         && !content.keySet()
@@ -122,25 +122,25 @@ public final class HistoryChecker {
     private void checkVersions(String path, List<Write> writes) {
         List<Read> reads = readsByPath.getOrDefault(path, List.of());
         for (Write write : writes) {
-            check(!write.isJob() || write.failure().isEmpty(), Rule.P4_JOB_FINISHES, write);
+            checkRule(!write.isJob() || write.failure().isEmpty(), Rule.P4_JOB_FINISHES, write);
         }
         for (Read read : reads) {
             int version = findVersion(writes, read);
             if (version < 0 && !read.content().isEmpty()) {
-                check(false, Rule.P3_WHOLE_VERSION, read);
+                checkRule(false, Rule.P3_WHOLE_VERSION, read);
                 continue;
             }
             if (version >= 0) {
-                check(!read.interval().precedes(writes.get(version).interval()), Rule.P3_WHOLE_VERSION, read);
+                checkRule(!read.interval().precedes(writes.get(version).interval()), Rule.P3_WHOLE_VERSION, read);
                 checkCopyCount(writes.get(version).interval(), read);
             }
-            check(
+            checkRule(
                     writes.subList(version + 1, writes.size()).stream()
                             .noneMatch(later -> later.failure().isEmpty()
                                     && later.interval().precedes(read.interval())),
                     read.isFinal() ? Rule.P3_DURABLE : Rule.P3_NO_STALE_READ,
                     read);
-            check(
+            checkRule(
                     reads.stream()
                             .noneMatch(earlier -> earlier.interval().precedes(read.interval())
                                     && findVersion(writes, earlier) > version),
@@ -162,7 +162,7 @@ public final class HistoryChecker {
     }
 
     private void checkFinalRead(String path, List<Read> reads) {
-        check(reads.stream().anyMatch(Read::isFinal), Rule.P3_DURABLE, path + " is unreadable after the faults");
+        checkRule(reads.stream().anyMatch(Read::isFinal), Rule.P3_DURABLE, path + " is unreadable after the faults");
     }
 
     /** A disk that was lost since the write may have held one copy, until the cluster has recovered. */
@@ -170,26 +170,26 @@ public final class HistoryChecker {
         Interval sinceWrite = new Interval(write.startMillis(), read.interval().endMillis());
         boolean wasDiskLost = diskLosses.stream().anyMatch(sinceWrite::overlaps);
         int requiredCount = wasDiskLost && !read.isFinal() ? DURABLE_COPY_COUNT - 1 : DURABLE_COPY_COUNT;
-        check(read.copyCount() >= requiredCount, Rule.P3_DURABLE, read);
+        checkRule(read.copyCount() >= requiredCount, Rule.P3_DURABLE, read);
     }
 
     private void checkLinkBytes() {
         for (JobMetered job : selectEvents(history, JobMetered.class)) {
-            check(
+            checkRule(
                     job.untrustedRowCount() == 0 || (job.bytesToUntrusted() > 0 && job.bytesToTrusted() > 0),
                     Rule.P5_JOB_BYTES,
                     job);
         }
         long reportedBytes = sumReportedBytes(history);
         for (LinkMetered link : selectEvents(history, LinkMetered.class)) {
-            check(
+            checkRule(
                     Math.abs(reportedBytes - link.emulatorBytes()) <= LINK_BYTES_TOLERANCE * link.emulatorBytes(),
                     Rule.P5_LINK_TOTAL,
                     "reports add up to " + reportedBytes + " bytes; " + link);
         }
     }
 
-    private void check(boolean condition, Rule rule, Object evidence) {
+    private void checkRule(boolean condition, Rule rule, Object evidence) {
         if (!condition) {
             violations.add(new Violation(rule, evidence.toString()));
         }

@@ -136,7 +136,7 @@ public final class Scheduler implements UntrustedPool.Listener {
         ScheduledJob job = jobs.find(jobId);
         if (job != null) {
             job.report.setPriority(priority);
-            save(job);
+            saveReport(job);
         }
     }
 
@@ -355,12 +355,12 @@ public final class Scheduler implements UntrustedPool.Listener {
                 && environment.getCurrentMillis() - job.report.getSubmittedMillis() > timeoutMillis) {
             lifecycle.fail(job, JobState.JOB_STATE_FAILED, "the job exceeded its timeout of " + timeoutMillis + " ms");
         } else if (saves && job.phase == ScheduledJob.Phase.RUNNING && job.getLinkBytes() != job.savedLinkBytes) {
-            save(job);
+            saveReport(job);
         }
     }
 
     /** A failed save is not retried: the next one, or the job's end, replaces it. */
-    private void save(ScheduledJob job) {
+    private void saveReport(ScheduledJob job) {
         job.savedLinkBytes = job.getLinkBytes();
         var unused = catalog.updateJob(
                 job.report.clone().clearWaitingReason().clearInputPaths().build());

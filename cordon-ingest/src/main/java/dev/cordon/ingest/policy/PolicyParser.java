@@ -75,26 +75,26 @@ public final class PolicyParser {
     }
 
     private Policy buildPolicy(String text) throws InvalidInputException {
-        require(root.isObject(), "the policy must be a mapping with the keys format and columns");
+        requireValid(root.isObject(), "the policy must be a mapping with the keys format and columns");
         for (Map.Entry<String, JsonNode> property : root.properties()) {
-            require(KEYS.contains(property.getKey()), "unknown key '" + property.getKey() + "'; the keys are " + KEYS);
+            requireValid(KEYS.contains(property.getKey()), "unknown key '" + property.getKey() + "'; the keys are " + KEYS);
         }
         Format format = parseFormat();
         SequencedMap<String, ColumnClass> columns = parseColumns();
         String labelColumn = Policy.normalizeName(getText("label_column", ""));
-        require(
+        requireValid(
                 !root.has("label_column") || !labelColumn.isEmpty(),
                 "label_column is empty; name a column or omit the key");
         JsonNode header = root.path("header");
-        require(header.isMissingNode() || header.isBoolean(), "header must be true or false");
+        requireValid(header.isMissingNode() || header.isBoolean(), "header must be true or false");
         boolean delimited = format == Format.CSV || format == Format.TSV;
-        require(
+        requireValid(
                 delimited || !(root.has("header") || root.has("delimiter")),
                 "header and delimiter apply only to the formats csv and tsv");
-        require(
+        requireValid(
                 format != Format.TEXT || (columns.size() <= 1 && labelColumn.isEmpty()),
                 "the format text has one column, and no label_column");
-        require(
+        requireValid(
                 header.asBoolean(true)
                         || (!columns.isEmpty() && (labelColumn.isEmpty() || columns.containsKey(labelColumn))),
                 "with 'header: false', columns must list every column in order, the label_column too");
@@ -122,12 +122,12 @@ public final class PolicyParser {
     }
 
     private SequencedMap<String, ColumnClass> parseColumns() throws InvalidInputException {
-        require(!root.hasNonNull("columns") || root.get("columns").isObject(), "columns must map names to classes");
+        requireValid(!root.hasNonNull("columns") || root.get("columns").isObject(), "columns must map names to classes");
         SequencedMap<String, ColumnClass> columns = new LinkedHashMap<>();
         for (Map.Entry<String, JsonNode> column : root.path("columns").properties()) {
             String subject = "column '" + column.getKey() + "'";
             ColumnClass columnClass = parseClass(subject, column.getValue().asText());
-            require(
+            requireValid(
                     columns.put(Policy.normalizeName(column.getKey()), columnClass) == null,
                     subject + " is listed twice");
         }
@@ -151,7 +151,7 @@ public final class PolicyParser {
         }
         String text = getText("delimiter", "");
         String delimiter = text.equalsIgnoreCase("tab") || text.equals("\\t") ? "\t" : text;
-        require(
+        requireValid(
                 delimiter.matches("[\\x01-\\x7f&&[^\"\\r\\n\\p{Alnum}]]"),
                 "delimiter must be 'tab' or one ASCII character other than a letter, digit, quote or line break");
         return delimiter.charAt(0);
@@ -170,7 +170,7 @@ public final class PolicyParser {
         List<Pattern> patterns = new ArrayList<>();
         for (String expression : getTexts("patterns")) {
             String subject = "pattern " + (patterns.size() + 1);
-            require(expression.indexOf('\b') < 0, subject + " holds a backspace; write \\b within single quotes");
+            requireValid(expression.indexOf('\b') < 0, subject + " holds a backspace; write \\b within single quotes");
             try {
                 patterns.add(Pattern.compile(expression, Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE));
             } catch (PatternSyntaxException e) {
@@ -187,21 +187,21 @@ public final class PolicyParser {
     }
 
     private String getText(String key, String defaultValue) throws InvalidInputException {
-        require(!root.path(key).isContainerNode(), key + " must be a single value");
+        requireValid(!root.path(key).isContainerNode(), key + " must be a single value");
         return root.hasNonNull(key) ? root.get(key).asText() : defaultValue;
     }
 
     private List<String> getTexts(String key) throws InvalidInputException {
-        require(!root.hasNonNull(key) || root.get(key).isArray(), key + " must be a list");
+        requireValid(!root.hasNonNull(key) || root.get(key).isArray(), key + " must be a list");
         List<String> texts = new ArrayList<>();
         for (JsonNode item : root.path(key)) {
-            require(item.isValueNode() && !item.isNull(), key + " must be a list of strings");
+            requireValid(item.isValueNode() && !item.isNull(), key + " must be a list of strings");
             texts.add(item.asText());
         }
         return texts;
     }
 
-    private static void require(boolean condition, String problem) throws InvalidInputException {
+    private static void requireValid(boolean condition, String problem) throws InvalidInputException {
         if (!condition) {
             throw new InvalidInputException(problem);
         }

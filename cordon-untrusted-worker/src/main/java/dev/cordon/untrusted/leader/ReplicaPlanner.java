@@ -195,7 +195,7 @@ final class ReplicaPlanner {
         block.holders |= MemberSets.of(member);
         endCopy(block, member);
         if (!block.announced && !staged.contains(block)) {
-            announce(block);
+            announceBlock(block);
         }
         return block;
     }
@@ -232,7 +232,7 @@ final class ReplicaPlanner {
         long owners = chooseOwners(block.id, block.holders);
         if ((owners & ~block.holders) == 0) {
             if (staged.remove(block)) {
-                announce(block);
+                announceBlock(block);
             }
             if (clockNanos.getAsLong() >= block.retainUntilNanos) {
                 MemberSets.toList(block.holders & ~owners).forEach(member -> output.removeReplica(member, block.id));
@@ -264,7 +264,7 @@ final class ReplicaPlanner {
         return ReplicaOwners.chooseOwners(blockId, candidates);
     }
 
-    private void announce(Block block) {
+    private void announceBlock(Block block) {
         block.announced = true;
         output.announceBlock(block.id);
     }

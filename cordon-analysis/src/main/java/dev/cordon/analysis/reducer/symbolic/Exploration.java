@@ -88,7 +88,7 @@ public final class Exploration {
     public void requireSortedBeforeUse(Set<Cell> contents) {
         if (!contents.isEmpty()) {
             unorderedCells.addAll(contents);
-            explore();
+            explorePaths();
         }
     }
 
@@ -116,7 +116,7 @@ public final class Exploration {
                         .locateAt(classes.getCode(getPartition).getLocation(1));
             }
         };
-        explore();
+        explorePaths();
     }
 
     private static Term createExisting(String className) {
@@ -128,11 +128,11 @@ public final class Exploration {
         int modifiedCount;
         do {
             modifiedCount = modifiedCells.size();
-            explore();
+            explorePaths();
         } while (modifiedCount != modifiedCells.size());
     }
 
-    private void explore() {
+    private void explorePaths() {
         loops.clear();
         continuingPaths.clear();
         unknownReads.clear();

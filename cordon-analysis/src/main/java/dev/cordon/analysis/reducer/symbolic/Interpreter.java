@@ -67,7 +67,7 @@ final class Interpreter implements Opcodes {
                 int target;
                 try {
                     path.beforeInstruction(frame);
-                    target = step(frame, frame.code.instructions[frame.index]);
+                    target = executeInstruction(frame, frame.code.instructions[frame.index]);
                 } catch (Thrown thrown) {
                     target = findHandler(frame, thrown);
                 }
@@ -102,7 +102,7 @@ final class Interpreter implements Opcodes {
         throw thrown;
     }
 
-    private int step(Frame frame, AbstractInsnNode instruction) {
+    private int executeInstruction(Frame frame, AbstractInsnNode instruction) {
         int opcode = instruction.getOpcode();
         switch (instruction) {
             case JumpInsnNode jump -> {

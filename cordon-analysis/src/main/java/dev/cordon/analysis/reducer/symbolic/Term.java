@@ -131,7 +131,7 @@ public final class Term {
     /** Lists the distinct subterms that match, itself included, parents first. */
     public List<Term> findSubterms(Predicate<Term> matches) {
         List<Term> found = new ArrayList<>();
-        collect(matches, new HashSet<>(), found);
+        collectMatches(matches, new HashSet<>(), found);
         return found;
     }
 
@@ -141,13 +141,13 @@ public final class Term {
                 .toList();
     }
 
-    private void collect(Predicate<Term> matches, Set<Term> visited, List<Term> found) {
+    private void collectMatches(Predicate<Term> matches, Set<Term> visited, List<Term> found) {
         if (visited.add(this)) {
             if (matches.test(this)) {
                 found.add(this);
             }
             for (Term argument : arguments) {
-                argument.collect(matches, visited, found);
+                argument.collectMatches(matches, visited, found);
             }
         }
     }
