@@ -45,7 +45,8 @@ final class WebCommand implements Callable<Integer> {
             throw new IOException(passwordFile + " holds no password");
         }
         try (Transport transport = cluster.openTransport();
-                WebServer server = new WebServer(port, password, linkBitsPerSecond, ClusterSnapshot.fetchSnapshot(transport))) {
+                WebServer server =
+                        new WebServer(port, password, linkBitsPerSecond, ClusterSnapshot.fetchSnapshot(transport))) {
             System.out.println("http://" + (passwordFile == null ? "cordon:" + password + "@" : "") + "127.0.0.1:"
                     + server.getPort() + "/");
             while (true) {

@@ -76,7 +76,8 @@ final class InboundDecoder {
     }
 
     private GroupStatus.Builder decodeStatus(LeaderStatus status) throws ProtocolException {
-        checkProtocol((status.getLiveMembers() & ~group.getAllMembers()) == 0, "live_members names an unconfigured worker");
+        checkProtocol(
+                (status.getLiveMembers() & ~group.getAllMembers()) == 0, "live_members names an unconfigured worker");
         checkRange(
                 status.getThreadCount(),
                 (long) Long.bitCount(status.getLiveMembers()) * LinkLimits.MAX_THREADS_PER_WORKER,
@@ -91,7 +92,8 @@ final class InboundDecoder {
 
     private static BlockIds.Builder decodeBlockIds(BlockIds blockIds) throws ProtocolException {
         checkRange(blockIds.getSanitizedIdsCount(), LinkLimits.MAX_BLOCK_IDS_PER_MESSAGE, "the number of block IDs");
-        checkProtocol(blockIds.getSanitizedIdsList().stream().allMatch(SanitizedIds::isValid), "a block ID is malformed");
+        checkProtocol(
+                blockIds.getSanitizedIdsList().stream().allMatch(SanitizedIds::isValid), "a block ID is malformed");
         return BlockIds.newBuilder().addAllSanitizedIds(blockIds.getSanitizedIdsList());
     }
 
@@ -209,7 +211,8 @@ final class InboundDecoder {
                     .sum();
             checkRange(declaredBytes, LinkLimits.MAX_RESULT_BYTES, "the size of a result");
             jobIds = tasks.findJobIds(decoded.getTaskId());
-            checkProtocol(jobIds.isEmpty() || jobIds.size() == decoded.getJobsCount(), "a result has the wrong job count");
+            checkProtocol(
+                    jobIds.isEmpty() || jobIds.size() == decoded.getJobsCount(), "a result has the wrong job count");
             totalBytes = (int) declaredBytes;
             receivedBytes = 0;
             linkBytes = 0;

@@ -4,6 +4,10 @@ import dev.cordon.cli.CordonCommand;
 import dev.cordon.local.LaunchOptions;
 import dev.cordon.local.LocalCluster;
 import dev.cordon.local.Program;
+import dev.cordon.protocol.pool.GetPoolStatusRequest;
+import dev.cordon.protocol.pool.PoolServiceGrpc;
+import dev.cordon.protocol.pool.UntrustedWorkerStatus;
+import dev.cordon.protocol.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -54,6 +58,14 @@ public final class TestCluster implements AutoCloseable {
                 directory, LocalCluster.create(directory.resolve("cluster"), trustedCount, untrustedCount, 1, options));
         Runtime.getRuntime().addShutdownHook(test.shutdownHook);
         return test;
+    }
+
+    public static List<UntrustedWorkerStatus> listUntrustedWorkers(Transport administrator) throws IOException {
+        return administrator
+                .getCoordinator()
+                .call(channel -> PoolServiceGrpc.newBlockingStub(channel)
+                        .getPoolStatus(GetPoolStatusRequest.getDefaultInstance()))
+                .getWorkersList();
     }
 
     /** Kills and restarts nodes, and controls the link. */

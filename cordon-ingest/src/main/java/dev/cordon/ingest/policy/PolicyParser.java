@@ -77,7 +77,8 @@ public final class PolicyParser {
     private Policy buildPolicy(String text) throws InvalidInputException {
         requireValid(root.isObject(), "the policy must be a mapping with the keys format and columns");
         for (Map.Entry<String, JsonNode> property : root.properties()) {
-            requireValid(KEYS.contains(property.getKey()), "unknown key '" + property.getKey() + "'; the keys are " + KEYS);
+            requireValid(
+                    KEYS.contains(property.getKey()), "unknown key '" + property.getKey() + "'; the keys are " + KEYS);
         }
         Format format = parseFormat();
         SequencedMap<String, ColumnClass> columns = parseColumns();
@@ -122,7 +123,8 @@ public final class PolicyParser {
     }
 
     private SequencedMap<String, ColumnClass> parseColumns() throws InvalidInputException {
-        requireValid(!root.hasNonNull("columns") || root.get("columns").isObject(), "columns must map names to classes");
+        requireValid(
+                !root.hasNonNull("columns") || root.get("columns").isObject(), "columns must map names to classes");
         SequencedMap<String, ColumnClass> columns = new LinkedHashMap<>();
         for (Map.Entry<String, JsonNode> column : root.path("columns").properties()) {
             String subject = "column '" + column.getKey() + "'";

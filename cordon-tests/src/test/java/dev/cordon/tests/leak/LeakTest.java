@@ -1,5 +1,6 @@
 package dev.cordon.tests.leak;
 
+import static dev.cordon.tests.TestCluster.listUntrustedWorkers;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,8 +16,6 @@ import dev.cordon.protocol.link.ProbeRequest;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.Pool;
 import dev.cordon.protocol.node.Role;
-import dev.cordon.protocol.pool.GetPoolStatusRequest;
-import dev.cordon.protocol.pool.PoolServiceGrpc;
 import dev.cordon.protocol.pool.UntrustedWorkerStatus;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.protocol.untrusted.SanitizedMapResult;
@@ -191,14 +190,16 @@ class LeakTest {
         try (Transport transport = Transport.open(cluster.getNodeDirectory(FAULTY_ID));
                 UntrustedWorker _ = new UntrustedWorker(transport, code -> new WrongJob(code))) {
             waitUntilLive(List.of(FAULTY_ID));
-            for (int run = 0; listWorkers().stream().noneMatch(UntrustedWorkerStatus::getExcluded); run++) {
+            for (int run = 0;
+                    listUntrustedWorkers(administrator).stream().noneMatch(UntrustedWorkerStatus::getExcluded);
+                    run++) {
                 assertThat(run).as("jobs without an exclusion").isLessThan(5);
                 runBatch(List.of(formatEntry("checked" + run, "wards", "table")))
                         .assertSuccess();
             }
         }
 
-        assertThat(listWorkers())
+        assertThat(listUntrustedWorkers(administrator))
                 .filteredOn(UntrustedWorkerStatus::getExcluded)
                 .extracting(UntrustedWorkerStatus::getId)
                 .containsExactly(FAULTY_ID);
@@ -242,7 +243,7 @@ class LeakTest {
         for (String workerId : HONEST_IDS) {
             cluster.killNode(workerId);
         }
-        while (listWorkers().stream().anyMatch(UntrustedWorkerStatus::getLive)) {
+        while (listUntrustedWorkers(administrator).stream().anyMatch(UntrustedWorkerStatus::getLive)) {
             Thread.sleep(50);
         }
         Path nodeDirectory = cluster.getNodeDirectory(HONEST_IDS.getFirst());
@@ -399,16 +400,9 @@ class LeakTest {
                 .toList();
     }
 
-    private static List<UntrustedWorkerStatus> listWorkers() throws IOException {
-        return administrator
-                .getCoordinator()
-                .call(channel -> PoolServiceGrpc.newBlockingStub(channel)
-                        .getPoolStatus(GetPoolStatusRequest.getDefaultInstance()))
-                .getWorkersList();
-    }
-
     private static void waitUntilLive(List<String> workerIds) throws IOException, InterruptedException {
-        while (listWorkers().stream().anyMatch(worker -> workerIds.contains(worker.getId()) && !worker.getLive())) {
+        while (listUntrustedWorkers(administrator).stream()
+                .anyMatch(worker -> workerIds.contains(worker.getId()) && !worker.getLive())) {
             Thread.sleep(50);
         }
     }

@@ -1,5 +1,6 @@
 package dev.cordon.tests.merge;
 
+import static dev.cordon.tests.TestCluster.listUntrustedWorkers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cordon.client.JobClient;
@@ -9,8 +10,6 @@ import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Role;
-import dev.cordon.protocol.pool.GetPoolStatusRequest;
-import dev.cordon.protocol.pool.PoolServiceGrpc;
 import dev.cordon.protocol.pool.UntrustedWorkerStatus;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.tests.TestCluster;
@@ -122,7 +121,9 @@ class MergeTest {
             assertThat(merge.rangeCount()).isGreaterThan(1);
             assertThat(merge.recomputedCount()).isZero();
         });
-        assertThat(listWorkers()).extracting(UntrustedWorkerStatus::getGroup).containsExactly(0, 0, 1);
+        assertThat(listUntrustedWorkers(administrator))
+                .extracting(UntrustedWorkerStatus::getGroup)
+                .containsExactly(0, 0, 1);
         // Each block is in one group, so a unit of all blocks spans both.
         assertThat(cluster.getNodeDirectory("untrusted-1").resolve("blocks")).isNotEmptyDirectory();
         assertThat(cluster.getNodeDirectory("untrusted-3").resolve("blocks")).isNotEmptyDirectory();
@@ -152,7 +153,7 @@ class MergeTest {
         List<LoggedMerge> earlier = listMerges();
         cluster.getLink().setBitsPerSecond(SLOW_BITS_PER_SECOND);
         TestCluster.RunningCommand command = startJob(victim.name(), false);
-        List<UntrustedWorkerStatus> workers = listWorkers();
+        List<UntrustedWorkerStatus> workers = listUntrustedWorkers(administrator);
         List<LoggedMerge> started = List.of();
         for (; started.isEmpty(); Thread.sleep(10)) {
             assertThat(command.result()).isNotDone();
@@ -192,7 +193,7 @@ class MergeTest {
     }
 
     private static void waitUntilAllLive() throws IOException, InterruptedException {
-        while (!listWorkers().stream().allMatch(UntrustedWorkerStatus::getLive)) {
+        while (!listUntrustedWorkers(administrator).stream().allMatch(UntrustedWorkerStatus::getLive)) {
             Thread.sleep(50);
         }
     }
@@ -224,14 +225,6 @@ class MergeTest {
                         .filter(report -> report.getOutputPath().equals("/" + name))
                         .findAny()
                         .orElseThrow();
-    }
-
-    private static List<UntrustedWorkerStatus> listWorkers() throws IOException {
-        return administrator
-                .getCoordinator()
-                .call(channel -> PoolServiceGrpc.newBlockingStub(channel)
-                        .getPoolStatus(GetPoolStatusRequest.getDefaultInstance()))
-                .getWorkersList();
     }
 
     private static List<LoggedMerge> listMerges(long jobId) throws IOException {

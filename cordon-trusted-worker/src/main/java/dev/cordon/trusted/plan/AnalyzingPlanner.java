@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.closure.ClassClosure;
 import dev.cordon.analysis.closure.CodeConstants;
-import dev.cordon.analysis.mapper.ClassHierarchy;
 import dev.cordon.analysis.mapper.MapperAnalysis;
 import dev.cordon.analysis.mapper.MapperAnalyzer;
 import dev.cordon.analysis.reducer.ReducerAnalysis;
@@ -37,7 +36,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.hadoop.mapred.JobConf;
 import org.jspecify.annotations.Nullable;
 
@@ -169,8 +167,8 @@ public final class AnalyzingPlanner implements JobPlanner {
                             && mapper.isMappableByBlock();
             boolean rewritesMapper = mapsBlocks
                     && mappers.stream()
-                            .allMatch(selected ->
-                                    passesCheck(findRewriteObstacle(selected.wiring().getMapper())));
+                            .allMatch(selected -> passesCheck(
+                                    findRewriteObstacle(selected.wiring().getMapper())));
             if (wiring.hasReducer() && passesCheck(classes.findKeyState())) {
                 switch (ReducerAnalyzer.analyze(code, configuration)) {
                     case ReducerAnalysis.Decomposed decomposed -> combiner = decomposed;
@@ -352,6 +350,5 @@ public final class AnalyzingPlanner implements JobPlanner {
                             "the combiner depends on a setting that the driver set after it had read cluster data",
                             "configure the job before the driver reads any data");
         }
-
     }
 }

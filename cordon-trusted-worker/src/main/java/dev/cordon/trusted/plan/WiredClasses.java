@@ -1,45 +1,15 @@
 package dev.cordon.trusted.plan;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.cordon.analysis.JobCode;
-import dev.cordon.analysis.closure.ClassClosure;
-import dev.cordon.analysis.closure.CodeConstants;
 import dev.cordon.analysis.mapper.ClassHierarchy;
-import dev.cordon.analysis.mapper.MapperAnalysis;
 import dev.cordon.analysis.mapper.MapperAnalyzer;
-import dev.cordon.analysis.reducer.ReducerAnalysis;
-import dev.cordon.analysis.reducer.ReducerAnalyzer;
-import dev.cordon.analysis.rewrite.RewriteCheck;
-import dev.cordon.format.BlockView;
-import dev.cordon.ingest.label.Dictionary;
-import dev.cordon.protocol.files.Block;
-import dev.cordon.protocol.files.FileEntry;
-import dev.cordon.protocol.files.Table;
-import dev.cordon.protocol.job.JobExplanation;
-import dev.cordon.protocol.job.JobSpec;
-import dev.cordon.protocol.job.Placement;
 import dev.cordon.protocol.job.PlacementReason;
-import dev.cordon.protocol.node.Provenance;
-import dev.cordon.protocol.task.JobPlan;
-import dev.cordon.protocol.task.SliceKind;
 import dev.cordon.protocol.untrusted.MapperTraits;
-import dev.cordon.runtime.hadoop.JobConfigurations;
-import dev.cordon.runtime.hadoop.LoadedJob;
-import dev.cordon.runtime.opencsv.OpenCsvStandIns;
-import dev.cordon.runtime.symbolic.Assumptions;
-import dev.cordon.storage.FileBlocks;
-import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.hadoop.mapred.JobConf;
-import org.jspecify.annotations.Nullable;
 
 /** What the plan needs to know about the key, value, format and committer classes that a job names. */
 record WiredClasses(JobCode code, JobWiring wiring, MapperAnalyzer analyzer) {
@@ -80,8 +50,7 @@ record WiredClasses(JobCode code, JobWiring wiring, MapperAnalyzer analyzer) {
 
     Optional<PlacementReason> checkOutputClasses() {
         for (String name : List.of(wiring.getKeyClass(), wiring.getValueClass())) {
-            if (wiring.hasReducer()
-                    && !analyzer.getHierarchy().isSubtype(name.replace('.', '/'), WRITABLE)) {
+            if (wiring.hasReducer() && !analyzer.getHierarchy().isSubtype(name.replace('.', '/'), WRITABLE)) {
                 return Reasons.create(
                         "the map output class " + name + " is not a Writable, and no other serialization is"
                                 + " applied to bytes from the untrusted pool",
@@ -94,8 +63,7 @@ record WiredClasses(JobCode code, JobWiring wiring, MapperAnalyzer analyzer) {
     boolean mayHaveSideEffects(MapperTraits traits) {
         Stream<String> reduceClasses =
                 wiring.hasReducer() ? Stream.of(wiring.getReducer(), wiring.getPartitioner()) : Stream.empty();
-        Stream<String> mapperClass =
-                traits.getDeterministic() ? Stream.empty() : Stream.of(wiring.getMapper());
+        Stream<String> mapperClass = traits.getDeterministic() ? Stream.empty() : Stream.of(wiring.getMapper());
         return Stream.of(Stream.of(wiring.getInputFormat(), wiring.getOutputFormat()), reduceClasses, mapperClass)
                 .flatMap(names -> names)
                 .anyMatch(name -> code.findClassFile(name.replace('.', '/')) != null
