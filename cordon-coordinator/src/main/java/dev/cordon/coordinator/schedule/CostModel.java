@@ -71,7 +71,9 @@ final class CostModel {
     boolean needsTrustedProbe() {
         return completion.sampleCount >= REQUIRED_SAMPLE_COUNT
                 && completion.value > CLEAR_SAVING_RATIO * untrusted.value
-                && slicesSinceTrustedTask >= (trusted.sampleCount < REQUIRED_SAMPLE_COUNT ? 2 : PROBE_INTERVAL);
+                && slicesSinceTrustedTask >= (trusted.sampleCount < REQUIRED_SAMPLE_COUNT ? 2 : PROBE_INTERVAL)
+                // Mapping whole saves at most the completions. A job that is cheap only beside others costs far more alone.
+                && slicesSinceTrustedTask * completion.value >= trusted.get(0);
     }
 
     /** Whether a job that runs in the trusted pool should offload a slice, since its data may have changed. */
