@@ -37,6 +37,15 @@
     </dependency>
   </dependencies>
   <build>
+    <resources>
+      <resource>
+        <directory>../bin</directory>
+        <targetPath>dev/cordon/local</targetPath>
+        <includes>
+          <include>*.options</include>
+        </includes>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

@@ -1,5 +1,8 @@
 package dev.cordon.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
 import dev.cordon.local.link.LinkEmulator;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.NodeConfig;
@@ -7,6 +10,7 @@ import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.NodeProcess;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,28 +20,12 @@ import java.util.stream.Stream;
 
 /** Builds and starts the JVM of a node or of the link emulator. */
 final class NodeLauncher {
-    private static final List<String> COMMON_OPTIONS = List.of(
-            "--enable-native-access=ALL-UNNAMED",
-            "--sun-misc-unsafe-memory-access=allow",
-            "-XX:+UseSerialGC",
-            // The JVM would write its performance data to /tmp, outside the node's directory.
-            "-XX:-UsePerfData",
-            "-XX:-CreateCoredumpOnCrash",
-            // A job may emit an exception's message, which must not depend on compilation or on rewriting.
-            "-XX:-OmitStackTraceInFastThrow",
-            "-XX:-ShowCodeDetailsInExceptionMessages",
-            "-Dfile.encoding=UTF-8",
-            "-Duser.timezone=UTC");
+    private static final List<String> COMMON_OPTIONS = readOptions("node.options");
     /** At the size of a local cluster, the optimizing compiler costs a service more than it saves. */
     private static final List<String> SERVICE_OPTIONS =
             List.of("-Xms128m", "-Xmx2g", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1");
-    /** A night's 180 jobs have much code that is only warm; optimizing it took a third of a trusted core. */
-    private static final List<String> WORKER_OPTIONS = List.of(
-            "-XX:Tier4InvocationThreshold=100000",
-            "-XX:Tier4MinInvocationThreshold=12000",
-            "-XX:Tier4CompileThreshold=300000",
-            "-XX:Tier4BackEdgeThreshold=800000",
-            "-XX:+UseTransparentHugePages");
+
+    private static final List<String> WORKER_OPTIONS = readOptions("worker.options");
 
     private final NodeConfig cluster;
     private final LaunchOptions options;
@@ -77,6 +65,17 @@ final class NodeLauncher {
         return launch(program, List.of("-Xms32m", "-Xmx1g"), getCores(-1), files);
     }
 
+    /** The build copies these argument files from {@code bin}, where {@code cordon-node} reads them. */
+    private static List<String> readOptions(String fileName) {
+        try {
+            return Resources.readLines(Resources.getResource(NodeLauncher.class, fileName), UTF_8).stream()
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private List<Integer> getCores(int workerIndex) {
         if (cores.isEmpty()) {
             return cores;
@@ -96,6 +95,7 @@ final class NodeLauncher {
         }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(COMMON_OPTIONS);
+        command.add("-XX:+UseSerialGC");
         command.addAll(javaOptions);
         program.findAotCache().ifPresent(cache -> command.add("-XX:AOTCache=" + cache));
         command.add("-Djava.io.tmpdir=" + temporaryDirectory);
