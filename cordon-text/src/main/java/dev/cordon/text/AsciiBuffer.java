@@ -16,6 +16,9 @@ final class AsciiBuffer {
     static final int PADDING_BYTES = 32;
 
     private static final int MAX_LENGTH = 1 << 20;
+    /** From this length on, checking a text's characters costs more than looking up an earlier job's check. */
+    private static final int MIN_SHARED_LENGTH = 2048;
+
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final ThreadLocal<AsciiBuffer> BUFFERS = ThreadLocal.withInitial(AsciiBuffer::new);
 
@@ -58,7 +61,7 @@ final class AsciiBuffer {
             indexes = new int[characters.length];
             marks = new long[characters.length / Long.BYTES + 1];
         }
-        ResultTable asciiTexts = SharedCalls.findTable(AsciiBuffer.class, text);
+        ResultTable asciiTexts = length < MIN_SHARED_LENGTH ? null : BlockCache.findTable(AsciiBuffer.class, text);
         if (asciiTexts != null && asciiTexts.findResult(text) != null) {
             text.getBytes(0, length, bytes, 0);
             return true;

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Faster equivalents of the methods of {@link String} and {@link Pattern} that have the same names. */
 public final class TextCalls {
+    /** From this length on, cutting a text at once repays the table of its delimiters. */
+    private static final int MIN_CUT_LENGTH = 512;
+
     private TextCalls() {}
 
     private record Split(PatternProfile profile, boolean dropsTrailingEmpty) {}
@@ -76,6 +79,14 @@ public final class TextCalls {
         PatternProfile profile = PatternProfile.getProfile(pattern);
         String[] shared = findSharedPieces(profile, string, limit);
         return shared != null ? shared : split(pattern, profile, string, limit);
+    }
+
+    /** Returns the tokens that a {@code StringTokenizer} gives; null if {@code text} is short or is not ASCII. */
+    public static @Nullable TokenSequence cutTokens(String text, String delimiters) {
+        return text.length() >= MIN_CUT_LENGTH
+                        && SeparatorClass.fromDelimiters(delimiters).cutPieces(text, false) instanceof String[] tokens
+                ? new PlainTokens(tokens)
+                : null;
     }
 
     private static String @Nullable [] findSharedPieces(PatternProfile profile, String text, int limit) {

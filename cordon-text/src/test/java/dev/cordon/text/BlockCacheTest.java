@@ -87,6 +87,19 @@ class BlockCacheTest {
     }
 
     @Test
+    void sharesTheAsciiCheckOnlyOfAsciiText() {
+        for (int jobIndex = 0; jobIndex < 3; jobIndex++) {
+            BlockCache.enterBlock(block);
+            for (String first : List.of("a", "b", "\u0120", "é")) {
+                String text = first + TEXT.repeat(20);
+                assertThat(TextCalls.split(text, "[ b]", 0)).isEqualTo(text.split("[ b]"));
+                assertThat(TextCalls.replaceAll(text, "[ b]", "-" + jobIndex))
+                        .isEqualTo(text.replaceAll("[ b]", "-" + jobIndex));
+            }
+        }
+    }
+
+    @Test
     void stopsStoringAtTheBudget() {
         BlockCache.enterBlock(block, 10_000);
         enterAsSecondJob("function");

@@ -1,6 +1,7 @@
 package dev.cordon.runtime.symbolic;
 
 import dev.cordon.text.SharedCalls;
+import dev.cordon.text.TextCalls;
 import dev.cordon.text.TokenSequence;
 import java.util.NoSuchElementException;
 import java.util.Objects;
@@ -9,12 +10,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Replaces {@link StringTokenizer} in job code. Its overrides return real strings, so library code may hold it. */
 public final class SymbolicTokenizer extends StringTokenizer {
+    /** A job that reads this many tokens probably reads all, which are cut faster at once. */
+    private static final int TOKEN_COUNT_BEFORE_CUT = 24;
+
     private final @Nullable SplitResult pieces;
+    private final String text;
     private final long rowSerial;
-    /** The tokens of a real string, if the jobs of the block share them. The superclass is then behind. */
+    /** The tokens of a real string, if they are shared or were cut at once. The superclass is then behind. */
     private @Nullable TokenSequence tokens;
 
+    /** Null when only the superclass can find the tokens. */
+    private @Nullable String cutDelimiters;
+
     private int position;
+    private int superclassPosition;
 
     public SymbolicTokenizer(String text) {
         this(text, " \t\n\r\f", false);
@@ -31,7 +40,9 @@ public final class SymbolicTokenizer extends StringTokenizer {
                 : SplitResult.trySplit(Placeholders.findTerm(text), realDelimiters, true, -1);
         String realText = result == null ? Guards.materialize(text) : "";
         super(realText, realDelimiters, returnsDelimiters);
-        tokens = returnsDelimiters || realDelimiters == null ? null : SharedCalls.findTokens(realText, realDelimiters);
+        this.text = realText;
+        cutDelimiters = returnsDelimiters ? null : realDelimiters;
+        tokens = cutDelimiters == null ? null : SharedCalls.findTokens(realText, cutDelimiters);
         pieces = result;
         rowSerial = result == null ? 0 : result.scope.rowSerial;
     }
@@ -54,9 +65,11 @@ public final class SymbolicTokenizer extends StringTokenizer {
         if (pieces != null) {
             throw RowScope.abandonRun();
         }
-        for (tokens = null; position > 0; position--) {
+        cutDelimiters = null;
+        for (; tokens != null && superclassPosition < position; superclassPosition++) {
             super.nextToken();
         }
+        tokens = null;
         return super.nextToken(delimiters);
     }
 
@@ -81,7 +94,12 @@ public final class SymbolicTokenizer extends StringTokenizer {
 
     private String nextRealToken() {
         if (tokens == null) {
-            return super.nextToken();
+            String token = super.nextToken();
+            if (cutDelimiters != null && ++superclassPosition == TOKEN_COUNT_BEFORE_CUT) {
+                tokens = TextCalls.cutTokens(text, cutDelimiters);
+                position = superclassPosition;
+            }
+            return token;
         }
         if (position == tokens.getCount()) {
             throw new NoSuchElementException();
