@@ -16,14 +16,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Builds and starts the JVM of a node or of the link emulator. */
 final class NodeLauncher {
     private static final List<String> COMMON_OPTIONS = readOptions("node.options");
-    /** At the size of a local cluster, the optimizing compiler costs a service more than it saves. */
-    private static final List<String> SERVICE_OPTIONS =
-            List.of("-Xms128m", "-Xmx2g", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1");
+    private static final List<String> SERVICE_OPTIONS = List.of("-Xms128m", "-Xmx2g", "-XX:ActiveProcessorCount=2");
+    /** At the size of a local cluster, the optimizing compiler costs a coordinator more than it saves. */
+    private static final List<String> COORDINATOR_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
 
     private static final List<String> WORKER_OPTIONS = readOptions("worker.options");
 
@@ -42,14 +41,13 @@ final class NodeLauncher {
 
     Process launchNode(Member member, NodeFiles files) throws IOException {
         int workerIndex = workers.indexOf(member);
-        List<String> javaOptions = workerIndex < 0
-                ? SERVICE_OPTIONS
-                : Stream.concat(
-                                WORKER_OPTIONS.stream(),
-                                Stream.of(
-                                        "-Xmx" + options.workerHeap(),
-                                        "-XX:ActiveProcessorCount=" + cluster.threadCount()))
-                        .toList();
+        // A gateway hashes every block, which only the optimizing compiler makes fast.
+        List<String> javaOptions =
+                new ArrayList<>(member.role() == Role.COORDINATOR ? COORDINATOR_OPTIONS : WORKER_OPTIONS);
+        javaOptions.addAll(
+                workerIndex < 0
+                        ? SERVICE_OPTIONS
+                        : List.of("-Xmx" + options.workerHeap(), "-XX:ActiveProcessorCount=" + cluster.threadCount()));
         Program program = switch (member.role()) {
             case COORDINATOR -> new Program("cordon-coordinator", "dev.cordon.coordinator.server.CoordinatorMain");
             case GATEWAY -> new Program("cordon-gateway", "dev.cordon.gateway.GatewayMain");

@@ -72,7 +72,8 @@ final class CostModel {
         return completion.sampleCount >= REQUIRED_SAMPLE_COUNT
                 && completion.value > CLEAR_SAVING_RATIO * untrusted.value
                 && slicesSinceTrustedTask >= (trusted.sampleCount < REQUIRED_SAMPLE_COUNT ? 2 : PROBE_INTERVAL)
-                // Mapping whole saves at most the completions. A job that is cheap only beside others costs far more alone.
+                // Mapping whole saves at most the completions. A job that is cheap only beside others costs far more
+                // alone.
                 && slicesSinceTrustedTask * completion.value >= trusted.get(0);
     }
 
