@@ -15,6 +15,7 @@ tested only by their authors. A model that wrote none of them read them, and ran
 | **Wrong answer.** In a method that scans the line, an ordinary `int` from 0x7D000000 on was taken for a tagged index. | Three cases of `parsers.txt` | Each untagged input of such an operation is checked, and defers its row. |
 | **Wrong answer.** A scan loop could read the length of its own builder through `CharSequence`, so its iterations were not alike. | `BuilderLengthInLoop` | Only the length of a `String` or of the scanned text is constant. |
 | **Wrong answer.** `cache.computeIfAbsent(k, x -> x) == k` is true once for each split, but counted as independent. | `mappers.txt` | No map is a cache in code that compares two values by identity. |
+| **Wrong answer.** A reused opencsv parser misreads two leading quotes after a failure, but the search for such lines knew only double quotes. | opencsv's source; `AnalyzingPlannerTest` checks the plan | With another quote character, the job maps by split. |
 | The leak test had no merge and no spill outside. | | One job merges on real workers. One worker spills everything, in the test's process, since the budget is an eighth of the heap. |
 | The threat model omitted column indexes, gaps in job IDs, what a relabel shows, and how far the timing channel narrows. | | Documented. The channel remains. |
 
@@ -45,10 +46,11 @@ The check of tags costs a deferral for 0.2% of the hash codes that a scanning me
 - **Column loops.** All of `runtime.vector`, by reading: each opcode, division, NaN, checks that a condition absorbs,
   piece counts, and state that only a rejected path writes.
 - **Analysis.** About 40 more mappers with caches, views of caches, flags and lazy initialization got a safe verdict.
+- **Joined blocks.** `BlockCutter` ends a block by the weights and hashes of its labels; withheld lengths only cut parts.
 - **Key ranges.** 16 more reducers that keep an input, or depend on a reused buffer, were not split.
 - **Containers and parsers.** 35 more mappers that scan lines, or pass withheld fields through collections, streams,
-  comparators, joiners and Commons CSV, equalled the unmodified classes. opencsv was compared from memory of its parser,
-  not from its source.
+  comparators, joiners and Commons CSV, equalled the unmodified classes. The stand-in for opencsv's `CSVParser`
+  agrees with `parseLine` of 5.12.0 on well-formed records, by reading; other versions were not read.
 - **Membership.** `MembershipEndpoint` does not check that fewer voters are added than stay. Ratis 3.3.1 does
   (`RaftConfigurationImpl.changeMajority`), unless `member.majority-add` is set, and so does `Deployment`.
 
@@ -57,6 +59,5 @@ from beyond the line's end would throw, and that a loop over a wrapped context w
 
 ## Open
 
-- The guard for a reused opencsv parser looks only for two double quotes, not for another quote character. Not tested.
-- Not read: the sanitizer and the cutter of joined blocks, the derivation of combiners, most of the
+- Not read: the sanitizer, the derivation of combiners, most of the
   shuffle, Hadoop's source and gRPC's source.

@@ -3,11 +3,13 @@ package dev.cordon.analysis.mapper;
 import dev.cordon.analysis.mapper.HeapObject.Trait;
 import dev.cordon.analysis.mapper.PointsToAnalysis.Call;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
@@ -53,6 +55,15 @@ final class LibraryHazards {
                         .anyMatch(parser -> parser.site.getPhase().outlivesRecord());
         analysis.findings.reusesFailedParser |=
                 isReused && site.mayResumeAfter(type -> analysis.hierarchy.isSubtype("java/io/IOException", type));
+    }
+
+    /** The run-time search for the lines that a failed parser misreads knows only double quotes. */
+    static boolean setsOtherQuote(JobMethod method) {
+        return Arrays.stream(method.node().instructions.toArray())
+                .anyMatch(instruction -> instruction instanceof MethodInsnNode call
+                        && LibraryRules.isOpenCsvClass(call.owner)
+                        && call.name.equals("withQuoteChar")
+                        && !(call.getPrevious() instanceof IntInsnNode quote && quote.operand == '"'));
     }
 
     private boolean mayHoldTimeZone(Call call) {

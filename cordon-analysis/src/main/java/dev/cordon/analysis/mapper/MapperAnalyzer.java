@@ -153,6 +153,12 @@ public final class MapperAnalyzer {
                 }
                 analysis.solve(() -> entryPoints.accept(this));
                 state.addAll(findings.hiddenState);
+                if (findings.reusesFailedParser
+                        && findings.reachedMethods.stream().anyMatch(LibraryHazards::setsOtherQuote)) {
+                    state.add(record.createReason(
+                            "a reused CSVParser with its own quote character keeps state after a failure",
+                            "create the parser for each record"));
+                }
                 survivesDeferral = findings.nondeterminism.isEmpty() && findState(state);
             } catch (RuntimeException | StackOverflowError e) {
                 // Malformed class files surface as arbitrary exceptions from the bytecode library.

@@ -2,6 +2,10 @@ package dev.cordon.trusted.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import com.opencsv.CSVParser;
+import com.opencsv.CSVParserBuilder;
+import com.opencsv.ICSVParser;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.api.Row;
 import dev.cordon.api.RowInputFormat;
@@ -62,6 +66,30 @@ class AnalyzingPlannerTest {
                     && Pattern.compile("\\d").matcher(fields[2]).find()) {
                 context.write(new Text(fields[0]), new Text(fields[2]));
             }
+        }
+    }
+
+    public static class DoubleQuoteMapper extends Mapper<LongWritable, Text, Text, Text> {
+        private final CSVParser parser = createBuilder().build();
+
+        CSVParserBuilder createBuilder() {
+            return new CSVParserBuilder().withQuoteChar('"');
+        }
+
+        @Override
+        protected void map(LongWritable key, Text value, Context context) throws InterruptedException {
+            try {
+                context.write(new Text(parser.parseLine(value.toString())[1]), new Text());
+            } catch (IOException e) {
+                context.getCounter("rows", "malformed").increment(1);
+            }
+        }
+    }
+
+    public static class SingleQuoteMapper extends DoubleQuoteMapper {
+        @Override
+        CSVParserBuilder createBuilder() {
+            return new CSVParserBuilder().withQuoteChar('\'');
         }
     }
 
@@ -269,6 +297,15 @@ class AnalyzingPlannerTest {
         assertThat(plan.getExplanation().toString()).contains("filters on the sensitive column patient");
     }
 
+    @ParameterizedTest
+    @CsvSource({"DoubleQuoteMapper, SLICE_KIND_BLOCK", "SingleQuoteMapper, SLICE_KIND_SPLIT"})
+    void reusedParserMapsByBlockOnlyWithDoubleQuotes(String mapperName, SliceKind expected) throws IOException {
+        JobPlan plan = planJob(spec ->
+                spec.putSettings(MRJobConfig.MAP_CLASS_ATTR, AnalyzingPlannerTest.class.getName() + "$" + mapperName));
+
+        assertThat(plan.getSliceKind()).as("%s", plan.getExplanation()).isEqualTo(expected);
+    }
+
     @Test
     void offloadsAMapperWhoseRunIsHadoopsLoop() throws IOException {
         JobPlan plan = planJob(spec -> spec.putSettings(MRJobConfig.MAP_CLASS_ATTR, LoopMapper.class.getName()));
@@ -310,7 +347,7 @@ class AnalyzingPlannerTest {
                         "ward"));
         change.accept(spec);
         Map<String, byte[]> classFiles = new HashMap<>();
-        for (Class<?> member : AnalyzingPlannerTest.class.getDeclaredClasses()) {
+        for (Class<?> member : Lists.asList(ICSVParser.class, AnalyzingPlannerTest.class.getDeclaredClasses())) {
             String name = member.getName().replace('.', '/');
             try (InputStream input = member.getResourceAsStream("/" + name + ".class")) {
                 classFiles.put(name, Objects.requireNonNull(input).readAllBytes());
