@@ -89,7 +89,8 @@ final class LazyInitializers implements Opcodes {
                 .anyMatch(location ->
                         location.object != null && !location.owner.phase().outlivesRecord()
                                 ? !inside.contains(location.object.site)
-                                : recordWrites.contains(location) && !writes.contains(location));
+                                : location.owner.createsInput()
+                                        || (recordWrites.contains(location) && !writes.contains(location)));
         return isOnlyWriter
                         && !usesRecord
                         && writes.containsAll(guard.reads)

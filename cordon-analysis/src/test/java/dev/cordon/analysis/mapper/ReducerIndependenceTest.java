@@ -107,6 +107,11 @@ class ReducerIndependenceTest {
                     "public void run" + THROWS + "{ if (c.nextKey()) c.write(c.getCurrentKey(), 0); }",
                     SUM),
             new Case(false, "if (input.readBoolean()) number = input.readInt();", "", SUM),
+            new Case(
+                    false,
+                    READ + "} static V newest; { newest = this;",
+                    "Integer first;",
+                    "if (first == null) first = V.newest.number; context.write(key, first);"),
             new Case(false, "list.add(input.readUTF());", "", SUM),
             new Case(false, "shared = input.readInt();", "", "context.write(key, V.shared);"),
             new Case(false, "number = shared;", "", SUM + "V.shared = 1;"));
