@@ -299,7 +299,7 @@ final class TaskDispatcher {
         member.attempts.add(attempt);
         waiting.remove(task);
         markRunning(member);
-        output.startAttempt(member.index, attempt.id, task.message, getSources(task));
+        output.startAttempt(member.index, attempt.id, task.message, task.message.hasMerge() ? 0 : getSources(task));
     }
 
     private void removeAttempt(Attempt attempt) {
