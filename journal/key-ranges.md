@@ -24,6 +24,13 @@ The reducer's proof is the mapper's, with a group as the record. It needed two a
 and one value object for all groups: `readFields` must replace everything that it may write, and the reducer must not
 change either object.
 
+A wrong guess: the first version gave the analysis the key and the value as objects of the setup phase. It then took
+`if (top == null) top = key.toString()` for a lazy initialization that sees nothing of its group, and would have split
+that reducer. A review found it; `ReducerIndependenceTest` now has such cases.
+
+With the thresholds removed in a temporary build, 51 of the 60 jobs of report set E were split, 8 were not allowed to be,
+and every file equaled the reference's.
+
 ## Measurement
 
 12 million ingested rows, one reducer, three trusted workers with one thread and 2 GiB each, and no untrusted pool. The
