@@ -30,6 +30,11 @@ machine.
 The last change about repays that job's earlier loss of 15%, whose cause is still not known. The cohort jobs, now over a quarter of
 the loop, are unchanged: they read different rows, and spend their time in zstd and in their own tokenizer.
 
+With the options of [worker-compilation.md](worker-compilation.md), the night above went from 85 to 67 trusted CPU-seconds, and one
+worker's completion from 1,612 to 803 samples, with equal outputs. Each is one profiled run, and other changes landed between them.
+Planning is now the largest part of the task thread at that size, and is unchanged. AOT caches took the earlier version from 85 to
+76 s, but only the run without them was profiled.
+
 ## What failed
 
 - **Plain tokens for the first rows of a whole block.** The table of short results then held strings that were not the
@@ -49,3 +54,6 @@ probed inside cost up to 2 s, against a target of 0.25 s, because a job that reu
 A job is now probed inside only once its completions have cost as much as its last whole slice. That gain was not measured. The
 estimate itself, the size of tasks that are taken back, and the fragmentation are **unchanged**. The first comparison of each
 untrusted worker with the unmodified classes took 0.2 s, which at 13 untrusted workers for each trusted one is about 3 s of a cold night.
+
+On a narrow night (1.2 million rows, 2 + 3 workers, 58 Mbit/s, one run each, equal outputs), `auto` mapped 78% of the rows of the five
+per-patient tokenizers outside. They took 4.9 trusted CPU-seconds, against 17.3 trusted-only.
