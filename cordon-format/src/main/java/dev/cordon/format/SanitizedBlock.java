@@ -2,6 +2,7 @@ package dev.cordon.format;
 
 import static dev.cordon.format.CorruptBlockException.check;
 
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.lang.foreign.MemorySegment;
@@ -81,7 +82,12 @@ public final class SanitizedBlock implements BlockView {
     public static String computeId(List<ByteBuffer> parts) {
         Hasher hasher = Hashing.sha256().newHasher();
         parts.forEach(hasher::putBytes);
-        return hasher.hash().toString().substring(0, ID_HEX_DIGITS);
+        return toId(hasher.hash());
+    }
+
+    /** Returns the ID of the block whose SHA-256 is {@code digest}. */
+    public static String toId(HashCode digest) {
+        return digest.toString().substring(0, ID_HEX_DIGITS);
     }
 
     @Override

@@ -1,7 +1,7 @@
 package dev.cordon.gateway;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
+import dev.cordon.protocol.node.Provenance;
+import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import dev.cordon.protocol.audit.LinkAuditRecord;
 import dev.cordon.protocol.records.AuditReplicator;
@@ -21,13 +21,16 @@ final class AuditLog extends RecordLog<LinkAuditRecord> {
     }
 
     void append(LinkAuditRecord.Builder description, String destinationId, ByteString payload) throws IOException {
-        Hasher hasher = Hashing.sha256().newHasher();
-        payload.asReadOnlyByteBufferList().forEach(hasher::putBytes);
+        append(description, destinationId, payload.size(), Provenance.computeDigest(payload));
+    }
+
+    void append(LinkAuditRecord.Builder description, String destinationId, int payloadBytes, HashCode payloadDigest)
+            throws IOException {
         description
                 .setGatewayId(gatewayId)
                 .setDestinationId(destinationId)
-                .setPayloadBytes(payload.size())
-                .setPayloadSha256(ByteString.copyFrom(hasher.hash().asBytes()));
+                .setPayloadBytes(payloadBytes)
+                .setPayloadSha256(ByteString.copyFrom(payloadDigest.asBytes()));
         appendRecord(timeMillis -> {
             LinkAuditRecord record = description
                     .setTimeMillis(timeMillis)

@@ -23,6 +23,8 @@ import java.util.function.BooleanSupplier;
 /** Reads a block from a trusted worker, verifies it, audits it and sends it. Thread-safe, in bounded memory. */
 final class BlockUploader {
     private static final Duration UPLOAD_TIMEOUT = Duration.ofHours(1);
+    /** With less than a frame, each frame would wait for the previous one to reach the socket. */
+    private static final int STREAM_BUFFER_BYTES = 8 * LinkLimits.FRAME_DATA_BYTES;
 
     private final BlockSource source;
     private final Provenance provenance;
@@ -54,7 +56,8 @@ final class BlockUploader {
                             .addSanitizedIds(block.getSanitizedId())
                             .setOrigin(upload.getOrigin()),
                     leaderId,
-                    block.getContent());
+                    block.getContent().size(),
+                    block.getDigest());
             auditLog.syncWithCopies();
             sendBlock(block, channel, epoch, isCancelled);
         } finally {
@@ -82,6 +85,7 @@ final class BlockUploader {
             throws InterruptedException, StatusException {
         BlockingClientCall<UploadFrame, UploadResponse> call = LinkServiceGrpc.newBlockingV2Stub(channel)
                 .withDeadlineAfter(UPLOAD_TIMEOUT)
+                .withOnReadyThreshold(STREAM_BUFFER_BYTES)
                 .uploadBlock();
         try {
             ByteString content = block.getContent();

@@ -1,5 +1,6 @@
 package dev.cordon.gateway;
 
+import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import dev.cordon.format.SanitizedBlock;
 import dev.cordon.protocol.link.Appointment;
@@ -32,13 +33,15 @@ final class Outbound {
     static final class Block {
         private final String sanitizedId;
         private final ByteString content;
+        private final HashCode digest;
 
         /** Fails unless the sanitizer sealed {@code content}, and it hashes to {@code sanitizedId}. */
         Block(Provenance provenance, String sanitizedId, ByteString content, ByteString seal) throws IOException {
-            if (!provenance.verify(Provenance.Kind.SANITIZED_BLOCK, content, seal)) {
+            this.digest = Provenance.computeDigest(content);
+            if (!provenance.verifyDigest(Provenance.Kind.SANITIZED_BLOCK, digest, seal)) {
                 throw new IOException("the block has no valid seal of the sanitizer");
             }
-            if (!SanitizedBlock.computeId(content.asReadOnlyByteBufferList()).equals(sanitizedId)) {
+            if (!SanitizedBlock.toId(digest).equals(sanitizedId)) {
                 throw new IOException("the block's hash differs from its sanitized_id");
             }
             this.sanitizedId = sanitizedId;
@@ -47,6 +50,10 @@ final class Outbound {
 
         String getSanitizedId() {
             return sanitizedId;
+        }
+
+        HashCode getDigest() {
+            return digest;
         }
 
         ByteString getContent() {

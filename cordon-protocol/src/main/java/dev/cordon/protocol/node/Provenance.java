@@ -1,19 +1,21 @@
 package dev.cordon.protocol.node;
 
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import java.util.List;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Proves to a gateway that the sanitizer or the code check produced a payload. A seal is the HMAC-SHA256 of the
- * kind's tag byte and the payload. Only trusted workers and gateways hold the key.
+ * kind's tag byte and the payload's SHA-256. Only trusted workers and gateways hold the key.
  */
 public final class Provenance {
     public static final String KEY_FILE = "provenance.key";
@@ -49,24 +51,34 @@ public final class Provenance {
     }
 
     public ByteString seal(Kind kind, ByteString payload) {
-        return computeSeal(kind, payload.asReadOnlyByteBufferList());
+        return computeSeal(kind, computeDigest(payload));
     }
 
     public ByteString seal(Kind kind, byte[] payload) {
-        return computeSeal(kind, List.of(ByteBuffer.wrap(payload)));
+        return seal(kind, UnsafeByteOperations.unsafeWrap(payload));
     }
 
     public boolean verify(Kind kind, ByteString payload, ByteString seal) {
-        return MessageDigest.isEqual(seal(kind, payload).toByteArray(), seal.toByteArray());
+        return verifyDigest(kind, computeDigest(payload), seal);
     }
 
-    private ByteString computeSeal(Kind kind, List<ByteBuffer> payload) {
+    /** As {@link #verify}, for a caller that has the payload's {@link #computeDigest digest}. */
+    public boolean verifyDigest(Kind kind, HashCode digest, ByteString seal) {
+        return MessageDigest.isEqual(computeSeal(kind, digest).toByteArray(), seal.toByteArray());
+    }
+
+    public static HashCode computeDigest(ByteString payload) {
+        Hasher hasher = Hashing.sha256().newHasher();
+        payload.asReadOnlyByteBufferList().forEach(hasher::putBytes);
+        return hasher.hash();
+    }
+
+    private ByteString computeSeal(Kind kind, HashCode digest) {
         try {
             Mac mac = Mac.getInstance(ALGORITHM);
             mac.init(key);
             mac.update(kind.tag);
-            payload.forEach(mac::update);
-            return ByteString.copyFrom(mac.doFinal());
+            return ByteString.copyFrom(mac.doFinal(digest.asBytes()));
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(ALGORITHM + " is unavailable", e);
         }

@@ -240,17 +240,30 @@ final class ReplicaPlanner {
             }
             return true;
         }
+        if (staged.contains(block)) {
+            // One owner fetches the block and passes it on, so that the leader sends each upload only once.
+            if (block.copying == 0) {
+                long ownerSources = block.holders & owners;
+                int member = Long.numberOfTrailingZeros(owners & ~block.holders);
+                startCopy(block, member, ownerSources != 0 ? ownerSources : block.holders);
+            }
+            return true;
+        }
         boolean started = true;
         for (int member : MemberSets.toList(owners & ~block.holders & ~block.copying)) {
-            if (copyCounts[member] < MAX_COPIES_PER_MEMBER || staged.contains(block)) {
-                copyCounts[member]++;
-                block.copying |= MemberSets.of(member);
-                output.copyBlock(member, block.id, block.holders);
+            if (copyCounts[member] < MAX_COPIES_PER_MEMBER) {
+                startCopy(block, member, block.holders);
             } else {
                 started = false;
             }
         }
         return started;
+    }
+
+    private void startCopy(Block block, int member, long sourceMembers) {
+        copyCounts[member]++;
+        block.copying |= MemberSets.of(member);
+        output.copyBlock(member, block.id, sourceMembers);
     }
 
     private long chooseOwners(String blockId, long holders) {

@@ -27,6 +27,7 @@ class ReplicaPlannerTest implements ReplicaPlanner.Output {
     private final Deque<Runnable> pendingCopies = new ArrayDeque<>();
     private long nowNanos;
     private int copyCount;
+    private int leaderSendCount;
     private ReplicaPlanner planner = new ReplicaPlanner(() -> nowNanos, MEMBER_COUNT, 0, this);
 
     @BeforeEach
@@ -66,6 +67,35 @@ class ReplicaPlannerTest implements ReplicaPlanner.Output {
         runFor(30);
         assertTwoLiveReplicas();
         assertThat(copyCount).isEqualTo(disks.get(3).size());
+    }
+
+    @Test
+    void leaderSendsEachUploadOnce() {
+        leaderSendCount = 0;
+        IntStream.range(0, 100).forEach(index -> upload("new" + index));
+        runFor(1);
+        assertThat(leaderSendCount).isEqualTo(100);
+        assertThat(announced).hasSize(BLOCK_COUNT + 100);
+        assertTwoLiveReplicas();
+    }
+
+    @Test
+    void importIsAnnouncedOnceItIsReplicated() {
+        int member = planner.startImport("imported").orElseThrow();
+        disks.get(member).add("imported");
+        planner.onReplicaAdded(member, "imported");
+        assertThat(announced).doesNotContain("imported");
+        runFor(1);
+        assertThat(announced).contains("imported");
+        assertTwoLiveReplicas();
+    }
+
+    @Test
+    void importIsWithdrawnWhenItsFetchFailsOrItsMemberLeaves() {
+        announced.addAll(List.of("failed", "orphaned"));
+        planner.onCopyFailed(planner.startImport("failed").orElseThrow(), "failed");
+        planner.removeMember(planner.startImport("orphaned").orElseThrow());
+        assertThat(announced).doesNotContain("failed", "orphaned");
     }
 
     @Test
@@ -129,6 +159,7 @@ class ReplicaPlannerTest implements ReplicaPlanner.Output {
     @Override
     public void copyBlock(int member, String blockId, long sourceMembers) {
         copyCount++;
+        leaderSendCount += MemberSets.contains(sourceMembers, 0) ? 1 : 0;
         assertThat(MemberSets.toList(sourceMembers))
                 .isNotEmpty()
                 .allMatch(source -> disks.get(source).contains(blockId));
