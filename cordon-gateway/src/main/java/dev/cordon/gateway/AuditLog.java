@@ -1,9 +1,9 @@
 package dev.cordon.gateway;
 
-import dev.cordon.protocol.node.Provenance;
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import dev.cordon.protocol.audit.LinkAuditRecord;
+import dev.cordon.protocol.node.Provenance;
 import dev.cordon.protocol.records.AuditReplicator;
 import dev.cordon.protocol.records.RecordLog;
 import java.io.IOException;

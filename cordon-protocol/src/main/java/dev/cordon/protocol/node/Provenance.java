@@ -1,10 +1,10 @@
 package dev.cordon.protocol.node;
 
-import com.google.protobuf.UnsafeByteOperations;
-import com.google.common.hash.Hashing;
-import com.google.common.hash.Hasher;
 import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
