@@ -47,3 +47,11 @@ Judged by a reader who wrote none of the changes.
 
 `MergeTest`'s kill of a group leader had the same wrong assumption: it expected a recomputation, which needs the leader to
 hold a partial. When the log shows fewer than three holders, it now also kills the other group's only worker, which always is one.
+
+## A leader that failed at every merge
+
+`demo` once mapped half of its rollup rows outside, for 96% before. Two runs on a later commit did not repeat that, and
+its cause is unknown. The next two runs mapped far less outside, and took 89 and 67 s instead of 28. The AOT caches, which only those two
+had used, were the wrong guess: they also had the first commit that moves blocks between groups. It turned an attempt's
+source mask into worker IDs, and a merge's mask had all 64 bits set. Each leader threw and stepped down, 128 times in one
+night, until the trusted pool took the work over. Every output was exact. Merge attempts now have no sources.
