@@ -33,6 +33,9 @@ final class TrustedDispatcher {
     private static final double TAKE_BACK_TASK_NANOS = 0.25e9;
 
     private static final double TASK_SHARE_OF_REMAINDER = 1.0 / 8;
+    /** The first slice on each worker mostly measures class loading. */
+    private static final int FIRST_SLICES_PER_WORKER = 3;
+
     private static final int MAX_EXAMINED_RESULTS = 512;
     /** When an offloaded task is duplicated in the trusted pool, whatever its job's placement. */
     private static final long OVERDUE_NANOS = 60_000_000_000L;
@@ -104,6 +107,7 @@ final class TrustedDispatcher {
         double taskNanos =
                 Math.clamp(decision.trustedSeconds() * 1e9 * TASK_SHARE_OF_REMAINDER, MIN_TASK_NANOS, MAX_TASK_NANOS);
         dispatchAheadOfResults(nowNanos, taskNanos);
+        dispatchFirstSlices(nowNanos);
         dispatchCompletions();
         boolean sent = true;
         while (sent) {
@@ -193,6 +197,27 @@ final class TrustedDispatcher {
                 }
             }
         }
+    }
+
+    /** Completions could delay a job that cannot leave until the night's end, and its cost would be unknown till then. */
+    private void dispatchFirstSlices(long nowNanos) {
+        List<ScheduledJob> unmeasured = jobs.getOrder().stream()
+                .filter(job -> !job.mayOffload() && hasUnmeasuredSlices(job))
+                .toList();
+        for (WorkerSession session : sessions.values()) {
+            if (session.hasCapacity()) {
+                sendWhole(
+                        session,
+                        unmeasured,
+                        job -> job.isRunnable(nowNanos) && hasUnmeasuredSlices(job),
+                        job -> job.ledger.findPending(job.scan.getLocalSlices(session.workerId)),
+                        new TaskSize(MAX_TASK_NANOS, MAX_TASK_NANOS));
+            }
+        }
+    }
+
+    private boolean hasUnmeasuredSlices(ScheduledJob job) {
+        return job.scan.getSliceCount() - job.ledger.getPendingCount() < FIRST_SLICES_PER_WORKER * sessions.size();
     }
 
     private void dispatchCompletions() {
