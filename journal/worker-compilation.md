@@ -40,8 +40,9 @@ On a narrow night that the options were not tuned on (1.2 million rows, trusted-
 compiler went from 31 to 20 s and the task threads from 129 to 124 s. Warm throughput over hours was not measured.
 
 A deployed worker's heap now starts at its limit. With the parallel collector and 4 GiB of memory, collection in the loop took 1.9 s
-from 10%, 1.5 s from the limit and 0.6 s when also pre-touched; one run each, and the loop holds no job state. `MetaspaceSize` removes
-the full collections that class loading caused, 0.3 s of an untrusted worker's profile.
+from 10%, 1.5 s from the limit and 0.6 s when also pre-touched; one run each, and the loop holds no job state. A larger `MetaspaceSize`
+would avoid full collections worth 0.3 s of an untrusted worker's profile. It was withdrawn after `LeakTest` ran out of memory on its
+heap dumps, which hold more garbage without those collections; that cause is not confirmed.
 
 ## Wrong guesses
 
