@@ -329,7 +329,7 @@ class LeakTest {
                 cluster.findProcess(workerId).orElseThrow().info().arguments().orElseThrow());
     }
 
-    /** Includes unreachable objects. */
+    /** Returns the dump's lines that hold a canary or a planted value. It includes unreachable objects. */
     private static String dumpHeap(String workerId) throws IOException {
         Path dump = directory.resolve("heap.hprof");
         String processId =
@@ -341,9 +341,13 @@ class LeakTest {
                 .start()
                 .onExit()
                 .join();
-        String heap = Files.readString(dump, ISO_8859_1);
-        Files.delete(dump);
-        return heap;
+        try (Stream<String> lines = Files.lines(dump, ISO_8859_1)) {
+            return lines.filter(line -> line.contains("PLANTED")
+                            || !CanaryTable.findCanaries(line).isEmpty())
+                    .collect(Collectors.joining("\n", "", "\n"));
+        } finally {
+            Files.delete(dump);
+        }
     }
 
     private static void assertRefused(Transport worker, Transport acceptedPeer, Member server) {
