@@ -46,6 +46,56 @@ the emulator and four workers in one process on 4 shared cores:
 Staggering changed nothing at 1 Gbit/s, so something else limits that case. It was not profiled. The 4 cores are the
 likely cause: in this setup they hash each byte six times and encrypt it about three times.
 
+### Separate processes, profiled
+
+A cold local cluster of 2 + 4 workers uploaded 79 blocks (589 MB) at a 20 ms round trip. All 12 processes shared 4 cores
+of a loaded machine. Each cell is one run: payload as a share of the link from `link open` to the last block, and in
+brackets over the last half of the blocks. Blocks finish in bursts, so the bracketed figures may be several points high.
+
+| Version | 58 Mbit/s | 500 Mbit/s | 1 Gbit/s | Gateway CPU | Leader CPU |
+|---|---|---|---|---|---|
+| Before | | 45% (65%) | 24% (35%) | 25 s | 13 to 14 s |
+| The optimizing compiler on the gateway | | 44% (56%) | 26% (41%), under the profiler | 28 s and 13 s | 13 to 14 s |
+| Also one hash, a 512 KiB stream buffer and chained replicas | 92%, first 42 s | 50% (79%) | 26% (44%), 29% (52%) | 9 to 11 s | 13 to 14 s |
+
+The first compiler tier has no SHA-256 intrinsic, and the gateway hashed each block three times: 20 of its 25 s. Why one
+run with the optimizing compiler still took 28 s is unknown. The last three changes were not measured separately.
+Chaining did not measurably relieve the leader: with four members it only cuts the leader's sends from 1.5 to 1 for each
+block. The leader's profile is flat (socket writes, TLS, SHA-256, file writes, compilation). The processes together need
+about 60 CPU-s, so these cores cannot show 90% of 500 Mbit/s. That target is missed.
+
+On 70 + 900 real machines, four gateways uploaded 257 MB/s at a 2 ms round trip and 85 MB/s at 20 ms. That suggested a
+window of about 420 KB for each gateway. Locally, one gateway sent 84 MB to four groups in 4.8, 5.6 and 6.6 s at 2, 20
+and 200 ms, where such a window would need 40 s. So the current version has no such limit above TCP. The emulator
+terminates TCP, and the real run predates the last row, so the cause on real machines is still open.
+
+## Flat against grouped scheduling
+
+Flat scheduling is the same code with groups of one worker. The wide night's 180 jobs ran on 21,428 rows in 11 blocks,
+with `--placement untrusted`, 2 + 4 workers on 4 shared cores, 2 Gbit/s and 20 ms. There was one cold run of each. All
+jobs succeeded; their outputs were not compared with the reference.
+
+| | One group of 4 | 4 groups of one |
+|---|---|---|
+| Makespan | 60.2 s | 63.9 s |
+| Control bytes, both directions | 14,762 | 65,890 |
+| Code and task bytes outward | 202,686 | 737,972 |
+| Result bytes inward | 3,425,591 | 3,425,419 |
+| CPU of both gateways | 4.3 s | 6.9 s |
+| CPU of the three coordinators | 25.5 s | 28.3 s |
+
+The makespans are too close to rank from one run. The other costs are per group: about 250 control bytes a second,
+178 kB of code a night and seven connections. For 900 workers, flat scheduling would send 160 MB of code instead of
+3 MB, over up to 6,300 connections instead of 105. A group of one also has no second replica and no work stealing, so
+every lost worker costs an upload. Groups stay.
+
+## Scale
+
+`SchedulerScaleBenchmark` (2,116 simulated nodes, 100 TB, 500 jobs; one run on a loaded machine) used 23.3 CPU-s to
+start, then 0.63 cores at 596 untrusted tasks a second, and 2.0 GB of heap with the simulated nodes. It covers the
+scheduler, not the RPC layer or the pool's state. At 250 bytes a second for each of 32 groups, control traffic would be
+0.003% of 2 Gbit/s. Task messages are charged to jobs; at an estimated 100 jobs of 15 bytes in each, they would add 0.4%.
+
 ## Job bytes were counted twice after a failover
 
 Gateways resend each job's totals to a new coordinator leader, and the scheduler also stores totals in the catalog. Each
