@@ -8,10 +8,12 @@ import dev.cordon.protocol.audit.AuditCopyServiceGrpc;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.Transport;
+import io.grpc.Context;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -81,9 +83,11 @@ public final class AuditReplicator {
     }
 
     private void sendCopies(AuditCopies copies) throws IOException {
+        List<ListenableFuture<AuditCopiesResponse>> responses = new ArrayList<>();
+        // The audited call's context is cancelled with its answer, which would cancel the slower copies.
+        Context.ROOT.run(() -> targets.forEach(target -> responses.add(target.apply(copies))));
         Throwable failure = null;
-        for (ListenableFuture<AuditCopiesResponse> response : Futures.inCompletionOrder(
-                targets.stream().map(target -> target.apply(copies)).toList())) {
+        for (ListenableFuture<AuditCopiesResponse> response : Futures.inCompletionOrder(responses)) {
             try {
                 response.get();
                 return;
