@@ -19,6 +19,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +32,9 @@ final class ReplicaReconciler {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaReconciler.class);
     private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(2);
     private static final int ORPHAN_BATCH_SIZE = 10_000;
-    private static final int REPLICA_BATCH_SIZE = 64;
+    private static final int REPLICA_BATCH_SIZE = 256;
+    private static final int MAX_COPY_THREADS = 16;
+    private static final long MAX_COPY_BYTES = 64 << 20;
 
     private final WorkerContext context;
     private final String workerId;
@@ -108,19 +115,7 @@ final class ReplicaReconciler {
 
     /** Returns the blocks that are now intact here. */
     private List<Block> copyBlocks(List<Block> blocks) throws IOException {
-        List<Block> copiedBlocks = new ArrayList<>();
-        for (Block block : blocks) {
-            try {
-                if (store.verifyBlob(block).isEmpty()) {
-                    store.writeBlob(block, List.of(blobs.fetchBlob(block)));
-                }
-                copiedBlocks.add(block);
-            } catch (InterruptedIOException e) {
-                throw e;
-            } catch (IOException e) {
-                LOGGER.warn("Cannot repair blob {}: {}", block.getBlobId(), e.getMessage());
-            }
-        }
+        List<Block> copiedBlocks = copyConcurrently(blocks);
         synchronized (replicaLock) {
             List<String> unlistedIds = copiedBlocks.stream()
                     .filter(block -> !block.getReplicasList().contains(workerId))
@@ -136,6 +131,44 @@ final class ReplicaReconciler {
         // A purge may have overtaken a copy.
         collectOrphans(copiedBlocks.stream().map(Block::getBlobId).toList());
         return copiedBlocks;
+    }
+
+    /** A small blob's copy mostly waits for a peer and for fsync, so several overlap, within a memory bound. */
+    private List<Block> copyConcurrently(List<Block> blocks) throws IOException {
+        long largestBytes =
+                blocks.stream().mapToLong(Block::getStoredBytes).max().orElse(0);
+        int threadCount = Math.clamp(MAX_COPY_BYTES / Math.max(1, largestBytes), 1, MAX_COPY_THREADS);
+        List<Block> copiedBlocks = new ArrayList<>();
+        try (ExecutorService executor = Executors.newFixedThreadPool(
+                threadCount,
+                Thread.ofPlatform().daemon().name("replica-copy-", 0).factory())) {
+            List<Future<Boolean>> copies = executor.invokeAll(blocks.stream()
+                    .<Callable<Boolean>>map(block -> () -> copyBlock(block))
+                    .toList());
+            for (int index = 0; index < blocks.size(); index++) {
+                if (copies.get(index).get()) {
+                    copiedBlocks.add(blocks.get(index));
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("Interrupted while copying replicas");
+        } catch (ExecutionException e) {
+            throw new IOException("A replica's copy failed", e);
+        }
+        return copiedBlocks;
+    }
+
+    private boolean copyBlock(Block block) {
+        try {
+            if (store.verifyBlob(block).isEmpty()) {
+                store.writeBlob(block, List.of(blobs.fetchBlob(block)));
+            }
+            return true;
+        } catch (IOException e) {
+            LOGGER.warn("Cannot repair blob {}: {}", block.getBlobId(), e.getMessage());
+            return false;
+        }
     }
 
     private BlobIds createRequest(List<String> blobIds) throws IOException {
