@@ -55,7 +55,10 @@ public record Driver(String name, JobJar jar, String className, List<String> arg
             joinNonDaemonThreads();
             exitStatus.complete(0);
         } catch (InvocationTargetException e) {
-            exitStatus.completeExceptionally(describeFailure(Objects.requireNonNullElse(e.getCause(), e)));
+            // After System.exit the stack unwinds with an error, and the jar may already be closed.
+            if (!exitStatus.isDone()) {
+                exitStatus.completeExceptionally(describeFailure(Objects.requireNonNullElse(e.getCause(), e)));
+            }
         } catch (IOException | ReflectiveOperationException | InterruptedException | RuntimeException | Error e) {
             exitStatus.completeExceptionally(e);
         }
