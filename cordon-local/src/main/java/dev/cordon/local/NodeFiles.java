@@ -19,15 +19,20 @@ record NodeFiles(String id, Path directory, Path processIdFile) {
 
     void writeProcessId(long processId) throws IOException {
         Files.writeString(processIdFile, Long.toString(processId));
+        // recordExit runs asynchronously, so it must create no file in a directory that is being deleted.
+        Files.writeString(getExitsFile(), "", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    }
+
+    private Path getExitsFile() {
+        return processIdFile.resolveSibling(id + ".exits");
     }
 
     /** A process that a signal kills logs nothing itself. Its status is then 128 plus the signal's number. */
     void recordExit(Process process) {
         try {
             Files.writeString(
-                    processIdFile.resolveSibling(id + ".exits"),
+                    getExitsFile(),
                     Instant.now() + " process " + process.pid() + " exited with status " + process.exitValue() + "\n",
-                    StandardOpenOption.CREATE,
                     StandardOpenOption.APPEND);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
