@@ -126,7 +126,7 @@ all workers then reconcile. The round trip's cost to a night was not measured.
 
 ## Nights after the merge, rebalancing and key ranges
 
-Eight machines of 8 cores ran seeds 99200 to 99903 on 53bb96c. 26 nights with 1,014 faults ended without a violation, and three
-were cut off when the machines were returned. Night 99301 exceeded its 300 s limit, and three others took over 200 s. Jobs
+Eight machines of 8 cores ran seeds 99200 to 99903 on 53bb96c. 26 nights with 1,014 faults ended without a violation, and two
+were cut off when the machines were returned. Night 99301 exceeded its 300 s limit, and four others took over 200 s. Jobs
 were finishing throughout; the injector was waiting 18 to 78 s at a time for a worker to copy thousands of small output
 files back, one after another. A worker now copies up to 16 at once.

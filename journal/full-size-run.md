@@ -34,7 +34,7 @@ last 40% of the night.
 | Five jobs that map by split copied every remote block whole. With two or three trusted workers no block is remote, so no earlier run showed it. | Frames are fetched as they are decoded, and the next blocks prefetch the same columns. | About 20 s for each job before, 2 to 3 s after |
 | Each job's definition repeated its split list to each worker: 1.9 GB at full size. | Consecutive definitions share it. | Calculated, not timed |
 | Listings and plan tasks repeated a 9 KB table for each file: 4 GB at full size, and a fifth of the leader's samples on 1,200 small files. | Tables are interned, and sent once in a sequence. | Calculated, not timed |
-| Jobs that cannot leave ran last, with a default cost until then. At halfway the projected finish was 28% late. | Their first slices run at the start. | Not measured |
+| Jobs that cannot leave ran last, with a default cost until then. At halfway the projected finish was 27% late. | Their first slices run at the start. | Not measured |
 
 Placing a split's blocks on the same replicas would also help jobs that read whole lines. It was not built, since it limits
 the parallelism of a small ingest.
@@ -58,7 +58,7 @@ There were also 3 coordinators, 4 gateways and a client.
 | Makespan | 608 s, with 28% of the rows mapped outside |
 | Output | 7,720 of 7,723 files equal the reference. The other three had no digest: a reference machine's disk filled, and its list was cut short. |
 
-The machines' time was limited, and too much of it went before the night: a quarter to the reference, and a third to starting
+The machines' time was limited, and too much of it went before the night: 29% to the reference, and 35% to starting
 the 900 machines, which took 15.5 minutes where 10 were planned. With the upload at 85 MB/s the rest could not cover both
 it and a night, so the night began with 22% of the blocks outside. The link had no rate limit, and never exceeded 2.1 Gbit/s.
 
