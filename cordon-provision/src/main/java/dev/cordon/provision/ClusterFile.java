@@ -110,7 +110,7 @@ public record ClusterFile(
                 COORDINATOR_PORT));
         checkArgument(
                 nodes.size() >= MIN_COORDINATOR_COUNT && nodes.size() % 2 == 1,
-                "coordinators has %s entries; expected 3, 5 or another odd number",
+                "coordinators has %s entries; expected an odd number of at least 3",
                 nodes.size());
         List<String> gateways = requireNonNullElse(
                 document.gateways, hosts.stream().limit(DEFAULT_GATEWAY_COUNT).toList());
