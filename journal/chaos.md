@@ -130,3 +130,14 @@ Eight machines of 8 cores ran seeds 99200 to 99903 on 53bb96c. 26 nights with 1,
 were cut off when the machines were returned. Night 99301 exceeded its 300 s limit, and four others took over 200 s. Jobs
 were finishing throughout; the injector was waiting 18 to 78 s at a time for a worker to copy thousands of small output
 files back, one after another. A worker now copies up to 16 at once.
+
+Six nights on fd59d31, with seed 99301 among them, then took 76 to 93 s each, without a violation.
+
+## Bytes that reach a dead gateway
+
+On a loaded machine `ChaosTest`'s gateway kill missed 3,127 of 101,706 bytes, or 3.07%. The job reports equaled the gateways'
+own totals, so the bytes were missing at the socket. The probable cause, not confirmed, is that Linux frees a killed process's
+memory before it closes its sockets, which accept bytes meanwhile. No code in a gateway can count those, and they weigh
+this much only in a history of a few seconds. That one test now holds the emulator's inbound direction from the signal until
+the process has exited. Its limit, workload and moment of the kill are unchanged, and nights of `bench chaos` still kill
+without this. Asking the group leader for its own count would fix the system instead, and was not built.
