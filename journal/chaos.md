@@ -138,6 +138,8 @@ Six nights on fd59d31, with seed 99301 among them, then took 76 to 93 s each, wi
 On a loaded machine `ChaosTest`'s gateway kill missed 3,127 of 101,706 bytes, or 3.07%. The job reports equaled the gateways'
 own totals, so the bytes were missing at the socket. The probable cause, not confirmed, is that Linux frees a killed process's
 memory before it closes its sockets, which accept bytes meanwhile. No code in a gateway can count those, and they weigh
-this much only in a history of a few seconds. That one test now holds the emulator's inbound direction from the signal until
-the process has exited. Its limit, workload and moment of the kill are unchanged, and nights of `bench chaos` still kill
-without this. Asking the group leader for its own count would fix the system instead, and was not built.
+this much only in a history of a few seconds. Bytes that were unread before the kill would look the same.
+
+a14b913 held the emulator's inbound direction during that kill. A second reader rejected it: the test then no longer sees
+the bytes that made it fail. It is reverted, so **the test can still fail**. The fix is for the group leader to report what
+it sent in the broken epoch, and for the coordinator to add what the dead gateway had not counted. That is not built.

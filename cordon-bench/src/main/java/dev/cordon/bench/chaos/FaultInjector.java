@@ -82,15 +82,7 @@ final class FaultInjector {
         Fault fault = new Fault(target, Fault.Action.KILL, 0, 0, 0);
         List<String> nodeIds = selectNodes(fault);
         long startMillis = history.getMillis();
-        if (target == Fault.Target.ACTIVE_GATEWAY) {
-            // A killed process's sockets accept bytes until the kernel has freed its memory, and no code can count
-            // them.
-            cluster.getLink().cutDirection(LinkState.Direction.TO_TRUSTED);
-            killProcesses(nodeIds);
-            cluster.getLink().setDown(false);
-        } else {
-            killNodes(nodeIds, fault.action(), history);
-        }
+        killNodes(nodeIds, fault.action(), history);
         history.addEvent(new Event.FaultInjected(history.endInterval(startMillis), fault, nodeIds));
     }
 
