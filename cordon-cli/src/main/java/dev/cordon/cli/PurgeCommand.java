@@ -2,6 +2,7 @@ package dev.cordon.cli;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.cordon.client.ingest.Ingester;
 import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.DerivedOutput;
 import dev.cordon.protocol.transport.Failures;
@@ -58,6 +59,15 @@ final class PurgeCommand implements Callable<Integer> {
                 }
                 describePurge(path, result, json, lines);
             }
+            boolean isDictionaryErased = true;
+            try {
+                Ingester.erasePurgedEntries(transport);
+            } catch (IOException e) {
+                isDictionaryErased = false;
+                lines.add("The merged dictionary still holds hashes of purged values (" + e.getMessage()
+                        + "). 'cordon purge --status' or the next ingest erases them.");
+            }
+            json.put("dictionary_erased", isDictionaryErased);
             PurgeReceipt receipt = PurgeReceipt.collectConfirmations(transport);
             receipt.confirmedNodeIds().forEach(json.putArray("confirmed_nodes")::add);
             receipt.pendingNodeIds().forEach(json.putArray("pending_nodes")::add);
@@ -71,7 +81,10 @@ final class PurgeCommand implements Callable<Integer> {
             } else {
                 lines.forEach(System.out::println);
             }
-            return target.isStatus && !receipt.pendingNodeIds().isEmpty() ? Failures.EXIT_FAILURE : 0;
+            return !isDictionaryErased
+                            || (target.isStatus && !receipt.pendingNodeIds().isEmpty())
+                    ? Failures.EXIT_FAILURE
+                    : 0;
         }
     }
 

@@ -9,6 +9,7 @@ import dev.cordon.ingest.label.DictionaryIndex;
 import dev.cordon.ingest.label.DictionarySegment;
 import dev.cordon.ingest.testing.MemoryIngest;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -160,7 +161,10 @@ class LabelingTest {
         for (int start = 0; start < 50_000; start += 1_000) {
             long[] segment =
                     LongStream.of(entries).skip(start).limit(1_000).sorted().toArray();
-            index = index.addEntries(DictionarySegment.decode(DictionarySegment.encode(segment)));
+            index = index.addEntries(
+                    DictionarySegment.decode(ByteBuffer.wrap(new DictionarySegment(segment).encode()))
+                            .entries(),
+                    1);
         }
 
         assertThat(LongStream.of(entries).limit(50_000).allMatch(index::containsEntry))

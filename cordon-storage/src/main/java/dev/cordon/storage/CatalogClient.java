@@ -8,6 +8,7 @@ import dev.cordon.protocol.catalog.CatalogServiceGrpc.CatalogServiceBlockingStub
 import dev.cordon.protocol.catalog.Change;
 import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.ClusterSetting;
+import dev.cordon.protocol.catalog.CommitDictionaryMerge;
 import dev.cordon.protocol.catalog.DeclareIngest;
 import dev.cordon.protocol.catalog.Delete;
 import dev.cordon.protocol.catalog.ExistingFileRule;
@@ -192,6 +193,13 @@ public final class CatalogClient {
     public void declareIngest(List<FileEntry> files) throws IOException {
         applyChange(
                 Change.newBuilder().setDeclareIngest(DeclareIngest.newBuilder().addAllFiles(files)));
+    }
+
+    public void commitDictionaryMerge(List<String> inputPaths, FileEntry merged) throws IOException {
+        applyChange(Change.newBuilder()
+                .setCommitDictionaryMerge(CommitDictionaryMerge.newBuilder()
+                        .addAllInputPaths(inputPaths)
+                        .setMerged(merged)));
     }
 
     /** Empty when the setting was never set. */

@@ -39,6 +39,7 @@ final class FileSanitizer {
             TaskPool calls,
             String writerTag,
             String dictionaryVersion,
+            String dictionaryIndexHash,
             LongConsumer meter) {}
 
     private record Cutting(BlockCutter cutter, PartReader parts, TaskPool.Sequence<RecordLabels> labelings) {}
@@ -89,7 +90,7 @@ final class FileSanitizer {
             cutting = new Cutting(
                     cutter, parts, round.calls().startSequence(labels -> storeBlocks(cutter.addLabels(labels), parts)));
         }
-        cutting.labelings().submitTask(() -> round.workers().labelRecords(batch, round.dictionaryVersion()));
+        cutting.labelings().submitTask(() -> round.workers().labelRecords(batch, round.dictionaryIndexHash()));
     }
 
     private void storeBlocks(List<List<RecordLabels>> cuts, PartReader parts) throws IOException {

@@ -8,6 +8,7 @@ import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.ingest.IngestServiceGrpc;
 import dev.cordon.protocol.ingest.IngestServiceGrpc.IngestServiceBlockingV2Stub;
 import dev.cordon.protocol.ingest.JoinBlocksRequest;
+import dev.cordon.protocol.ingest.MergeDictionaryRequest;
 import dev.cordon.protocol.ingest.RecordBatch;
 import dev.cordon.protocol.ingest.RecordBatchHeader;
 import dev.cordon.protocol.ingest.RecordLabels;
@@ -67,8 +68,8 @@ final class IngestWorkers {
         Collections.shuffle(workers);
     }
 
-    RecordLabels labelRecords(Records records, String dictionaryVersion) throws IOException {
-        RecordBatchHeader.Builder header = RecordBatchHeader.newBuilder().setDictionaryVersion(dictionaryVersion);
+    RecordLabels labelRecords(Records records, String dictionaryIndexHash) throws IOException {
+        RecordBatchHeader.Builder header = RecordBatchHeader.newBuilder().setDictionaryIndexHash(dictionaryIndexHash);
         return callAnyWorker(stub -> sendBatch(stub.labelRecords(), header, records));
     }
 
@@ -84,6 +85,10 @@ final class IngestWorkers {
                 .setWriterTag(writerTag)
                 .build();
         return callAnyWorker(stub -> stub.joinBlocks(request));
+    }
+
+    void mergeDictionary() throws IOException {
+        callAnyWorker(stub -> stub.mergeDictionary(MergeDictionaryRequest.getDefaultInstance()));
     }
 
     /** Waits for flow control between chunks, so the transport buffers one chunk and never the whole batch. */

@@ -4,7 +4,6 @@ import com.google.common.base.Stopwatch;
 import dev.cordon.client.ingest.ValueScan.ScannedFile;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.block.BlockCutter;
-import dev.cordon.ingest.label.DictionarySegment;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.protocol.catalog.ExistingFileRule;
@@ -15,6 +14,7 @@ import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.BlobNames;
 import dev.cordon.storage.CatalogClient;
+import dev.cordon.storage.DictionaryPaths;
 import dev.cordon.storage.FileBlocks;
 import dev.cordon.storage.Lease;
 import dev.cordon.storage.StorageClient;
@@ -152,6 +152,15 @@ public final class Ingester implements AutoCloseable {
         return replaceVersions(before, sanitizeFiles(scanned, segments, false, Duration.ZERO), false);
     }
 
+    /** Completes earlier purges: has a worker subtract their segments from the merged dictionary, if it counts any. */
+    public static void erasePurgedEntries(Transport transport) throws IOException {
+        if (!new CatalogClient(transport.getCoordinator())
+                .listFilePaths(DictionaryPaths.REMOVED)
+                .isEmpty()) {
+            new IngestWorkers(transport).mergeDictionary();
+        }
+    }
+
     @Override
     public void close() {
         files.close();
@@ -239,10 +248,11 @@ public final class Ingester implements AutoCloseable {
                 .map(file -> createDeclaration(file.source().path(), file.contentHash()))
                 .toList());
         segments.publishSegments(scanned);
+        workers.mergeDictionary();
     }
 
     private String readDictionaryVersion() throws IOException {
-        return DictionarySegment.computeVersion(catalog.listFilePaths(DictionarySegment.DIRECTORY));
+        return DictionaryPaths.computeVersion(catalog.listFilePaths(DictionaryPaths.STATE));
     }
 
     /** Starts over when a concurrent ingest has added values. A held file need not, since its release rescans it. */
@@ -252,13 +262,19 @@ public final class Ingester implements AutoCloseable {
         for (int roundIndex = 0; roundIndex < MAX_SANITIZING_ROUNDS; roundIndex++) {
             ScanAnnouncement.waitForScans(
                     catalog, scanTime.multipliedBy(MAX_WAIT_RATIO).plus(sanitizingTime.elapsed()));
-            List<String> paths = catalog.listFilePaths(DictionarySegment.DIRECTORY);
-            segments.verifyBases(paths);
-            String version = DictionarySegment.computeVersion(paths);
+            List<String> paths = catalog.listFilePaths(DictionaryPaths.STATE);
+            String version = DictionaryPaths.computeVersion(paths);
+            segments.verifyBases();
             LongConsumer meter = progress.startPass(
                     "sanitizing", scanned.stream().map(ScannedFile::source).toList());
-            FileSanitizer.Round round =
-                    new FileSanitizer.Round(workers, storage.blobs(), calls, writerTag, version, meter);
+            FileSanitizer.Round round = new FileSanitizer.Round(
+                    workers,
+                    storage.blobs(),
+                    calls,
+                    writerTag,
+                    version,
+                    DictionaryPaths.computeIndexHash(paths),
+                    meter);
             List<FileEntry> entries = new ArrayList<>();
             files.mapItems(scanned, file -> sanitizeIfCurrent(round, file, hold)).stream()
                     .flatMap(Optional::stream)

@@ -6,13 +6,14 @@ import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.storage.DictionaryPaths;
 import dev.cordon.storage.StorageClient;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,12 +48,13 @@ final class NewSegments implements ValueScan.SegmentConsumer {
         }
         long[] newEntries = entries;
         for (String path : file.basePaths()) {
-            try (InputStream base = storage.openFile(storage.catalog().getFile(path))) {
-                newEntries = subtractSorted(newEntries, DictionarySegment.decode(base.readAllBytes()));
-            }
+            Block base = storage.catalog().getFile(path).getBlocks(0);
+            newEntries = subtractSorted(
+                    newEntries,
+                    DictionarySegment.decode(storage.blobs().readBlob(base)).entries());
         }
         if (newEntries.length > 0) {
-            byte[] segment = DictionarySegment.encode(newEntries);
+            byte[] segment = new DictionarySegment(newEntries).encode();
             file.blobsByName()
                     .put(
                             DictionarySegment.computeName(segment),
@@ -71,7 +73,7 @@ final class NewSegments implements ValueScan.SegmentConsumer {
             FileSegments segments = segmentsByPath.get(file.source().path());
             if (segments != null) {
                 segments.blobsByName().forEach((name, blob) -> {
-                    String path = DictionarySegment.getDirectory(file.contentHash()) + "/" + name;
+                    String path = DictionaryPaths.getContentDirectory(file.contentHash()) + "/" + name;
                     entries.put(
                             path,
                             FileEntry.newBuilder()
@@ -87,11 +89,17 @@ final class NewSegments implements ValueScan.SegmentConsumer {
                 .publishFiles(List.copyOf(entries.values()), ExistingFileRule.EXISTING_FILE_RULE_SKIP_IDENTICAL);
     }
 
-    /** Fails unless the dictionary, whose segments are {@code paths}, still has the entries that were left out. */
-    void verifyBases(List<String> paths) throws IOException {
-        Set<String> current = Set.copyOf(paths);
-        if (!segmentsByPath.values().stream().allMatch(file -> current.containsAll(file.basePaths()))) {
-            throw new IOException("A purge erased an earlier version of a file during the ingest; repeat the ingest");
+    /** Fails unless the dictionary still has the entries that were left out. */
+    void verifyBases() throws IOException {
+        for (FileSegments file : segmentsByPath.values()) {
+            Set<String> currentPaths = new HashSet<>();
+            for (String hash : file.bases()) {
+                currentPaths.addAll(storage.catalog().listFilePaths(DictionaryPaths.getContentDirectory(hash)));
+            }
+            if (!currentPaths.containsAll(file.basePaths())) {
+                throw new IOException(
+                        "A purge erased an earlier version of a file during the ingest; repeat the ingest");
+            }
         }
     }
 
@@ -105,7 +113,7 @@ final class NewSegments implements ValueScan.SegmentConsumer {
                 .distinct()
                 .toList();
         for (String hash : hashes) {
-            if (file.basePaths().addAll(storage.catalog().listFilePaths(DictionarySegment.getDirectory(hash)))) {
+            if (file.basePaths().addAll(storage.catalog().listFilePaths(DictionaryPaths.getContentDirectory(hash)))) {
                 file.bases().add(hash);
             }
         }

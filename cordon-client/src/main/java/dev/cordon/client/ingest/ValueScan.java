@@ -7,6 +7,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.cordon.ingest.InvalidInputException;
+import dev.cordon.ingest.label.DictionarySegment;
 import dev.cordon.ingest.label.EntrySet;
 import dev.cordon.ingest.label.ValueCollector;
 import dev.cordon.ingest.table.Schema;
@@ -20,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The local passes of an ingest, which validate and hash its files and find their dictionary entries. */
 final class ValueScan implements AutoCloseable {
-    private static final int SEGMENT_ENTRIES = 1 << 20;
 
     private final TaskPool files;
     private final TaskPool batches;
@@ -83,7 +83,7 @@ final class ValueScan implements AutoCloseable {
 
         void addEntries(long[] added) throws IOException {
             for (long entry : added) {
-                if (entries.addEntry(entry) && entries.getSize() == SEGMENT_ENTRIES) {
+                if (entries.addEntry(entry) && entries.getSize() == DictionarySegment.MAX_ENTRIES) {
                     flushSegment();
                 }
             }

@@ -137,6 +137,8 @@ public final class Catalog {
             case SET_HELD -> result.setFileCount(namespace.setHeld(change.getSetHeld()));
             case PURGE -> result = purgePath(change.getPurge().getPath(), timeMillis);
             case DECLARE_INGEST -> publisher.declareIngest(change.getDeclareIngest(), timeMillis);
+            case COMMIT_DICTIONARY_MERGE ->
+                publisher.commitDictionaryMerge(change.getCommitDictionaryMerge(), timeMillis, user);
             case PUT_SETTING -> {
                 ClusterSetting setting = change.getPutSetting();
                 if (setting.getSerializedSize() > MAXIMUM_SETTING_BYTES) {

@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.catalog;
 
+import dev.cordon.storage.DictionaryPaths;
 import io.grpc.Status;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -7,9 +8,6 @@ import java.util.NavigableSet;
 /** Operations on absolute, normalized paths. */
 public final class CatalogPaths {
     static final String ROOT = "/";
-    /** Holds the dictionary segments of each ingested content, in a directory named by its hash. */
-    static final String DICTIONARY_DIRECTORY = "/.cordon/dictionary";
-
     private static final int MAXIMUM_LENGTH = 4096;
 
     private CatalogPaths() {}
@@ -45,7 +43,7 @@ public final class CatalogPaths {
 
     /** Whether removing {@code path} or writing to it could change the dictionary, and so what ingest withholds. */
     public static boolean isOverlappingDictionary(String path) {
-        return isOverlapping(path, DICTIONARY_DIRECTORY);
+        return isOverlapping(path, DictionaryPaths.ROOT);
     }
 
     static void validateOutsideDictionary(String path) {
@@ -54,7 +52,7 @@ public final class CatalogPaths {
                     Status.FAILED_PRECONDITION,
                     "%s cannot be changed: %s holds the dictionary of labeled values",
                     path,
-                    DICTIONARY_DIRECTORY);
+                    DictionaryPaths.ROOT);
         }
     }
 

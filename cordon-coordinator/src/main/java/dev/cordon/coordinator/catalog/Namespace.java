@@ -258,28 +258,27 @@ final class Namespace {
         if (versions.stream().anyMatch(FileVersion::isPinned)) {
             throw reject(Status.FAILED_PRECONDITION, "%s is read by a running job; wait for it or kill it", path);
         }
-        Set<String> writerTags = new TreeSet<>();
-        versions.forEach(file -> writerTags.add(file.getMetadata().getWriterTag()));
-        writerTags.remove("");
-        writerTags.forEach(writerTag -> blockIndex.fenceWriter(writerTag, timeMillis));
         ChangeResult.Builder result = ChangeResult.newBuilder()
-                .setFencedIngestCount(writerTags.size())
+                .setFencedIngestCount(fenceWriters(versions, timeMillis))
                 .setFileCount(
                         versions.stream().filter(file -> file.getVersion() != 0).count());
-        eraseVersions(path, versions, timeMillis, result);
+        removeSubtree(path, Set.of(), timeMillis);
+        eraseVersions(versions, result);
         Set<String> contentHashes = new TreeSet<>();
         versions.forEach(file -> contentHashes.addAll(listDictionaryHashes(file)));
         listVersions(ROOT).forEach(file -> listDictionaryHashes(file).forEach(contentHashes::remove));
         contentHashes.remove("");
-        for (String contentHash : contentHashes) {
-            String directory = CatalogPaths.DICTIONARY_DIRECTORY + "/" + contentHash;
-            List<FileVersion> segments = listVersions(directory).stream()
-                    .filter(file -> !file.isPinned())
-                    .toList();
-            eraseVersions(directory, segments, timeMillis, ChangeResult.newBuilder());
-            result.setPurgedDictionarySegmentCount(result.getPurgedDictionarySegmentCount() + segments.size());
-        }
-        return result;
+        return result.setPurgedDictionarySegmentCount(
+                new DictionaryFiles(this).purgeContents(contentHashes, timeMillis));
+    }
+
+    /** Makes orphans of the unpublished blobs of the declarations among {@code versions}, and counts their writers. */
+    int fenceWriters(List<FileVersion> versions, long timeMillis) {
+        Set<String> writerTags = new TreeSet<>();
+        versions.forEach(file -> writerTags.add(file.getMetadata().getWriterTag()));
+        writerTags.remove("");
+        writerTags.forEach(writerTag -> blockIndex.fenceWriter(writerTag, timeMillis));
+        return writerTags.size();
     }
 
     /** Names the directories of the dictionary that hold the version's labeled values. */
@@ -289,8 +288,8 @@ final class Namespace {
                 .toList();
     }
 
-    private void eraseVersions(String path, List<FileVersion> versions, long timeMillis, ChangeResult.Builder result) {
-        removeSubtree(path, Set.of(), timeMillis);
+    /** The versions must be retired and unpinned. */
+    void eraseVersions(List<FileVersion> versions, ChangeResult.Builder result) {
         for (FileVersion file : versions) {
             retiredFiles.remove(file);
             for (BlockIndex.StoredBlock stored : file.getBlocks()) {

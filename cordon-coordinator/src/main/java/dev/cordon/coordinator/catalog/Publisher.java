@@ -5,11 +5,13 @@ import static dev.cordon.coordinator.catalog.CatalogPaths.getParent;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
 import dev.cordon.protocol.catalog.ChangeResult;
+import dev.cordon.protocol.catalog.CommitDictionaryMerge;
 import dev.cordon.protocol.catalog.DeclareIngest;
 import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.catalog.Publish;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.storage.DictionaryPaths;
 import dev.cordon.storage.FileBlocks;
 import io.grpc.Status;
 import java.util.ArrayList;
@@ -59,8 +61,21 @@ record Publisher(Namespace namespace, BlockIndex blockIndex) {
             namespace.removeSubtree(replacedDirectory, filePaths, timeMillis);
             namespace.createDirectories(replacedDirectory, timeMillis, user);
         }
-        addedFiles.forEach(file -> namespace.addFile(file, timeMillis, user));
+        for (FileEntry file : addedFiles) {
+            namespace.addFile(file, timeMillis, user);
+            if (DictionaryPaths.isIn(DictionaryPaths.CONTENTS, file.getPath())) {
+                new DictionaryFiles(namespace).recordAddition(file.getPath(), timeMillis);
+            }
+        }
         return result.setFileCount(addedFiles.size()).build();
+    }
+
+    void commitDictionaryMerge(CommitDictionaryMerge request, long timeMillis, String user) {
+        DictionaryFiles dictionary = new DictionaryFiles(namespace);
+        dictionary.validateMerge(request);
+        validateBlocks(request.getMerged());
+        dictionary.eraseMergeInputs(request, timeMillis);
+        namespace.addFile(request.getMerged(), timeMillis, user);
     }
 
     /** Records each file as a retired version without blocks, which is all that a purge needs. */

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cordon.protocol.catalog.Change;
 import dev.cordon.protocol.catalog.ChangeResult;
+import dev.cordon.protocol.catalog.CommitDictionaryMerge;
 import dev.cordon.protocol.catalog.DeclareIngest;
 import dev.cordon.protocol.catalog.Delete;
 import dev.cordon.protocol.catalog.MakeDirectory;
@@ -23,6 +24,7 @@ import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.pool.LinkBytes;
 import dev.cordon.storage.BlobNames;
+import dev.cordon.storage.DictionaryPaths;
 import dev.cordon.storage.Lease;
 import io.grpc.Status;
 import java.io.ByteArrayOutputStream;
@@ -31,6 +33,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -200,7 +203,7 @@ class CatalogTest {
         for (String hash : new String[] {"aa", "bb", "cc"}) {
             driver.replaceFiles(
                     driver.createFile("/old/file", hash, hash),
-                    driver.createFile("/.cordon/dictionary/" + hash + "/0", ""));
+                    driver.createFile("/.cordon/dictionary/contents/" + hash + "/0", ""));
             driver.advanceHorizonToNow();
         }
         driver.replaceFiles(driver.createFile("/copy", "bb", "bb"));
@@ -217,7 +220,11 @@ class CatalogTest {
                 JOB_STATE_SUCCEEDED);
 
         ChangeResult result = driver.purgePath("/new").getChangeResult();
-        assertThat(driver.listFilePaths()).containsExactly("/.cordon/dictionary/bb/0", "/copy");
+        assertThat(driver.listFilePaths())
+                .containsExactly(
+                        "/.cordon/dictionary/contents/bb/0",
+                        "/.cordon/dictionary/state/added/0000000000000000005-",
+                        "/copy");
         assertThat(result.getDerivedOutputsList())
                 .singleElement()
                 .matches(output -> output.getOutputPath().equals("/derived"));
@@ -227,10 +234,50 @@ class CatalogTest {
     }
 
     @Test
+    void aDictionaryMergeFailsAndLosesItsBlobsWhenItsInputsChange() {
+        for (String hash : List.of("aa", "bb")) {
+            driver.replaceFiles(
+                    driver.createFile("/" + hash, hash, hash),
+                    driver.createFile(DictionaryPaths.getContentDirectory(hash) + "/0", ""));
+        }
+        String blobId = BlobNames.createId(driver.timeMillis, "0000000a");
+        FileEntry outdated = driver.createFile(DictionaryPaths.formatMergedPath("1", "a"), "");
+        driver.applyChange(driver.createChange()
+                .setDeclareIngest(DeclareIngest.newBuilder()
+                        .addFiles(FileEntry.newBuilder()
+                                .setPath(DictionaryPaths.MERGED)
+                                .setWriterTag(BlobNames.getWriterTag(blobId)))));
+        List<String> inputPaths = listDictionaryState();
+
+        driver.purgePath("/aa");
+        assertThat(driver.catalog.isOrphan(blobId)).isTrue();
+        assertStatus(commitMerge(inputPaths, outdated), Status.ABORTED);
+
+        FileEntry merged = driver.createFile(DictionaryPaths.formatMergedPath("2", "b"), "");
+        FileEntry concurrent = driver.createFile(DictionaryPaths.formatMergedPath("2", "c"), "");
+        assertStatus(commitMerge(listDictionaryState(), merged), Status.OK);
+        assertStatus(commitMerge(List.of(), concurrent), Status.ABORTED);
+        assertThat(listDictionaryState()).containsExactly(merged.getPath());
+    }
+
+    private List<String> listDictionaryState() {
+        return driver.listFilePaths().stream()
+                .filter(path -> DictionaryPaths.isIn(DictionaryPaths.STATE, path))
+                .toList();
+    }
+
+    private LogResult commitMerge(List<String> inputPaths, FileEntry merged) {
+        return driver.applyChange(driver.createChange()
+                .setCommitDictionaryMerge(CommitDictionaryMerge.newBuilder()
+                        .addAllInputPaths(inputPaths)
+                        .setMerged(merged)));
+    }
+
+    @Test
     void purgeReachesAnIngestThatHasNotPublished() {
         FileEntry file = driver.createFile("/data/file", "aa", "aa");
         String blobId = file.getBlocks(0).getBlobId();
-        driver.replaceFiles(driver.createFile("/.cordon/dictionary/aa/0", ""));
+        driver.replaceFiles(driver.createFile("/.cordon/dictionary/contents/aa/0", ""));
         driver.applyChange(driver.createChange()
                 .setDeclareIngest(DeclareIngest.newBuilder()
                         .addFiles(file.toBuilder().setWriterTag(BlobNames.getWriterTag(blobId)))));

@@ -21,8 +21,13 @@ public final class DictionaryIndex implements Dictionary {
         this.longEntries = longEntries;
     }
 
-    /** Returns the index that holds the old and new entries. */
-    public DictionaryIndex addEntries(long[] entries) throws IOException {
+    /**
+     * Returns the index that holds the old and new entries.
+     *
+     * @param rangeCount the entries are one of this many consecutive ranges of a sorted list. The tables are sized for
+     *     all of them, since one range would otherwise collide in a small part of the slots.
+     */
+    public DictionaryIndex addEntries(long[] entries, int rangeCount) throws IOException {
         long[] shortOnes = new long[entries.length];
         long[] longOnes = new long[entries.length];
         int shortCount = 0;
@@ -35,8 +40,8 @@ public final class DictionaryIndex implements Dictionary {
             longCount += 1 - increment;
         }
         return new DictionaryIndex(
-                shortEntries.addEntries(Arrays.copyOf(shortOnes, shortCount)),
-                longEntries.addEntries(Arrays.copyOf(longOnes, longCount)));
+                shortEntries.addEntries(Arrays.copyOf(shortOnes, shortCount), rangeCount),
+                longEntries.addEntries(Arrays.copyOf(longOnes, longCount), rangeCount));
     }
 
     @Override

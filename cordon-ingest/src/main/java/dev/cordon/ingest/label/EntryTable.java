@@ -40,18 +40,24 @@ final class EntryTable {
         slotMask = (1L << slotBits) - 1;
         filter = new long[(int) Math.min(MAX_FILTER_WORDS, (1L << slotBits) / SLOTS_PER_FILTER_WORD)];
         filterShift = Long.SIZE - Integer.numberOfTrailingZeros(filter.length);
-        Path file = Files.createTempFile(Files.createDirectories(directory), "dictionary", ".index");
-        try (FileChannel channel = FileChannel.open(
-                file, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE)) {
+        try (FileChannel channel = openTemporaryFile(directory)) {
             long slotBytes = (long) Long.BYTES << slotBits;
             slots = channel.map(FileChannel.MapMode.READ_WRITE, 0, slotBytes, Arena.ofAuto());
         }
     }
 
+    static FileChannel openTemporaryFile(Path directory) throws IOException {
+        return FileChannel.open(
+                Files.createTempFile(Files.createDirectories(directory), "dictionary", ".tmp"),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
+    }
+
     /** Returns the table that holds the old and new entries, at most 3/4 full: this one, or a larger one. */
-    EntryTable addEntries(long[] entries) throws IOException {
+    EntryTable addEntries(long[] entries, int rangeCount) throws IOException {
         int bits = slotBits;
-        while (size + entries.length > 3L << (bits - 2)) {
+        while (Math.max(size + entries.length, (long) entries.length * rangeCount) > 3L << (bits - 2)) {
             bits++;
         }
         EntryTable target = this;

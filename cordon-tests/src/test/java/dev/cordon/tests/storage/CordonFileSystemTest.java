@@ -3,13 +3,13 @@ package dev.cordon.tests.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.cordon.ingest.label.DictionarySegment;
 import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.CatalogClient;
+import dev.cordon.storage.DictionaryPaths;
 import dev.cordon.storage.hadoop.AccessListener;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import java.io.EOFException;
@@ -109,7 +109,7 @@ class CordonFileSystemTest {
                 .setTable(Table.getDefaultInstance())
                 .build();
         FileEntry segment = FileEntry.newBuilder()
-                .setPath(DictionarySegment.DIRECTORY + "/ab/0")
+                .setPath(DictionaryPaths.CONTENTS + "/ab/0")
                 .build();
         try (Transport transport = Transport.open(userDirectory.resolve("ana"))) {
             CatalogClient analyst = new CatalogClient(transport.getCoordinator());

@@ -12,12 +12,14 @@ import dev.cordon.client.ingest.Progress;
 import dev.cordon.client.ingest.Source;
 import dev.cordon.format.BlockView;
 import dev.cordon.ingest.block.OriginalBlock;
-import dev.cordon.ingest.label.DictionarySegment;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.policy.PolicyParser;
+import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.node.Role;
+import dev.cordon.storage.DictionaryPaths;
 import dev.cordon.storage.FileBlocks;
+import dev.cordon.storage.PurgeReceipt;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -131,7 +133,7 @@ class IngestTest {
 
     @Test
     void aFaultyFileIngestsNothing() throws IOException {
-        List<String> segments = cluster.catalog.listFilePaths(DictionarySegment.DIRECTORY);
+        List<String> segments = cluster.catalog.listFilePaths(DictionaryPaths.CONTENTS);
         Source good = createSource("/faulty/good.csv", () -> "Faulty Person,x\n");
         Source bad = new Source(
                 "bad.csv", "/faulty/bad.csv", 1, good.policy(), UTF_8, () -> new ByteArrayInputStream(new byte[9]));
@@ -139,7 +141,7 @@ class IngestTest {
         assertThatThrownBy(() -> ingester.ingestFiles(List.of(good, bad), PLAIN))
                 .hasMessageStartingWith("bad.csv: ");
         assertThat(cluster.catalog.findStatus("/faulty")).isEmpty();
-        assertThat(cluster.catalog.listFilePaths(DictionarySegment.DIRECTORY)).isEqualTo(segments);
+        assertThat(cluster.catalog.listFilePaths(DictionaryPaths.CONTENTS)).isEqualTo(segments);
     }
 
     @Test
@@ -243,9 +245,49 @@ class IngestTest {
         assertThat(measureDictionaryBytes()).isEqualTo(initialBytes).isLessThan(loadedBytes);
     }
 
+    @Test
+    void filesThatRepeatValuesAreMergedAndAValueLeavesWithItsLastPurge() throws IOException {
+        String mentions = "Al,met Shared Patient\nAl,met Single 0\nAl,met Single 1\n";
+        List<Source> sources = new ArrayList<>();
+        for (int index = 0; index < 40; index++) {
+            String rows = "Shared Patient,x\nSingle " + index + ",x\n";
+            sources.add(createSource("/merged/" + index, () -> rows));
+        }
+        ingester.ingestFiles(sources, PLAIN);
+        assertThat(cluster.catalog.listFilePaths(DictionaryPaths.STATE))
+                .singleElement()
+                .asString()
+                .startsWith(DictionaryPaths.MERGED);
+        ingest("/mentions/a.csv", mentions, PLAIN);
+        assertThat(readWithheldNotes("/mentions/a.csv")).containsExactly(0, 1, 2);
+
+        List<Block> erasedBlocks = new ArrayList<>(
+                cluster.catalog.listFiles(DictionaryPaths.MERGED).getFirst().getBlocksList());
+        cluster.catalog.purgePath("/merged/0");
+        erasedBlocks.addAll(
+                cluster.catalog.listFiles(DictionaryPaths.REMOVED).getFirst().getBlocksList());
+        Ingester.erasePurgedEntries(cluster.transport);
+        PurgeReceipt.collectConfirmations(cluster.transport);
+        assertThat(erasedBlocks).allMatch(block -> cluster.countReplicas(block.getBlobId()) == 0);
+        assertThat(relabelMentions()).containsExactly(0, 2);
+
+        // The same segment is both removed and added in one merge.
+        cluster.catalog.purgePath("/merged/1");
+        ingester.ingestFiles(List.of(sources.get(1)), PLAIN);
+        assertThat(relabelMentions()).containsExactly(0, 2);
+
+        cluster.catalog.purgePath("/merged");
+        assertThat(relabelMentions()).isEmpty();
+    }
+
+    private static int[] relabelMentions() throws IOException {
+        ingester.relabelFiles("/mentions", null);
+        return readWithheldNotes("/mentions/a.csv");
+    }
+
     private static long measureDictionaryBytes() throws IOException {
         long byteCount = 0;
-        for (String path : cluster.catalog.listFilePaths(DictionarySegment.DIRECTORY)) {
+        for (String path : cluster.catalog.listFilePaths(DictionaryPaths.CONTENTS)) {
             byteCount += cluster.catalog.getFile(path).getLength();
         }
         return byteCount;

@@ -16,6 +16,8 @@ import dev.cordon.ingest.table.Schema;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.ingest.IngestServiceGrpc;
 import dev.cordon.protocol.ingest.JoinBlocksRequest;
+import dev.cordon.protocol.ingest.MergeDictionaryRequest;
+import dev.cordon.protocol.ingest.MergeDictionaryResponse;
 import dev.cordon.protocol.ingest.RecordBatch;
 import dev.cordon.protocol.ingest.RecordBatchHeader;
 import dev.cordon.protocol.ingest.RecordLabels;
@@ -36,6 +38,7 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
 
     private final BlobClient blobs;
     private final WorkerDictionary dictionary;
+    private final DictionaryMerger merger;
     /** Bounds the memory of the requests being worked on. A block that waits for its replicas holds no permit. */
     private final Semaphore cores;
 
@@ -53,6 +56,7 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
     private IngestService(WorkerContext context, WorkerDictionary dictionary) {
         blobs = context.getStorage().blobs();
         this.dictionary = dictionary;
+        merger = new DictionaryMerger(context.getStorage(), dictionary.getDirectory());
         cores = new Semaphore(context.getConfig().threadCount(), true);
         requests = new Semaphore(REQUESTS_PER_THREAD * context.getConfig().threadCount());
     }
@@ -65,7 +69,7 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
     @Override
     public StreamObserver<RecordBatch> labelRecords(StreamObserver<RecordLabels> response) {
         return new BatchReceiver<>(response, (header, records) -> {
-            Dictionary current = dictionary.getDictionary(header.getDictionaryVersion());
+            Dictionary current = dictionary.getDictionary(header.getDictionaryIndexHash());
             return computeOnCore(() -> Labeler.labelRecords(records, current));
         });
     }
@@ -85,6 +89,16 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
             sendResult(
                     response,
                     () -> writeBlock(computeOnCore(() -> joinParts(request.getPartsList())), request.getWriterTag()));
+        }
+    }
+
+    @Override
+    public void mergeDictionary(MergeDictionaryRequest request, StreamObserver<MergeDictionaryResponse> response) {
+        if (admitRequest(response)) {
+            sendResult(response, () -> {
+                merger.mergeIfDue();
+                return MergeDictionaryResponse.getDefaultInstance();
+            });
         }
     }
 

@@ -1,0 +1,97 @@
+package dev.cordon.coordinator.catalog;
+
+import static dev.cordon.coordinator.catalog.Rejections.reject;
+import static dev.cordon.storage.DictionaryPaths.ADDED;
+import static dev.cordon.storage.DictionaryPaths.MERGED;
+import static dev.cordon.storage.DictionaryPaths.REMOVED;
+import static dev.cordon.storage.DictionaryPaths.STATE;
+
+import dev.cordon.protocol.catalog.ChangeResult;
+import dev.cordon.protocol.catalog.CommitDictionaryMerge;
+import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.storage.DictionaryPaths;
+import io.grpc.Status;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Keeps the invariant of {@link DictionaryPaths}: the merged file, plus the added segments, less the removed ones,
+ * counts each segment of an ingested content exactly once.
+ */
+record DictionaryFiles(Namespace namespace) {
+    void recordAddition(String segmentPath, long timeMillis) {
+        linkSegment(namespace.getFile(segmentPath), ADDED, timeMillis);
+    }
+
+    /** Returns the number of segments. Those that are merged keep their blobs until the next merge subtracts them. */
+    int purgeContents(Set<String> contentHashes, long timeMillis) {
+        int segmentCount = 0;
+        for (String contentHash : contentHashes) {
+            String directory = DictionaryPaths.getContentDirectory(contentHash);
+            for (FileVersion segment : namespace.streamCurrentFiles(directory).toList()) {
+                String addedPath = getLinkPath(segment, ADDED);
+                if (namespace.findNode(addedPath) == null) {
+                    linkSegment(segment, REMOVED, timeMillis);
+                } else {
+                    eraseSubtree(addedPath, timeMillis);
+                }
+                segmentCount++;
+            }
+            eraseSubtree(directory, timeMillis);
+        }
+        if (segmentCount > 0) {
+            fenceMerges(timeMillis);
+        }
+        return segmentCount;
+    }
+
+    void validateMerge(CommitDictionaryMerge request) {
+        String mergedPath = CatalogPaths.validatePath(request.getMerged().getPath());
+        Set<String> inputPaths = Set.copyOf(request.getInputPathsList());
+        if (!CatalogPaths.getParent(mergedPath).equals(MERGED)
+                || !inputPaths.stream().allMatch(path -> DictionaryPaths.isIn(STATE, path))) {
+            throw reject(Status.INVALID_ARGUMENT, "merged must be in %s, and input_paths below %s", MERGED, STATE);
+        }
+        namespace.validateDirectoryPath(MERGED);
+        if (!inputPaths.stream().allMatch(path -> namespace.findNode(path) instanceof FileVersion)
+                || !namespace.streamCurrentFiles(MERGED).allMatch(file -> inputPaths.contains(file.getPath()))) {
+            throw reject(Status.ABORTED, "a purge or another merge has changed the dictionary");
+        }
+    }
+
+    void eraseMergeInputs(CommitDictionaryMerge request, long timeMillis) {
+        request.getInputPathsList().forEach(path -> eraseSubtree(path, timeMillis));
+        fenceMerges(timeMillis);
+    }
+
+    /** The blobs of a running or failed merge may hold entries that are purged. */
+    private void fenceMerges(long timeMillis) {
+        namespace.fenceWriters(namespace.listVersions(MERGED), timeMillis);
+    }
+
+    private void linkSegment(FileVersion segment, String directory, long timeMillis) {
+        FileEntry entry = namespace.getEntry(segment);
+        namespace.addFile(
+                entry.toBuilder()
+                        .setPath(getLinkPath(segment, directory))
+                        .clearContentHash()
+                        .build(),
+                timeMillis,
+                entry.getOwner());
+    }
+
+    private static String getLinkPath(FileVersion segment, String directory) {
+        return directory + "/"
+                + DictionaryPaths.formatSegmentName(
+                        segment.getVersion(), segment.getMetadata().getContentHash());
+    }
+
+    private void eraseSubtree(String path, long timeMillis) {
+        List<FileVersion> unpinnedFiles = namespace
+                .streamCurrentFiles(path)
+                .filter(file -> !file.isPinned())
+                .toList();
+        namespace.removeSubtree(path, Set.of(), timeMillis);
+        namespace.eraseVersions(unpinnedFiles, ChangeResult.newBuilder());
+    }
+}

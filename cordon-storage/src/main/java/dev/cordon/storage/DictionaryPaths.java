@@ -1,0 +1,70 @@
+package dev.cordon.storage;
+
+import com.google.common.base.Strings;
+import com.google.common.hash.Hashing;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The dictionary's files in the catalog. Workers index only the merged file and the added segments, so their work
+ * follows the number of distinct values and not the number of ingested files.
+ */
+public final class DictionaryPaths {
+    public static final String ROOT = "/.cordon/dictionary";
+
+    /** Holds a directory for each ingested content hash, and in it that content's segments, each named by its hash. */
+    public static final String CONTENTS = ROOT + "/contents";
+
+    /** Holds the three directories below, so that one listing is a consistent state. */
+    public static final String STATE = ROOT + "/state";
+
+    /** At most one file. It has each entry once, with the number of merged segments that hold it. */
+    public static final String MERGED = STATE + "/merged";
+
+    /** A second path of each segment that the merged file does not count yet. */
+    public static final String ADDED = STATE + "/added";
+
+    /** The purged segments that the merged file still counts. */
+    public static final String REMOVED = STATE + "/removed";
+
+    private static final int VERSION_DIGITS = 19;
+
+    private DictionaryPaths() {}
+
+    public static String getContentDirectory(String contentHash) {
+        return CONTENTS + "/" + contentHash;
+    }
+
+    public static boolean isIn(String directory, String path) {
+        return path.startsWith(directory + "/");
+    }
+
+    /** A segment's name below {@link #ADDED} and {@link #REMOVED}. Names sort in the order of publication. */
+    public static String formatSegmentName(long fileVersion, String contentHash) {
+        return Strings.padStart(Long.toString(fileVersion), VERSION_DIGITS, '0') + "-" + contentHash;
+    }
+
+    public static String formatMergedPath(String version, String writerTag) {
+        return MERGED + "/" + version + "." + writerTag;
+    }
+
+    /** The files that a worker indexes. */
+    public static List<String> selectIndexedPaths(List<String> statePaths) {
+        return statePaths.stream().filter(path -> !isIn(REMOVED, path)).toList();
+    }
+
+    /** Names the content of a worker's index. Unlike the version, it changes whenever an entry leaves. */
+    public static String computeIndexHash(List<String> statePaths) {
+        return Hashing.sha256()
+                .hashUnencodedChars(String.join("\n", selectIndexedPaths(statePaths)))
+                .toString();
+    }
+
+    /** The name of the newest segment, added or merged: an addition changes the version, and a merge does not. */
+    public static String computeVersion(List<String> statePaths) {
+        return selectIndexedPaths(statePaths).stream()
+                .map(path -> path.replaceFirst(".*/([^.]*).*", "$1"))
+                .max(Comparator.naturalOrder())
+                .orElse("0");
+    }
+}
