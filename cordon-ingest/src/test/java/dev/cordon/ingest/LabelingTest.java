@@ -3,6 +3,7 @@ package dev.cordon.ingest;
 import static dev.cordon.ingest.Blocks.sanitize;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cordon.ingest.label.Dictionary;
 import dev.cordon.ingest.label.DictionaryIndex;
@@ -99,6 +100,41 @@ class LabelingTest {
         assertThat(sanitize(POLICY, file))
                 .containsExactly(
                         "#|#|W|#|#", "#|#|W|#|#", "#|#|W|#|#", "#|#|W|#|#", "#|#|W|#|#", "#|#|W|other person labels|#");
+    }
+
+    @Test
+    void recordsWithinAnUnclosedQuoteAddTheirLabeledValues() throws IOException {
+        String file = HEADER + """
+                ,,W,alpha person,
+                ,,W,bravo person,
+                ,,W,eke obi,
+                ,,W,delta person,
+                ,,W,stable,
+                "Alpha Person,,W,x,
+                Bravo Person,,W,stable,
+                "Eke, Obi",,W,x,
+                ,,W,"x,
+                Delta Person,,W,x,
+                """;
+
+        assertThat(sanitize(POLICY, file))
+                .containsExactly("#|#|W|#|#", "#|#|W|#|#", "#|#|W|#|#", "#|#|W|#|#", "#|#|W|stable|#");
+    }
+
+    @Test
+    void aRepeatedHeaderWithAByteOrderMarkIsExcluded() throws IOException {
+        String export = "\uFEFF" + HEADER + "Ann,,W,x,\n";
+
+        assertThat(sanitize(POLICY, export + export)).containsExactly("#|#|W|x|#", "#|#|W|x|#");
+    }
+
+    @Test
+    void aRepeatedHeaderInAnotherOrderIsRefused() {
+        String file = HEADER + "Ann,,W,x,\nward,born,name,note,labels\nW,,Bravo Person,x,\n";
+
+        assertThatThrownBy(() -> sanitize(POLICY, file))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("another order");
     }
 
     @Test

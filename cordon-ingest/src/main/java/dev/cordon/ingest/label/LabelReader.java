@@ -1,13 +1,18 @@
 package dev.cordon.ingest.label;
 
+import com.google.common.base.CharMatcher;
+import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.Schema;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads which fields of a record are labeled. */
 final class LabelReader {
+    private static final CharMatcher NAME_DECORATION = CharMatcher.anyOf("\uFEFF\"");
+
     private final Schema schema;
     private final int labelColumn;
     private final boolean[] sensitive;
@@ -67,10 +72,34 @@ final class LabelReader {
         for (int column = 0; column < labeled.length; column++) {
             String name = schema.getColumn(column).name();
             if (record.getFieldLength(column) < name.length()
-                    || !Policy.normalizeName(record.getFieldText(column)).equals(name)) {
+                    || !readName(record, column).equals(name)) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** After a header in another order, the fields of sensitive columns would be read as those of public ones. */
+    void verifyColumnOrder(RecordParser record) throws InvalidInputException {
+        if (schema.getDelimiter() < 0
+                || record.getStatus() == RecordParser.Status.BLANK
+                || record.getFieldCount() != labeled.length
+                || schema.findColumn(readName(record, 0)) < 0) {
+            return;
+        }
+        long namedCount = IntStream.range(0, labeled.length)
+                .mapToObj(field -> readName(record, field))
+                .filter(name -> !name.isEmpty() && schema.findColumn(name) >= 0)
+                .distinct()
+                .count();
+        if (namedCount == labeled.length && !repeatsHeader(record)) {
+            throw new InvalidInputException(
+                    "a line lists the columns in another order than the header or the policy; ingest each export as a file");
+        }
+    }
+
+    /** A repeated header may start with its export's byte-order mark. */
+    private static String readName(RecordParser record, int field) {
+        return Policy.normalizeName(NAME_DECORATION.trimFrom(record.getFieldText(field)));
     }
 }

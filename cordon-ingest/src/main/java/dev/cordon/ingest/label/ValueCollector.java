@@ -1,11 +1,15 @@
 package dev.cordon.ingest.label;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the dictionary entries of one ingest, in two passes over all of its files. The first pass takes the labeled
@@ -28,22 +32,55 @@ public final class ValueCollector {
     @SuppressWarnings("ArrayRecordComponent")
     public record Values(long[] entries, long[] candidates) {}
 
-    public Values collectValues(Records records) {
-        Schema schema = records.schema();
+    public Values collectValues(Records records) throws InvalidInputException {
+        BatchValues batch = new BatchValues(records.schema());
         RecordParser record = records.createParser();
-        LabelReader labels = new LabelReader(schema);
-        NormalizedText text = new NormalizedText();
-        EntrySet entries = new EntrySet();
-        EntrySet keys = new EntrySet();
-        LongStream.Builder candidates = LongStream.builder();
-        boolean foundMisaligned = false;
         while (record.parseNextRecord()) {
+            batch.labels.verifyColumnOrder(record);
+            batch.addRecord(record);
+            if (record.getStatus() == RecordParser.Status.MISALIGNED
+                    && records.schema().getDelimiter() >= 0) {
+                batch.addAlignedLines(records.bytes(), record.getRecordStart(), record.getContentEnd());
+            }
+        }
+        addCandidateKeys(batch.keys.toArray(), batch.hasMisalignedRecords);
+        return new Values(batch.entries.toArray(), batch.candidates.build().toArray());
+    }
+
+    private static final class BatchValues {
+        final Schema schema;
+        final LabelReader labels;
+        final NormalizedText text = new NormalizedText();
+        final EntrySet entries = new EntrySet();
+        final EntrySet keys = new EntrySet();
+        final LongStream.Builder candidates = LongStream.builder();
+        boolean hasMisalignedRecords;
+
+        BatchValues(Schema schema) {
+            this.schema = schema;
+            labels = new LabelReader(schema);
+        }
+
+        /** An unclosed quote joins whole records into one field, so each line is also read alone, and without quotes. */
+        void addAlignedLines(byte[] bytes, int start, int end) {
+            new String(bytes, start, end - start, ISO_8859_1)
+                    .lines()
+                    .flatMap(line -> Stream.of(line, line.replace('"', ' ')))
+                    .forEach(line -> {
+                        RecordParser record = schema.createParser(line.getBytes(ISO_8859_1), 0, line.length());
+                        if (record.parseNextRecord() && record.getStatus() != RecordParser.Status.MISALIGNED) {
+                            addRecord(record);
+                        }
+                    });
+        }
+
+        void addRecord(RecordParser record) {
             Exclusion exclusion = labels.readLabels(record);
             if (exclusion == Exclusion.BLANK || exclusion == Exclusion.HEADER) {
-                continue;
+                return;
             }
             boolean misaligned = record.getStatus() == RecordParser.Status.MISALIGNED;
-            foundMisaligned |= misaligned;
+            hasMisalignedRecords |= misaligned;
             for (int field = 0; field < record.getFieldCount(); field++) {
                 if (!misaligned && !labels.holdsLabeledValue(field)) {
                     continue;
@@ -70,8 +107,6 @@ public final class ValueCollector {
                 }
             }
         }
-        addCandidateKeys(keys.toArray(), foundMisaligned);
-        return new Values(entries.toArray(), candidates.build().toArray());
     }
 
     /** Short numbers of a public column are amounts and counts, which collide with a program's own. */
@@ -139,10 +174,12 @@ public final class ValueCollector {
     }
 
     /** Runs both passes over batches that are in memory. */
-    public static EntrySet collectDictionary(List<Records> batches) {
+    public static EntrySet collectDictionary(List<Records> batches) throws InvalidInputException {
         ValueCollector collector = new ValueCollector();
         List<Values> found = new ArrayList<>();
-        batches.forEach(batch -> found.add(collector.collectValues(batch)));
+        for (Records batch : batches) {
+            found.add(collector.collectValues(batch));
+        }
         batches.forEach(collector::clearUnlabeledCandidates);
         EntrySet dictionary = new EntrySet();
         for (Values values : found) {
