@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.hadoop.mapred.JobConf;
@@ -188,6 +189,16 @@ record ReduceStage(
                 <= 1;
     }
 
+    /** The names of the fields that the reducer's classes may assign after the first group has started. */
+    Set<String> listReassignedFields(ClassIndex classes) {
+        return streamMethods(classes)
+                .filter(method -> !method.name.matches("setup|configure|<init>|<clinit>"))
+                .flatMap(ReduceStage::streamInstructions)
+                .filter(store -> store.getOpcode() == Opcodes.PUTFIELD || store.getOpcode() == Opcodes.PUTSTATIC)
+                .map(store -> ((FieldInsnNode) store).name)
+                .collect(Collectors.toSet());
+    }
+
     private Stream<MethodInsnNode> streamCalls(ClassIndex classes) {
         return streamInstructions(classes)
                 .filter(MethodInsnNode.class::isInstance)
@@ -195,10 +206,16 @@ record ReduceStage(
     }
 
     private Stream<AbstractInsnNode> streamInstructions(ClassIndex classes) {
+        return streamMethods(classes).flatMap(ReduceStage::streamInstructions);
+    }
+
+    private static Stream<AbstractInsnNode> streamInstructions(MethodNode method) {
+        return StreamSupport.stream(method.instructions.spliterator(), false);
+    }
+
+    private Stream<MethodNode> streamMethods(ClassIndex classes) {
         List<String> owners = new ArrayList<>(classes.listSupertypes(reducerClass));
         owners.removeIf(owner -> !classes.isJobClass(owner));
-        return owners.stream()
-                .flatMap(owner -> classes.getClassNode(owner).methods.stream())
-                .flatMap(method -> StreamSupport.stream(method.instructions.spliterator(), false));
+        return owners.stream().flatMap(owner -> classes.getClassNode(owner).methods.stream());
     }
 }

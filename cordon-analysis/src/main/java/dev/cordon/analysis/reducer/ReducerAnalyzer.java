@@ -137,7 +137,7 @@ public final class ReducerAnalyzer {
             plan.keepsCounts = countsReadValues;
             plan.keepsLast = retainsValue;
             for (LoopSummary loop : loops) {
-                ReplayProof.prove(loop, plan, stage.hasOneInsertion(classes));
+                ReplayProof.prove(loop, plan, stage.hasOneInsertion(classes), stage.listReassignedFields(classes));
             }
             exploration.requireSortedBeforeUse(plan.unorderedCells);
         }

@@ -55,15 +55,20 @@ final class ReplayProof {
 
     private boolean dependsOnRepeats;
 
-    private ReplayProof(LoopSummary loop, Plan plan, boolean hasOneInsertion) {
+    private ReplayProof(LoopSummary loop, Plan plan, boolean hasOneInsertion, Set<String> reassignedFields) {
         this.loop = loop;
         this.plan = plan;
         updates = new Updates(loop);
         Set<Term> shrinking = new HashSet<>();
         for (Cell cell : updates.getCells()) {
             Term initial = updates.getAccumulator(cell).initial();
+            boolean hasFixedBound = updates.get(cell)
+                    .findSubterms(term -> term.getKind() == Term.Kind.OPAQUE
+                            && term.getDetail() instanceof Cell.Field field
+                            && reassignedFields.contains(field.name()))
+                    .isEmpty();
             if (TopN.isBoundedCollection(cell, updates.get(cell))
-                    && (hasOneInsertion || CollectionCalls.isEmptyContent(initial))) {
+                    && ((hasOneInsertion && hasFixedBound) || CollectionCalls.isEmptyContent(initial))) {
                 boundedCells.add(cell);
                 shrinking.add(cell.findOwner());
             }
@@ -75,9 +80,10 @@ final class ReplayProof {
      * Adds the loop's requirements to {@code plan}.
      *
      * @param hasOneInsertion whether only the loop can add to a collection, which therefore starts within its bound
+     * @param reassignedFields the fields that may change between groups, and so cannot hold such a bound
      */
-    static void prove(LoopSummary loop, Plan plan, boolean hasOneInsertion) {
-        new ReplayProof(loop, plan, hasOneInsertion).prove();
+    static void prove(LoopSummary loop, Plan plan, boolean hasOneInsertion, Set<String> reassignedFields) {
+        new ReplayProof(loop, plan, hasOneInsertion, reassignedFields).prove();
     }
 
     private void prove() {

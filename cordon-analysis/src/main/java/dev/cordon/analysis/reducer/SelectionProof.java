@@ -123,7 +123,8 @@ final class SelectionProof {
     private boolean classifyConditions() {
         for (Term test : Trees.listStateConditions(updates.get(cell))) {
             if (test.getKind() != Term.Kind.TEST
-                    || test.getArgument(0).getArgument(1).readsState()) {
+                    || test.getArgument(0).getArgument(1).readsState()
+                    || mayReadValue(test.getArgument(0).getArgument(0))) {
                 return false;
             }
             Term comparison = test.getArgument(0);
@@ -136,6 +137,15 @@ final class SelectionProof {
             }
         }
         return keys.size() <= MAXIMUM_KEYS;
+    }
+
+    /** A state operand such as {@code value - max} changes between iterations, so it is neither a key nor a flag. */
+    private static boolean mayReadValue(Term operand) {
+        return operand.readsInput()
+                || !operand.findSubterms(term -> term.getKind() == Term.Kind.OPAQUE
+                                && !term.readsState()
+                                && !(term.getDetail() instanceof Cell))
+                        .isEmpty();
     }
 
     private boolean isEmptinessTest(Term test) {
@@ -200,7 +210,13 @@ final class SelectionProof {
                 rows.add(new Row(testHolds, outcomes, contents.getArgument(0) != cell.toTerm(), assigned));
             }
         }
-        return new Table(ranks, rows, passesGuard);
+        // The best value may win by another outcome once the other values are dropped, so it must assign one content.
+        long contentCount = rows.stream()
+                .filter(Row::takes)
+                .map(row -> row.assigned().get(cell.toTerm()))
+                .distinct()
+                .count();
+        return contentCount > 1 ? null : new Table(ranks, rows, passesGuard);
     }
 
     private static List<Integer> listOutcomes(Term comparison) {
@@ -244,7 +260,9 @@ final class SelectionProof {
                     order.prefersGreater().get(index)));
             isSeeded &= updates.evaluateInitially(key) == rank;
         }
-        Tie tie = isDeterminedByRanks(tables) ? Tie.ANY : order.takesTies() ? Tie.LAST : Tie.FIRST;
+        // A first value that only seeds the keys cannot stand for a later tie, which also assigns the cell.
+        boolean needsLaterTie = isSeeded && order.takesTies() && !keys.isEmpty() && !keys.containsKey(cell.toTerm());
+        Tie tie = isDeterminedByRanks(tables) && !needsLaterTie ? Tie.ANY : order.takesTies() ? Tie.LAST : Tie.FIRST;
         return new Result(
                 new Selection(guard, ranks, tie),
                 Terms.mapLeaves(regions, region -> assumptions.getOrDefault(region, Terms.TRUE)),

@@ -399,17 +399,23 @@ public final class CollectionCalls {
         return Terms.ofOpaque("removed", call.getResultType(), memory.readObject(call.getReceiver()));
     }
 
+    private boolean hasIdentityEquality(Term key) {
+        return key.getType().getSort() == Type.ARRAY
+                || (key.getKind() == Term.Kind.OBJECT
+                        && path.exploration.classes.findMethod(
+                                        key.getType().getInternalName(), "equals", "(Ljava/lang/Object;)Z")
+                                instanceof ClassIndex.Method equals
+                        && equals.className().equals("java/lang/Object"));
+    }
+
     private @Nullable Term accessKey(Call call) {
         Term receiver = call.getReceiver();
         Term key = call.getParameter(0);
         boolean inserts = call.name().equals("put") || call.name().startsWith("add");
         boolean isReused = key.getKind() == Term.Kind.OBJECT && !HeapObject.hasOrigin(key, Origin.ITERATION);
-        boolean hasIdentityEquality = key.getKind() == Term.Kind.OBJECT
-                && key.getType().getSort() == Type.ARRAY
-                && !call.name().equals("addAll");
         if (memory.phase != Phase.IN_LOOP
                 || (inserts && (isReused || key == path.exploration.key))
-                || hasIdentityEquality
+                || (hasIdentityEquality(key) && !call.name().equals("addAll"))
                 || memory.findReachable(List.of(key)).stream().anyMatch(path.calls::hasCallbacks)) {
             return null;
         }

@@ -394,6 +394,13 @@ public final class LibraryCalls {
         return arguments.stream().map(memory::readObject).toList();
     }
 
+    /** An array that a pure call returned is a term without cells, so a change to it would be missed. */
+    private boolean isUnsafeArgument(Term term) {
+        return term == path.exploration.key
+                || path.calls.hasCallbacks(term)
+                || (term.isEvaluable() && term.getType().getSort() == Type.ARRAY);
+    }
+
     /** Outside the loop, any call is allowed that can neither reach the values nor call back into the job. */
     private Term invokeUnknown(Call call) {
         if (memory.phase == Phase.AFTER_LOOP && memory.dependsOnState(call.arguments())) {
@@ -403,9 +410,7 @@ public final class LibraryCalls {
         if (memory.phase == Phase.IN_LOOP
                 || (memory.phase == Phase.BEFORE_LOOP
                         && (path.exploration.classes.isJobClass(call.owner())
-                                || reachable.stream()
-                                        .anyMatch(term ->
-                                                term == path.exploration.key || path.calls.hasCallbacks(term))))) {
+                                || reachable.stream().anyMatch(this::isUnsafeArgument)))) {
             throw call.createUnsupported();
         }
         Term result = Terms.ofOpaque(

@@ -207,10 +207,26 @@ final class ReducePath {
 
     void beforeInstruction(Frame frame) {
         exploration.countInstruction();
+        if (memory.phase == Phase.AFTER_LOOP
+                && (memory.dependsOnState(memory.escaped)
+                        || frame.stack.stream().anyMatch(this::mayAliasUnsorted))) {
+            throw createUnsortedUse();
+        }
         int type = frame.code.instructions[frame.index].getType();
         if (memory.phase != Phase.IN_LOOP && type != AbstractInsnNode.VAR_INSN && type < AbstractInsnNode.LABEL) {
             endIfSettled();
         }
+    }
+
+    /** Whether {@code term} is an older collection, which may be a view or a container of an unsorted one in a field. */
+    private boolean mayAliasUnsorted(Term term) {
+        return (term.getKind() == Term.Kind.OPAQUE || HeapObject.hasOrigin(term, Origin.EXISTING))
+                && CollectionCalls.isCollection(term.getType().getInternalName())
+                && !exploration.unorderedCells.contains(Memory.getContent(term))
+                && exploration.unorderedCells.stream()
+                        .anyMatch(
+                                cell -> HeapObject.hasOrigin(Objects.requireNonNull(cell.findOwner()), Origin.EXISTING)
+                                        && memory.read(cell).readsState());
     }
 
     /** Ends the path once the rest of it cannot matter: it reaches neither the values nor an unsorted collection. */
