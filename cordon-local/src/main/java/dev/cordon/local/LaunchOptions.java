@@ -34,6 +34,12 @@ public record LaunchOptions(String workerHeap, String cores, List<String> javaOp
         javaOptions = List.copyOf(javaOptions);
     }
 
+    double getWorkerHeapBytes() {
+        int unitIndex = workerHeap.length() - 1;
+        return Double.parseDouble(workerHeap.substring(0, unitIndex))
+                * (Character.toLowerCase(workerHeap.charAt(unitIndex)) == 'g' ? 1 << 30 : 1 << 20);
+    }
+
     List<Integer> listCores() {
         return parseCores(cores);
     }

@@ -3,6 +3,7 @@ package dev.cordon.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
+import com.sun.management.OperatingSystemMXBean;
 import dev.cordon.local.link.LinkEmulator;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.NodeConfig;
@@ -11,6 +12,7 @@ import dev.cordon.protocol.transport.NodeProcess;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,6 +50,9 @@ final class NodeLauncher {
                 workerIndex < 0
                         ? SERVICE_OPTIONS
                         : List.of("-Xmx" + options.workerHeap(), "-XX:ActiveProcessorCount=" + cluster.threadCount()));
+        if (workerIndex >= 0 && preTouchesHeaps()) {
+            javaOptions.addAll(List.of("-Xms" + options.workerHeap(), "-XX:+AlwaysPreTouch"));
+        }
         Program program = switch (member.role()) {
             case COORDINATOR -> new Program("cordon-coordinator", "dev.cordon.coordinator.server.CoordinatorMain");
             case GATEWAY -> new Program("cordon-gateway", "dev.cordon.gateway.GatewayMain");
@@ -72,6 +77,13 @@ final class NodeLauncher {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** As in a deployment, if the machine is dedicated to the cluster. The gain is in journal/cold-workers.md. */
+    private boolean preTouchesHeaps() {
+        long memoryBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return !cores.isEmpty() && workers.size() * options.getWorkerHeapBytes() <= memoryBytes / 2;
     }
 
     private List<Integer> getCores(int workerIndex) {

@@ -6,6 +6,7 @@ import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.runtime.combine.HeldPartials;
+import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.job.SanitizedJob;
 import dev.cordon.runtime.shuffle.SpillSpace;
 import dev.cordon.untrusted.member.MapJob;
@@ -30,6 +31,7 @@ public final class UntrustedWorkerMain {
         NodeProcess.run(arguments, (_, transport) -> {
             NativeLibraries.loadLibraries();
             discardJobOutput();
+            JobConfigurations.initializeHadoop();
             SpillSpace spillSpace = new SpillSpace(
                     transport.getConfig().directory().resolve("spill"),
                     Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BUFFER_BYTE);

@@ -1,8 +1,11 @@
 package dev.cordon.runtime.hadoop;
 
 import com.google.common.collect.ImmutableMap;
+import java.io.IOException;
 import java.util.Map;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.mapred.JobConf;
+import org.apache.hadoop.security.UserGroupInformation;
 
 /** Creates job configurations without parsing Hadoop's default XML files again. */
 public final class JobConfigurations {
@@ -10,6 +13,14 @@ public final class JobConfigurations {
     private static final Map<String, String> DEFAULT_VALUES = ImmutableMap.copyOf(DEFAULTS);
 
     private JobConfigurations() {}
+
+    /** Runs the static initializers that a process's first job would otherwise wait for. */
+    public static void initializeHadoop() throws IOException {
+        UserGroupInformation.getCurrentUser();
+        // This registers HDFS's default files, which makes every existing configuration parse its XML again.
+        FileSystem.getFileSystemClass("file", DEFAULTS);
+        DEFAULTS.size();
+    }
 
     /** Returns Hadoop's defaults overlaid with {@code settings}. */
     public static JobConf create(Map<String, String> settings, ClassLoader classLoader) {

@@ -27,6 +27,7 @@ public final class WorkerDictionary {
 
     private DictionaryIndex index;
     private String indexHash = "";
+    private long listingStartNanos;
 
     public WorkerDictionary(WorkerContext context) throws IOException {
         storage = context.getStorage();
@@ -44,10 +45,17 @@ public final class WorkerDictionary {
         return !indexHash.isEmpty() && indexHash.equals(expectedHash) ? index : loadCurrentDictionary();
     }
 
-    public synchronized Dictionary loadCurrentDictionary() throws IOException {
+    /** Returns a dictionary that was current at some time after {@code sinceNanos}, of {@link System#nanoTime}. */
+    public synchronized Dictionary getDictionarySince(long sinceNanos) throws IOException {
+        return !indexHash.isEmpty() && listingStartNanos - sinceNanos > 0 ? index : loadCurrentDictionary();
+    }
+
+    private synchronized Dictionary loadCurrentDictionary() throws IOException {
+        long startNanos = System.nanoTime();
         for (List<String> paths = listDictionaryPaths(); ; ) {
             try {
                 indexFiles(paths);
+                listingStartNanos = startNanos;
                 return index;
             } catch (IOException e) {
                 // A merge or a purge erases its files at once.

@@ -50,9 +50,9 @@ public final class AnalyzingPlanner implements JobPlanner {
         BlockView openSanitized(Block block) throws IOException;
     }
 
-    /** Gives the current dictionary. */
+    /** Gives a dictionary that was current at some time after {@code sinceNanos}. */
     public interface DictionarySource {
-        Dictionary loadDictionary() throws IOException;
+        Dictionary loadDictionary(long sinceNanos) throws IOException;
     }
 
     private enum ProbeResult {
@@ -67,30 +67,34 @@ public final class AnalyzingPlanner implements JobPlanner {
             .maximumSize(MAX_CACHED_CODES)
             .executor(Runnable::run)
             .build();
-    private final CodeCheck codeCheck;
+    private final Provenance provenance;
+    private final DictionarySource dictionaries;
     private final MapperProbe probe;
 
     public AnalyzingPlanner(Provenance provenance, DictionarySource dictionaries, SanitizedBlocks blocks) {
         probe = new MapperProbe(blocks);
-        codeCheck = new CodeCheck(provenance, dictionaries);
+        this.provenance = provenance;
+        this.dictionaries = dictionaries;
     }
 
     @Override
-    public JobPlan planJob(JobSpec spec, JobCode code, JobConf configuration, List<FileEntry> inputs)
+    public JobPlan planJob(
+            JobSpec spec, JobCode code, JobConf configuration, List<FileEntry> inputs, long receivedNanos)
             throws IOException {
+        CodeCheck codeCheck = new CodeCheck(provenance, () -> dictionaries.loadDictionary(receivedNanos));
         JobWiring wiring = new JobWiring(configuration);
         List<MapperInputs> ownMapper = List.of(new MapperInputs(wiring, inputs));
         if (!MapperInputs.usesMultipleInputs(wiring)) {
-            return new Draft(spec, code, inputs, ownMapper, false).complete();
+            return new Draft(spec, code, inputs, ownMapper, false).complete(codeCheck);
         }
         List<MapperInputs> delegates = MapperInputs.listDelegates(spec, wiring, inputs);
         JobPlan byBlock = delegates.isEmpty()
                 ? null
-                : new Draft(MapperInputs.removeTags(spec), code, inputs, delegates, true).complete();
+                : new Draft(MapperInputs.removeTags(spec), code, inputs, delegates, true).complete(codeCheck);
         if (byBlock != null && byBlock.getSliceKind() == SliceKind.SLICE_KIND_BLOCK) {
             return byBlock;
         }
-        JobPlan.Builder bySplit = new Draft(spec, code, inputs, ownMapper, false).complete().toBuilder();
+        JobPlan.Builder bySplit = new Draft(spec, code, inputs, ownMapper, false).complete(codeCheck).toBuilder();
         bySplit.getExplanationBuilder()
                 .clearReasons()
                 .addAllReasons(
@@ -160,7 +164,7 @@ public final class AnalyzingPlanner implements JobPlanner {
                             _ -> RewriteCheck.findObstacle(OpenCsvStandIns.replaceLibrary(code), mapperName));
         }
 
-        JobPlan complete() throws IOException {
+        JobPlan complete(CodeCheck codeCheck) throws IOException {
             explanation.addAllReasons(mapper.reasons());
             boolean mapsBlocks =
                     passesCheck(BlockSlicing.findObstacle(spec, wiring, inputs, analyses.analyzer(), mapper.traits()))
@@ -176,7 +180,7 @@ public final class AnalyzingPlanner implements JobPlanner {
                 }
             }
             if (rewritesMapper && probeMappers() && spec.getPlacement() != Placement.PLACEMENT_TRUSTED) {
-                addUntrustedCode();
+                addUntrustedCode(codeCheck);
             }
             if (!mapsBlocks && BlockSlicing.allowsColumnarSplits(wiring, analyses.analyzer())) {
                 wiring.listLineMappers().forEach(this::checkColumnarMapper);
@@ -316,7 +320,7 @@ public final class AnalyzingPlanner implements JobPlanner {
             return bound;
         }
 
-        private void addUntrustedCode() {
+        private void addUntrustedCode(CodeCheck codeCheck) {
             SettingsCheck settings = new SettingsCheck(spec, configuration);
             if (passesCheck(classes.checkOutputClasses())
                     && passesCheck(settings.findObstacle(

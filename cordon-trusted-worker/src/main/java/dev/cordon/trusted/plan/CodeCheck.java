@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import org.jspecify.annotations.Nullable;
 
 /** The only producer of sealed code: it checks every constant, name and setting against the dictionary first. */
@@ -33,9 +34,9 @@ final class CodeCheck {
     private static final Pattern BOOLEAN = Pattern.compile("(?i)true|false|yes|no");
 
     private final Provenance provenance;
-    private final AnalyzingPlanner.DictionarySource dictionaries;
+    private final CallableRaisingIOE<Dictionary> dictionaries;
 
-    CodeCheck(Provenance provenance, AnalyzingPlanner.DictionarySource dictionaries) {
+    CodeCheck(Provenance provenance, CallableRaisingIOE<Dictionary> dictionaries) {
         this.provenance = provenance;
         this.dictionaries = dictionaries;
     }
@@ -84,7 +85,7 @@ final class CodeCheck {
     private Optional<PlacementReason> findLabeledValue(Set<String> constants, Set<String> names) {
         Dictionary dictionary;
         try {
-            dictionary = dictionaries.loadDictionary();
+            dictionary = dictionaries.apply();
         } catch (IOException e) {
             return Reasons.create("the dictionary is unavailable: " + e.getMessage(), "submit the job again");
         }

@@ -15,6 +15,8 @@ public interface JobPlanner {
      *
      * @param configuration the job's settings over Hadoop's defaults; its class loader defines {@code code}
      * @param inputs the job's input files in order, each cut to its first block
+     * @param receivedNanos when the task arrived; code is checked against every value that was labeled before then
      */
-    JobPlan planJob(JobSpec spec, JobCode code, JobConf configuration, List<FileEntry> inputs) throws IOException;
+    JobPlan planJob(JobSpec spec, JobCode code, JobConf configuration, List<FileEntry> inputs, long receivedNanos)
+            throws IOException;
 }

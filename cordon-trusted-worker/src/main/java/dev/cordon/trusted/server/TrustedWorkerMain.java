@@ -5,6 +5,7 @@ import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.protocol.node.Provenance;
 import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.protocol.transport.Transport;
+import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.storage.hadoop.AccessListener;
 import dev.cordon.storage.hadoop.CordonFileSystem;
@@ -26,6 +27,7 @@ public final class TrustedWorkerMain {
         NodeProcess.run(arguments, (_, transport) -> {
             NativeLibraries.loadLibraries();
             CordonFileSystem.setAsDefault();
+            JobConfigurations.initializeHadoop();
             JobExecution.redirectStandardStreams();
             // When job code exits through Hadoop's helper, that then throws and fails only the job.
             ExitUtil.disableSystemExit();
@@ -46,7 +48,7 @@ public final class TrustedWorkerMain {
                 context,
                 new AnalyzingPlanner(
                         Provenance.read(context.getConfig()),
-                        dictionary::loadCurrentDictionary,
+                        dictionary::getDictionarySince,
                         block -> OriginalBlock.open(context.getStorage().blobs().readBlob(block))
                                 .getSanitizedView()));
         context.start();

@@ -19,6 +19,7 @@ final class Planning extends Task {
     private final PlanTask message;
     private final JobPlanner planner;
     private final JarCache.Entry jars;
+    private final long receivedNanos = System.nanoTime();
     private final PlanFinished.Builder finished = PlanFinished.newBuilder();
 
     Planning(TaskServices services, PlanTask message, JobPlanner planner) {
@@ -50,7 +51,8 @@ final class Planning extends Task {
                     configuration,
                     message.getInputsList().stream()
                             .map(new TableReferences()::decodeFile)
-                            .toList()));
+                            .toList(),
+                    receivedNanos));
         } catch (RuntimeException | LinkageError | StackOverflowError e) {
             throw TaskException.classify(e, FailureKind.FAILURE_KIND_JOB);
         } finally {

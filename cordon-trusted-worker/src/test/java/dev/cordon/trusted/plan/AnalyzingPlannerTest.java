@@ -362,13 +362,14 @@ class AnalyzingPlannerTest {
                 .build();
         return new AnalyzingPlanner(
                         PROVENANCE,
-                        file::dictionary,
+                        _ -> file.dictionary(),
                         _ -> OriginalBlock.open(file.blocks().getFirst().originalBytes())
                                 .getSanitizedView())
                 .planJob(
                         spec.build(),
                         code,
                         JobConfigurations.create(spec.getSettingsMap(), JobClassLoaders.getSharedLoader(code)),
-                        List.of(entry));
+                        List.of(entry),
+                        System.nanoTime());
     }
 }

@@ -165,13 +165,14 @@ class CodeCheckTest {
                 .build();
         return new AnalyzingPlanner(
                         new Provenance(new byte[Provenance.KEY_BYTES]),
-                        file::dictionary,
+                        _ -> file.dictionary(),
                         _ -> OriginalBlock.open(file.blocks().getFirst().originalBytes())
                                 .getSanitizedView())
                 .planJob(
                         spec,
                         code,
                         JobConfigurations.create(spec.getSettingsMap(), JobClassLoaders.getSharedLoader(code)),
-                        List.of(entry));
+                        List.of(entry),
+                        System.nanoTime());
     }
 }
