@@ -91,6 +91,7 @@ final class CoordinatorSession {
     private void applyCommand(GatewayCommand command) {
         switch (command.getCommandCase()) {
             case HEARTBEAT -> {}
+            case ENDED_EPOCH -> resources.meter().addUncountedBytes(command.getEndedEpoch());
             case DEFINE_JOB -> defineJob(command.getDefineJob());
             case RELEASE_JOB_ID -> releaseJob(command.getReleaseJobId());
             case ATTACH -> {

@@ -88,7 +88,7 @@ final class GroupAttachment {
                 .collect(Collectors.toUnmodifiableSet());
         this.epoch = epoch;
         this.events = event -> events.accept(event.setEpoch(epoch));
-        this.connections = new LinkConnections(resources.transport(), resources.meter());
+        this.connections = new LinkConnections(resources.transport(), resources.meter(), epoch);
         this.commands = new CommandSender(resources.auditLog(), resources.meter());
         this.tasks = new TaskTable(resources.results());
         this.threads = Executors.newThreadPerTaskExecutor(Thread.ofPlatform()

@@ -4,17 +4,20 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cordon.protocol.link.AttemptCounts;
 import dev.cordon.protocol.link.BlockIds;
+import dev.cordon.protocol.link.EpochBytes;
 import dev.cordon.protocol.link.FailedTask;
 import dev.cordon.protocol.link.JobResultHeader;
 import dev.cordon.protocol.link.LeaderEvent;
 import dev.cordon.protocol.link.LeaderStatus;
 import dev.cordon.protocol.link.LinkLimits;
+import dev.cordon.protocol.link.MemberEpochBytes;
 import dev.cordon.protocol.link.ResultFrame;
 import dev.cordon.protocol.link.ResultHeader;
 import dev.cordon.protocol.link.SanitizedIds;
 import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.pool.GatewayEvent;
 import dev.cordon.protocol.pool.GroupStatus;
+import dev.cordon.protocol.pool.WorkerEpochBytes;
 import dev.cordon.protocol.untrusted.UntrustedTaskResult;
 import java.net.ProtocolException;
 import java.util.List;
@@ -71,6 +74,7 @@ final class InboundDecoder {
                     events.accept(decoded.setTaskFailed(failed));
                 }
             }
+            case ENDED_EPOCH -> events.accept(decoded.setEndedEpoch(decodeEpochBytes(event.getEndedEpoch())));
             case EVENT_NOT_SET -> throw new ProtocolException("an event has no known kind");
         }
     }
@@ -88,6 +92,19 @@ final class InboundDecoder {
                 .setLiveMembers(status.getLiveMembers())
                 .setThreadCount(status.getThreadCount())
                 .setBacklogBytes(Math.clamp(status.getResultBytes() - receivedResultBytes.get(), 0, MAX_BACKLOG_BYTES));
+    }
+
+    private WorkerEpochBytes.Builder decodeEpochBytes(MemberEpochBytes report) throws ProtocolException {
+        EpochBytes bytes = report.getBytes();
+        checkRange(report.getMemberIndex(), group.getSize() - 1, "member_index");
+        checkRange(bytes.getToUntrusted(), Long.MAX_VALUE, "to_untrusted");
+        checkRange(bytes.getToTrusted(), Long.MAX_VALUE, "to_trusted");
+        return WorkerEpochBytes.newBuilder()
+                .setWorkerId(group.getMemberId(report.getMemberIndex()))
+                .setBytes(EpochBytes.newBuilder()
+                        .setEpoch(bytes.getEpoch())
+                        .setToUntrusted(bytes.getToUntrusted())
+                        .setToTrusted(bytes.getToTrusted()));
     }
 
     private static BlockIds.Builder decodeBlockIds(BlockIds blockIds) throws ProtocolException {

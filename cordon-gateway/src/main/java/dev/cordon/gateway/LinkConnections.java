@@ -8,29 +8,35 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** The metered connections of one attachment. No other class dials the untrusted pool. Thread-safe. */
 final class LinkConnections implements AutoCloseable {
     private final Transport transport;
     private final LinkMeter meter;
+    private final long epoch;
+    private final Map<String, EpochSlots.Slot> slotsByWorker = new HashMap<>();
     private final List<ManagedChannel> channels = new ArrayList<>();
     private boolean closed;
 
-    LinkConnections(Transport transport, LinkMeter meter) {
+    LinkConnections(Transport transport, LinkMeter meter, long epoch) {
         this.transport = transport;
         this.meter = meter;
+        this.epoch = epoch;
     }
 
     /** Opens a channel with its own TCP connection, which is made on first use. After a close, its calls fail. */
     synchronized ManagedChannel openChannel(Member member, boolean carriesUploads) {
+        MappedCounter epochCounter = slotsByWorker.computeIfAbsent(member.id(), id -> meter.openEpochSlot(epoch, id)).getCounter();
         ManagedChannel channel = transport
                 .createChannelBuilder(member)
                 .channelFactory(
                         () -> {
                             NioSocketChannel socket = new NioSocketChannel();
-                            socket.pipeline().addFirst(meter.createSocketCounter(carriesUploads));
+                            socket.pipeline().addFirst(meter.createSocketCounter(carriesUploads, epochCounter));
                             return socket;
                         },
                         InetSocketAddress.class)
@@ -41,7 +47,7 @@ final class LinkConnections implements AutoCloseable {
                 .build();
         channels.add(channel);
         if (closed) {
-            channel.shutdownNow();
+            close();
         }
         return channel;
     }
@@ -51,5 +57,7 @@ final class LinkConnections implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         channels.forEach(ManagedChannel::shutdownNow);
+        slotsByWorker.values().forEach(EpochSlots.Slot::close);
+        slotsByWorker.clear();
     }
 }

@@ -1,27 +1,25 @@
 package dev.cordon.gateway;
 
+import static dev.cordon.gateway.MappedCounter.LONG;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.cordon.protocol.link.SocketByteCounter;
 import dev.cordon.protocol.pool.LinkBytes;
 import dev.cordon.protocol.pool.LinkUsage;
-import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
-import io.grpc.netty.shaded.io.netty.channel.ChannelDuplexHandler;
+import dev.cordon.protocol.pool.WorkerEpochBytes;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandler;
-import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
-import io.grpc.netty.shaded.io.netty.channel.ChannelPromise;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -40,37 +38,25 @@ final class LinkMeter {
     /** Job IDs are consecutive, and a job's slot is its ID modulo this count. */
     private static final int JOB_SLOT_COUNT = 8_192;
 
-    private static final long MAGIC_AND_VERSION = 0x434f_5244_4d45_5402L;
-    private static final VarHandle LONG = ValueLayout.JAVA_LONG.varHandle();
-    private static final long COUNTER_BYTES = 2 * Long.BYTES;
+    private static final long MAGIC_AND_VERSION = 0x434f_5244_4d45_5403L;
     private static final long INCARNATION_OFFSET = Long.BYTES;
     private static final long TOTALS_OFFSET = 2 * Long.BYTES;
-    private static final long JOB_SLOTS_OFFSET = TOTALS_OFFSET + 3 * COUNTER_BYTES;
-    private static final long JOB_SLOT_BYTES = Long.BYTES + COUNTER_BYTES;
-    private static final long FILE_BYTES = JOB_SLOTS_OFFSET + JOB_SLOT_COUNT * JOB_SLOT_BYTES;
+    private static final long JOB_SLOTS_OFFSET = TOTALS_OFFSET + 3 * MappedCounter.BYTES;
+    private static final long JOB_SLOT_BYTES = Long.BYTES + MappedCounter.BYTES;
+    private static final long EPOCH_SLOTS_OFFSET = JOB_SLOTS_OFFSET + JOB_SLOT_COUNT * JOB_SLOT_BYTES;
+    private static final long FILE_BYTES = EPOCH_SLOTS_OFFSET + EpochSlots.BYTES;
 
-    /** Two longs: the bytes to the untrusted pool, and those to the trusted pool. */
-    private record Counter(MemorySegment memory) {
-        void add(long bytesToUntrusted, long bytesToTrusted) {
-            LONG.getAndAdd(memory, 0L, bytesToUntrusted);
-            LONG.getAndAdd(memory, (long) Long.BYTES, bytesToTrusted);
-        }
-
-        LinkBytes get() {
-            return createBytes((long) LONG.getVolatile(memory, 0L), (long) LONG.getVolatile(memory, (long) Long.BYTES));
-        }
-    }
-
-    private final Counter uploadSockets;
-    private final Counter otherSockets;
-    private final Counter allJobs;
+    private final MappedCounter uploadSockets;
+    private final MappedCounter otherSockets;
+    private final MappedCounter allJobs;
+    private final EpochSlots epochSlots;
     private final MemorySegment memory;
     private final Set<Long> changedJobIds = new HashSet<>();
 
     /**
      * Continues the totals in {@code link-totals}, which is mapped so that a killed process loses none. It holds a magic
-     * number with the version, the incarnation, three counters, and an ID and a counter in each job slot, in native
-     * order. They change in place, so there is no checksum.
+     * number with the version, the incarnation, three counters, an ID and a counter in each job slot, and the
+     * {@link EpochSlots}, in native order. They change in place, so there is no checksum.
      */
     LinkMeter(Path nodeDirectory) throws IOException {
         Path file = nodeDirectory.resolve("link-totals");
@@ -85,9 +71,10 @@ final class LinkMeter {
                 throw new IOException(file + " holds no link totals of this version; delete it to count from zero");
             }
             LONG.compareAndSet(memory, INCARNATION_OFFSET, 0L, new SecureRandom().nextLong());
-            uploadSockets = new Counter(memory.asSlice(TOTALS_OFFSET, COUNTER_BYTES));
-            otherSockets = new Counter(memory.asSlice(TOTALS_OFFSET + COUNTER_BYTES, COUNTER_BYTES));
-            allJobs = new Counter(memory.asSlice(TOTALS_OFFSET + 2 * COUNTER_BYTES, COUNTER_BYTES));
+            uploadSockets = new MappedCounter(memory.asSlice(TOTALS_OFFSET, MappedCounter.BYTES));
+            otherSockets = new MappedCounter(memory.asSlice(TOTALS_OFFSET + MappedCounter.BYTES, MappedCounter.BYTES));
+            allJobs = new MappedCounter(memory.asSlice(TOTALS_OFFSET + 2 * MappedCounter.BYTES, MappedCounter.BYTES));
+            epochSlots = new EpochSlots(memory.asSlice(EPOCH_SLOTS_OFFSET));
         }
     }
 
@@ -104,26 +91,22 @@ final class LinkMeter {
                         * (HTTP2_FRAME_HEADER_BYTES + TLS_RECORD_OVERHEAD_BYTES);
     }
 
-    /** Returns a handler for the socket end of one connection's pipeline. */
-    ChannelHandler createSocketCounter(boolean carriesUploads) {
-        Counter counter = carriesUploads ? uploadSockets : otherSockets;
-        return new ChannelDuplexHandler() {
-            @Override
-            public void channelRead(ChannelHandlerContext context, Object message) {
-                counter.add(0, ((ByteBuf) message).readableBytes());
-                context.fireChannelRead(message);
-            }
+    EpochSlots.Slot openEpochSlot(long epoch, String workerId) {
+        return epochSlots.openSlot(epoch, workerId);
+    }
 
-            @Override
-            public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-                int byteCount = ((ByteBuf) message).readableBytes();
-                context.write(message, promise.unvoid().addListener(written -> {
-                    if (written.isSuccess()) {
-                        counter.add(byteCount, 0);
-                    }
-                }));
-            }
-        };
+    /** Returns a handler for the socket end of one connection's pipeline. */
+    ChannelHandler createSocketCounter(boolean carriesUploads, MappedCounter epochCounter) {
+        List<MappedCounter> counters = List.of(carriesUploads ? uploadSockets : otherSockets, epochCounter);
+        return new SocketByteCounter(
+                byteCount -> counters.forEach(counter -> counter.add(0, byteCount)),
+                byteCount -> counters.forEach(counter -> counter.add(byteCount, 0)));
+    }
+
+    /** Counts as control traffic what a leader exchanged with a killed process of this gateway, beyond its count. */
+    void addUncountedBytes(WorkerEpochBytes report) {
+        LinkBytes bytes = epochSlots.takeUncountedBytes(report);
+        otherSockets.add(bytes.getToUntrusted(), bytes.getToTrusted());
     }
 
     synchronized void chargeJob(long jobId, long bytesToUntrusted, long bytesToTrusted) {
@@ -154,8 +137,8 @@ final class LinkMeter {
         return (long) LONG.getVolatile(slot, 0L);
     }
 
-    private static Counter getJobCounter(MemorySegment slot) {
-        return new Counter(slot.asSlice(Long.BYTES));
+    private static MappedCounter getJobCounter(MemorySegment slot) {
+        return new MappedCounter(slot.asSlice(Long.BYTES));
     }
 
     /** Returns the totals of the jobs that were charged since the last call. */
@@ -174,16 +157,9 @@ final class LinkMeter {
         return LinkUsage.newBuilder()
                 .setJobs(jobs)
                 .setUploads(uploadSockets.get())
-                .setControl(createBytes(
-                        Math.max(0, sockets.getToUntrusted() - jobs.getToUntrusted()),
-                        Math.max(0, sockets.getToTrusted() - jobs.getToTrusted())))
-                .build();
-    }
-
-    private static LinkBytes createBytes(long toUntrusted, long toTrusted) {
-        return LinkBytes.newBuilder()
-                .setToUntrusted(toUntrusted)
-                .setToTrusted(toTrusted)
+                .setControl(LinkBytes.newBuilder()
+                        .setToUntrusted(Math.max(0, sockets.getToUntrusted() - jobs.getToUntrusted()))
+                        .setToTrusted(Math.max(0, sockets.getToTrusted() - jobs.getToTrusted())))
                 .build();
     }
 }

@@ -10,11 +10,13 @@ import com.google.protobuf.UnknownFieldSet;
 import dev.cordon.protocol.gateway.FetchResultRequest;
 import dev.cordon.protocol.gateway.ResultChunk;
 import dev.cordon.protocol.link.BlockIds;
+import dev.cordon.protocol.link.EpochBytes;
 import dev.cordon.protocol.link.FailedTask;
 import dev.cordon.protocol.link.JobResultHeader;
 import dev.cordon.protocol.link.LeaderEvent;
 import dev.cordon.protocol.link.LeaderStatus;
 import dev.cordon.protocol.link.LinkLimits;
+import dev.cordon.protocol.link.MemberEpochBytes;
 import dev.cordon.protocol.link.ResultFrame;
 import dev.cordon.protocol.link.ResultHeader;
 import dev.cordon.protocol.link.SanitizedIds;
@@ -145,6 +147,11 @@ class InboundDecoderTest {
         valid.add(LeaderEvent.newBuilder()
                 .setTaskFailed(FailedTask.newBuilder().setTaskId(2))
                 .build());
+        valid.add(LeaderEvent.newBuilder()
+                .setEndedEpoch(MemberEpochBytes.newBuilder()
+                        .setMemberIndex(2)
+                        .setBytes(EpochBytes.newBuilder().setEpoch(1).setToUntrusted(5).setToTrusted(Long.MAX_VALUE)))
+                .build());
         valid.addAll(createFrames(1, 5, 3));
         valid.addAll(createFrames(2, 0, 0));
         valid.addAll(createFrames(3, LinkLimits.FRAME_DATA_BYTES, 9));
@@ -186,6 +193,8 @@ class InboundDecoderTest {
         assertThat(event.getStatus().getBacklogBytes()).isNotNegative();
         assertThat(event.getBlocksAdded().getSanitizedIdsList()).allMatch(SanitizedIds::isValid);
         assertThat(event.getBlocksRemoved().getSanitizedIdsList()).allMatch(SanitizedIds::isValid);
+        assertThat(event.getEndedEpoch().getBytes().getToUntrusted()).isNotNegative();
+        assertThat(event.getEndedEpoch().getBytes().getToTrusted()).isNotNegative();
         ResultHeader header = event.getTaskFinished();
         assertThat(header.getMemberIndex()).isBetween(0, 2);
         assertThat(header.getJobsCount()).isEqualTo(event.hasTaskFinished() ? 2 : 0);

@@ -2,7 +2,9 @@ package dev.cordon.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cordon.protocol.link.EpochBytes;
 import dev.cordon.protocol.pool.LinkBytes;
+import dev.cordon.protocol.pool.WorkerEpochBytes;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -26,5 +28,37 @@ class LinkMeterTest {
         assertThat(restarted.takeChangedJobs())
                 .containsOnlyKeys(1L, 2L)
                 .containsEntry(1L, restarted.getUsage().getJobs());
+    }
+
+    @Test
+    void addsWhatAKilledProcessHadNotCountedOnce(@TempDir Path directory) throws IOException {
+        LinkMeter killed = new LinkMeter(directory);
+        killed.openEpochSlot(7, "untrusted-1").getCounter().add(100, 1_000);
+        killed.openEpochSlot(8, "untrusted-1").close();
+        killed.addUncountedBytes(createReport(7, "untrusted-1", 1_100));
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            LinkMeter restarted = new LinkMeter(directory);
+            restarted.addUncountedBytes(createReport(7, "untrusted-2", 9_000));
+            restarted.addUncountedBytes(createReport(8, "untrusted-1", 9_000));
+            restarted.addUncountedBytes(createReport(7, "untrusted-1", 1_500));
+            restarted.addUncountedBytes(createReport(7, "untrusted-1", 9_000));
+            assertThat(restarted.getUsage().getControl())
+                    .isEqualTo(LinkBytes.newBuilder().setToTrusted(500).build());
+        }
+    }
+
+    @Test
+    void boundsAFalseReport(@TempDir Path directory) throws IOException {
+        new LinkMeter(directory).openEpochSlot(7, "untrusted-1");
+        LinkMeter restarted = new LinkMeter(directory);
+        restarted.addUncountedBytes(createReport(7, "untrusted-1", Long.MAX_VALUE));
+        assertThat(restarted.getUsage().getControl().getToTrusted()).isEqualTo(EpochSlots.MAX_UNCOUNTED_BYTES);
+    }
+
+    private static WorkerEpochBytes createReport(long epoch, String workerId, long bytesToTrusted) {
+        return WorkerEpochBytes.newBuilder()
+                .setWorkerId(workerId)
+                .setBytes(EpochBytes.newBuilder().setEpoch(epoch).setToTrusted(bytesToTrusted))
+                .build();
     }
 }

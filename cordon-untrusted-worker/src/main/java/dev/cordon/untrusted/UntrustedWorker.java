@@ -9,8 +9,10 @@ import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.untrusted.leader.LinkEndpoint;
 import dev.cordon.untrusted.member.BlockStore;
 import dev.cordon.untrusted.member.EpochFence;
+import dev.cordon.untrusted.member.EpochMeter;
 import dev.cordon.untrusted.member.MapJob;
 import dev.cordon.untrusted.member.MemberEndpoint;
+import io.grpc.ServerInterceptors;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -28,10 +30,11 @@ public final class UntrustedWorker implements AutoCloseable {
                 WorkerGroup.listGroups(config).get(config.getSelf().group()));
         BlockStore store = new BlockStore(config.directory());
         EpochFence fence = new EpochFence();
-        member = new MemberEndpoint(transport, store, fence, jobLoader);
-        link = new LinkEndpoint(transport, group, store, fence);
+        EpochMeter meter = new EpochMeter();
+        member = new MemberEndpoint(transport, store, fence, meter, jobLoader);
+        link = new LinkEndpoint(transport, group, store, fence, meter);
         transport.startServer(
-                List.of(GuardedService.allow(member, Role.UNTRUSTED_WORKER), GuardedService.allow(link, Role.GATEWAY)));
+                List.of(GuardedService.allow(member, Role.UNTRUSTED_WORKER), GuardedService.allow(() -> ServerInterceptors.intercept(link, meter), Role.GATEWAY)), meter::addSocket);
         Thread.ofPlatform().daemon().name("verify-blocks").start(store::verifyKeptBlocks);
     }
 

@@ -73,6 +73,7 @@ final class PoolState {
     private final UploadPlanner uploads;
     private final GroupRebalancer rebalancer;
     private final JobByteLedger jobBytes;
+    private final EpochReports epochReports = new EpochReports();
     private PoolMode mode = PoolMode.getDefaultInstance();
     /** No gateway is admitted until the mode has been read, which follows the announcement of the running jobs. */
     private boolean modeKnown;
@@ -220,6 +221,7 @@ final class PoolState {
         }
         session.lastHeardNanos = clock.getNanos();
         gateways.put(session.gatewayId, session);
+        epochReports.sendAllReports(session);
     }
 
     void closeSession(GatewaySession session) {
@@ -410,6 +412,7 @@ final class PoolState {
                 listener.onTaskFailed(event.getTaskFailed().getTaskId());
             }
             case UPLOAD_FINISHED -> uploads.onUploadFinished(group, event.getUploadFinished(), clock.getNanos());
+            case ENDED_EPOCH -> epochReports.addReport(event.getEndedEpoch(), gateways.values());
             case HEARTBEAT, DETACHED, EVENT_NOT_SET -> {}
         }
     }

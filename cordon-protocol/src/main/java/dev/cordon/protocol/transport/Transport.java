@@ -20,9 +20,12 @@ import io.grpc.ServerInterceptors;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.nio.NioEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.socket.SocketChannel;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
@@ -42,6 +45,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +106,11 @@ public final class Transport implements AutoCloseable {
 
     /** Serves {@code services} on this node's configured address until the server or the transport is closed. */
     public Server startServer(List<GuardedService> services) throws IOException {
+        return startServer(services, _ -> {});
+    }
+
+    /** Also passes each accepted socket to {@code onAccept}, before its first byte is read. */
+    public Server startServer(List<GuardedService> services, Consumer<SocketChannel> onAccept) throws IOException {
         Member self = config.getSelf();
         Set<Role> callers = self.pool() == Pool.TRUSTED ? TRUSTED_CALLERS : UNTRUSTED_CALLERS;
         SslContextBuilder tls = SslContextBuilder.forServer(credentials.createKeyManager())
@@ -109,7 +118,7 @@ public final class Transport implements AutoCloseable {
                 .clientAuth(ClientAuth.REQUIRE);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(new InetSocketAddress(self.host(), self.port()))
                 .sslContext(buildContext(tls))
-                .channelType(NioServerSocketChannel.class)
+                .channelFactory(() -> createServerSocket(onAccept))
                 .bossEventLoopGroup(eventLoops)
                 .workerEventLoopGroup(eventLoops)
                 .withOption(ChannelOption.SO_REUSEADDR, true)
@@ -187,6 +196,18 @@ public final class Transport implements AutoCloseable {
             Thread.currentThread().interrupt();
         }
         eventLoops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    }
+
+    private static NioServerSocketChannel createServerSocket(Consumer<SocketChannel> onAccept) {
+        NioServerSocketChannel listener = new NioServerSocketChannel();
+        listener.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object socket) {
+                onAccept.accept((SocketChannel) socket);
+                context.fireChannelRead(socket);
+            }
+        });
+        return listener;
     }
 
     private @Nullable ProxiedSocketAddress findProxy(Member member) {

@@ -11,11 +11,13 @@ import dev.cordon.protocol.link.AttemptCounts;
 import dev.cordon.protocol.link.BlockIds;
 import dev.cordon.protocol.link.BlockImport;
 import dev.cordon.protocol.link.CodeDecoder;
+import dev.cordon.protocol.link.EpochBytes;
 import dev.cordon.protocol.link.FailedTask;
 import dev.cordon.protocol.link.LeaderCommand;
 import dev.cordon.protocol.link.LeaderEvent;
 import dev.cordon.protocol.link.LeaderStatus;
 import dev.cordon.protocol.link.LinkLimits;
+import dev.cordon.protocol.link.MemberEpochBytes;
 import dev.cordon.protocol.link.ResultFrame;
 import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.transport.StreamSender;
@@ -242,6 +244,9 @@ final class GroupLeader implements EpochFence.Session {
         }
         switch (event.getEventCase()) {
             case HELLO -> {
+                for (EpochBytes bytes : event.getHello().getEndedEpochsList()) {
+                    sendToGateway(LeaderEvent.newBuilder().setEndedEpoch(MemberEpochBytes.newBuilder().setMemberIndex(member).setBytes(bytes)));
+                }
                 replicas.addMember(member, event.getHello().getSanitizedIdsList());
                 if (!MemberSets.contains(excludedMembers, member)) {
                     int threadCount = event.getHello().getThreadCount();

@@ -16,6 +16,7 @@ import dev.cordon.protocol.transport.StreamSender;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.untrusted.member.BlockStore;
 import dev.cordon.untrusted.member.EpochFence;
+import dev.cordon.untrusted.member.EpochMeter;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -37,13 +38,15 @@ public final class LinkEndpoint extends LinkServiceGrpc.LinkServiceImplBase impl
     private final WorkerGroup group;
     private final BlockStore store;
     private final EpochFence fence;
+    private final EpochMeter meter;
     private volatile @Nullable GroupLeader current;
 
-    public LinkEndpoint(Transport transport, WorkerGroup group, BlockStore store, EpochFence fence) {
+    public LinkEndpoint(Transport transport, WorkerGroup group, BlockStore store, EpochFence fence, EpochMeter meter) {
         this.transport = transport;
         this.group = group;
         this.store = store;
         this.fence = fence;
+        this.meter = meter;
     }
 
     @Override
@@ -60,6 +63,7 @@ public final class LinkEndpoint extends LinkServiceGrpc.LinkServiceImplBase impl
 
     @Override
     public void pullResults(PullResultsRequest request, StreamObserver<ResultFrame> frames) {
+        meter.assignCallerSocket(request.getEpoch());
         GroupLeader leader = findLeader(request.getEpoch());
         if (leader == null) {
             frames.onError(STALE_EPOCH.asRuntimeException());
@@ -77,6 +81,9 @@ public final class LinkEndpoint extends LinkServiceGrpc.LinkServiceImplBase impl
         List<UploadFrame> frames = new ArrayList<>();
         return new StreamReceiver<>(
                 frame -> {
+                    if (frames.isEmpty()) {
+                        meter.assignCallerSocket(frame.getEpoch());
+                    }
                     frames.add(frame);
                     GroupLeader leader = findLeader(frames.getFirst().getEpoch());
                     if (leader != null) {
@@ -148,6 +155,7 @@ public final class LinkEndpoint extends LinkServiceGrpc.LinkServiceImplBase impl
                 appointed.onCommand(command);
                 return;
             }
+            meter.assignCallerSocket(command.getAppointment().getEpoch());
             appointed = new GroupLeader(transport, group, command.getAppointment(), events);
             leader = appointed;
             synchronized (fence) {

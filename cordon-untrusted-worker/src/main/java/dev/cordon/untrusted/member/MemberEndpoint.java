@@ -54,6 +54,7 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
     private final TaskRunner runner;
     private final MergeRunner merges;
     private final EpochFence fence;
+    private final EpochMeter meter;
     private final Function<UntrustedCode, MapJob> jobLoader;
     private final int threadCount;
     private final Map<Long, Orphan> orphans = new ConcurrentHashMap<>();
@@ -62,9 +63,10 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
     private volatile @Nullable FollowerSession current;
 
     public MemberEndpoint(
-            Transport transport, BlockStore store, EpochFence fence, Function<UntrustedCode, MapJob> jobLoader) {
+            Transport transport, BlockStore store, EpochFence fence, EpochMeter meter, Function<UntrustedCode, MapJob> jobLoader) {
         this.store = store;
         this.fence = fence;
+        this.meter = meter;
         this.jobLoader = jobLoader;
         this.threadCount = transport.getConfig().threadCount();
         this.fetcher = new BlockFetcher(transport, store);
@@ -183,7 +185,7 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
         public void onInventory(List<String> blockIds) {
             send(MemberEvent.newBuilder()
                     .setHello(
-                            MemberHello.newBuilder().setThreadCount(threadCount).addAllSanitizedIds(blockIds)));
+                            MemberHello.newBuilder().setThreadCount(threadCount).addAllSanitizedIds(blockIds).addAllEndedEpochs(meter.listEndedEpochs(epoch))));
         }
 
         @Override
