@@ -1,20 +1,23 @@
 package dev.cordon.gateway;
 
+import static dev.cordon.gateway.MappedCounter.LONG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import dev.cordon.protocol.link.EpochBytes;
 import dev.cordon.protocol.pool.LinkBytes;
 import dev.cordon.protocol.pool.WorkerEpochBytes;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 
 /**
- * The bytes that this gateway has counted on its sockets to each worker in each open epoch, in mapped memory. A slot
- * is a key and a counter. One that is in use when the process starts belongs to a killed process. Thread-safe.
+ * The bytes that this gateway has counted on its sockets to each worker in each recent epoch, in mapped memory. A slot
+ * is a key, which is zero in a free slot, and a counter. Thread-safe.
  */
 final class EpochSlots {
     private static final int SLOT_COUNT = 4_096;
@@ -23,63 +26,66 @@ final class EpochSlots {
     /** Above what flow control lets the connections of one epoch hold unread. It bounds the effect of a false report. */
     static final long MAX_UNCOUNTED_BYTES = 64 << 20;
 
-    /** Counts until it is closed. */
-    final class Slot implements AutoCloseable {
-        private final MemorySegment memory;
-        private final MappedCounter counter;
-
-        private Slot(MemorySegment memory) {
-            this.memory = memory;
-            this.counter = new MappedCounter(memory.asSlice(Long.BYTES));
-        }
-
+    record Slot(MemorySegment memory) {
         MappedCounter getCounter() {
-            return counter;
+            return new MappedCounter(memory.asSlice(Long.BYTES));
         }
 
-        @Override
-        public void close() {
-            synchronized (EpochSlots.this) {
-                MappedCounter.LONG.setVolatile(memory, 0L, 0L);
-                freeSlots.addLast(this);
-            }
+        private long getKey() {
+            return (long) LONG.getVolatile(memory, 0L);
+        }
+
+        private void setKey(long key) {
+            LONG.setVolatile(memory, 0L, key);
         }
     }
 
     private final Deque<Slot> freeSlots = new ArrayDeque<>();
-    private final Map<Long, Slot> orphansByKey = new HashMap<>();
+    /** The slots of ended epochs that await their worker's report. */
+    private final SequencedMap<Long, Slot> closedSlotsByKey = new LinkedHashMap<>();
 
     EpochSlots(MemorySegment memory) {
         for (int index = 0; index < SLOT_COUNT; index++) {
-            Slot slot = new Slot(memory.asSlice(index * SLOT_BYTES, SLOT_BYTES));
-            long key = (long) MappedCounter.LONG.getVolatile(slot.memory, 0L);
-            // Orphans that no worker reports must not take every slot.
-            if (key == 0 || orphansByKey.size() == SLOT_COUNT / 2 || orphansByKey.putIfAbsent(key, slot) != null) {
-                slot.close();
-            }
+            closeSlot(new Slot(memory.asSlice(index * SLOT_BYTES, SLOT_BYTES)));
         }
     }
 
-    /** When every slot is in use, the result counts in memory that does not outlive the process. */
+    /** Reuses the oldest closed slot when none is free. When all are open, the result is not in the file. */
     synchronized Slot openSlot(long epoch, String workerId) {
-        Slot slot = freeSlots.isEmpty() ? new Slot(Arena.ofAuto().allocate(SLOT_BYTES, Long.BYTES)) : freeSlots.removeFirst();
+        Slot slot = freeSlots.pollFirst();
+        if (slot == null) {
+            Map.Entry<Long, Slot> oldest = closedSlotsByKey.pollFirstEntry();
+            slot = oldest != null ? oldest.getValue() : new Slot(Arena.ofAuto().allocate(SLOT_BYTES, Long.BYTES));
+        }
         slot.memory.fill((byte) 0);
-        MappedCounter.LONG.setVolatile(slot.memory, 0L, computeKey(epoch, workerId));
+        slot.setKey(computeKey(epoch, workerId));
         return slot;
     }
 
-    /** Returns what {@code report} has beyond a killed process's count, and zero for any later report of that epoch. */
-    synchronized LinkBytes takeUncountedBytes(WorkerEpochBytes report) {
-        try (Slot slot = orphansByKey.remove(computeKey(report.getBytes().getEpoch(), report.getWorkerId()))) {
-            if (slot == null) {
-                return LinkBytes.getDefaultInstance();
-            }
-            LinkBytes counted = slot.counter.get();
-            return LinkBytes.newBuilder()
-                    .setToUntrusted(Math.clamp(report.getBytes().getToUntrusted() - counted.getToUntrusted(), 0, MAX_UNCOUNTED_BYTES))
-                    .setToTrusted(Math.clamp(report.getBytes().getToTrusted() - counted.getToTrusted(), 0, MAX_UNCOUNTED_BYTES))
-                    .build();
+    synchronized void closeSlot(Slot slot) {
+        if (slot.getKey() == 0 || closedSlotsByKey.putIfAbsent(slot.getKey(), slot) != null) {
+            freeSlot(slot);
         }
+    }
+
+    /** Returns what {@code report} has beyond the count of a closed slot, and zero for any later report of its epoch. */
+    synchronized LinkBytes takeUncountedBytes(WorkerEpochBytes report) {
+        EpochBytes reported = report.getBytes();
+        Slot slot = closedSlotsByKey.remove(computeKey(reported.getEpoch(), report.getWorkerId()));
+        if (slot == null) {
+            return LinkBytes.getDefaultInstance();
+        }
+        LinkBytes counted = slot.getCounter().get();
+        freeSlot(slot);
+        return LinkBytes.newBuilder()
+                .setToUntrusted(Math.clamp(reported.getToUntrusted() - counted.getToUntrusted(), 0, MAX_UNCOUNTED_BYTES))
+                .setToTrusted(Math.clamp(reported.getToTrusted() - counted.getToTrusted(), 0, MAX_UNCOUNTED_BYTES))
+                .build();
+    }
+
+    private void freeSlot(Slot slot) {
+        slot.setKey(0);
+        freeSlots.addLast(slot);
     }
 
     private static long computeKey(long epoch, String workerId) {

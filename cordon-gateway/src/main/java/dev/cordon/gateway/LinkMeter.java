@@ -91,8 +91,8 @@ final class LinkMeter {
                         * (HTTP2_FRAME_HEADER_BYTES + TLS_RECORD_OVERHEAD_BYTES);
     }
 
-    EpochSlots.Slot openEpochSlot(long epoch, String workerId) {
-        return epochSlots.openSlot(epoch, workerId);
+    EpochSlots getEpochSlots() {
+        return epochSlots;
     }
 
     /** Returns a handler for the socket end of one connection's pipeline. */
@@ -103,7 +103,7 @@ final class LinkMeter {
                 byteCount -> counters.forEach(counter -> counter.add(byteCount, 0)));
     }
 
-    /** Counts as control traffic what a leader exchanged with a killed process of this gateway, beyond its count. */
+    /** Counts as control traffic what the leader of an ended epoch has counted beyond this gateway's count. */
     void addUncountedBytes(WorkerEpochBytes report) {
         LinkBytes bytes = epochSlots.takeUncountedBytes(report);
         otherSockets.add(bytes.getToUntrusted(), bytes.getToTrusted());

@@ -33,8 +33,7 @@ class LinkMeterTest {
     @Test
     void addsWhatAKilledProcessHadNotCountedOnce(@TempDir Path directory) throws IOException {
         LinkMeter killed = new LinkMeter(directory);
-        killed.openEpochSlot(7, "untrusted-1").getCounter().add(100, 1_000);
-        killed.openEpochSlot(8, "untrusted-1").close();
+        killed.getEpochSlots().openSlot(7, "untrusted-1").getCounter().add(100, 1_000);
         killed.addUncountedBytes(createReport(7, "untrusted-1", 1_100));
         for (int restartCount = 0; restartCount < 2; restartCount++) {
             LinkMeter restarted = new LinkMeter(directory);
@@ -49,10 +48,10 @@ class LinkMeterTest {
 
     @Test
     void boundsAFalseReport(@TempDir Path directory) throws IOException {
-        new LinkMeter(directory).openEpochSlot(7, "untrusted-1");
-        LinkMeter restarted = new LinkMeter(directory);
-        restarted.addUncountedBytes(createReport(7, "untrusted-1", Long.MAX_VALUE));
-        assertThat(restarted.getUsage().getControl().getToTrusted()).isEqualTo(EpochSlots.MAX_UNCOUNTED_BYTES);
+        LinkMeter meter = new LinkMeter(directory);
+        meter.getEpochSlots().closeSlot(meter.getEpochSlots().openSlot(7, "untrusted-1"));
+        meter.addUncountedBytes(createReport(7, "untrusted-1", Long.MAX_VALUE));
+        assertThat(meter.getUsage().getControl().getToTrusted()).isEqualTo(EpochSlots.MAX_UNCOUNTED_BYTES);
     }
 
     private static WorkerEpochBytes createReport(long epoch, String workerId, long bytesToTrusted) {

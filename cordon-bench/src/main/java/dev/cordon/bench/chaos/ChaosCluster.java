@@ -310,7 +310,7 @@ public final class ChaosCluster implements AutoCloseable {
         Thread.sleep(METERING_DELAY);
         PoolStatus status = injector.waitForRecovery();
         return new Event.LinkMetered(
-                cluster.getLink().getTrustedEndByteCount(),
+                cluster.getLink().getAcceptedByteCount(),
                 cluster.getLink().getByteCount(LinkState.Direction.TO_UNTRUSTED)
                         + cluster.getLink().getByteCount(LinkState.Direction.TO_TRUSTED),
                 sumBytes(status, LinkUsage::getJobs),

@@ -50,7 +50,7 @@ public sealed interface Event {
     /**
      * The night's bytes in both directions, as the emulator and the gateways counted them.
      *
-     * @param emulatorBytes at the link's trusted end
+     * @param emulatorBytes those that entered the link
      * @param deliveredBytes without those that the link lost
      */
     record LinkMetered(long emulatorBytes, long deliveredBytes, long jobBytes, long uploadBytes, long controlBytes)

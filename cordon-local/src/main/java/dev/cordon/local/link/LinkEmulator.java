@@ -71,7 +71,7 @@ public final class LinkEmulator implements Closeable {
             byte[] response = ("HTTP/1.1 " + connectWorker(request, worker) + "\r\n\r\n").getBytes(US_ASCII);
             Thread.sleep(state.getRoundTripTime());
             gateway.getOutputStream().write(response);
-            state.addTrustedEndBytes((long) request.length() + response.length);
+            state.addAcceptedBytes((long) request.length() + response.length);
             if (worker.isConnected()) {
                 gateway.setSoTimeout(0);
                 Relay inbound = new Relay(state, Direction.TO_TRUSTED, inboundBucket);

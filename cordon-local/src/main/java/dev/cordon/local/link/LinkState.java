@@ -17,7 +17,7 @@ import java.time.Duration;
  * The emulated link's controls and byte counts, in a file that the emulator and its controllers all map. A change
  * therefore applies at once, and the counts outlive the emulator. The file holds seven native-order longs: magic number
  * with version, rate, round-trip time, a down bit for each direction, each direction's count and the
- * count at the trusted end. They change in place, so there is no checksum.
+ * count of accepted bytes. They change in place, so there is no checksum.
  */
 public final class LinkState {
     /** The rate of a link without a limit. */
@@ -31,7 +31,7 @@ public final class LinkState {
     private static final long ROUND_TRIP_OFFSET = 16;
     private static final long DOWN_OFFSET = 24;
     private static final long COUNTS_OFFSET = 32;
-    private static final long TRUSTED_END_OFFSET = 48;
+    private static final long ACCEPTED_OFFSET = 48;
     private static final long FILE_BYTES = 56;
 
     /** Each direction has the whole rate. */
@@ -99,15 +99,15 @@ public final class LinkState {
     }
 
     /**
-     * Returns the bytes of both directions that have passed the gateways' sockets. Unlike {@link #getByteCount}, that
-     * includes what the link accepted and then lost in a cut, and the proxy's handshakes.
+     * Returns the bytes of both directions that have entered the link. Unlike {@link #getByteCount}, that
+     * includes what was then lost in a cut or met a reset socket, and the proxy's handshakes.
      */
-    public long getTrustedEndByteCount() {
-        return (long) LONG.getVolatile(memory, TRUSTED_END_OFFSET);
+    public long getAcceptedByteCount() {
+        return (long) LONG.getVolatile(memory, ACCEPTED_OFFSET);
     }
 
-    void addTrustedEndBytes(long byteCount) {
-        LONG.getAndAdd(memory, TRUSTED_END_OFFSET, byteCount);
+    void addAcceptedBytes(long byteCount) {
+        LONG.getAndAdd(memory, ACCEPTED_OFFSET, byteCount);
     }
 
     void addBytes(Direction direction, long byteCount) {

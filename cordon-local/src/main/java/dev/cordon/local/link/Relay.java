@@ -62,9 +62,7 @@ final class Relay {
             do {
                 long rate = state.getBitsPerSecond();
                 length = readOrEnd(source, buffer, getPacketBytes(rate));
-                if (direction == LinkState.Direction.TO_UNTRUSTED) {
-                    state.addTrustedEndBytes(length);
-                }
+                state.addAcceptedBytes(length);
                 long departureNanos = bucket.reserve(length, rate, System.nanoTime());
                 long arrivalNanos = departureNanos + state.getRoundTripTime().toNanos() / 2;
                 packets.put(new Packet(Arrays.copyOf(buffer, length), arrivalNanos));
@@ -85,9 +83,6 @@ final class Relay {
             }
             state.addBytes(direction, packet.data.length);
             output.write(packet.data);
-            if (direction == LinkState.Direction.TO_TRUSTED) {
-                state.addTrustedEndBytes(packet.data.length);
-            }
         } while (packet.data.length > 0);
     }
 

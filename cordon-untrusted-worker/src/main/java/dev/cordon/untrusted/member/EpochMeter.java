@@ -21,8 +21,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Counts the bytes on the link sockets of the last epochs that this worker led. A killed gateway needs these counts:
- * its sockets accept bytes until the kernel has freed its memory. Thread-safe.
+ * Counts the bytes on the link sockets of the last epochs that this worker led. A gateway cannot count the bytes
+ * that were in transit or unread when it reset its sockets or was killed. Thread-safe.
  */
 public final class EpochMeter implements ServerInterceptor {
     private static final int MAX_EPOCH_COUNT = 4;
