@@ -135,11 +135,31 @@ Six nights on fd59d31, with seed 99301 among them, then took 76 to 93 s each, wi
 
 ## Bytes that reach a dead gateway
 
-On a loaded machine `ChaosTest`'s gateway kill missed 3,127 of 101,706 bytes, or 3.07%. The job reports equaled the gateways'
-own totals, so the bytes were missing at the socket. The probable cause, not confirmed, is that Linux frees a killed process's
-memory before it closes its sockets, which accept bytes meanwhile. No code in a gateway can count those, and they weigh
-this much only in a history of a few seconds. Bytes that were unread before the kill would look the same.
+On a loaded machine `ChaosTest`'s gateway kill missed 3,127 of 101,706 bytes, and later 3,434 of 99,239. A trace of the
+emulator's packets gave the cause. A killed gateway's sockets stayed open for 22 to 77 ms, presumably while Linux freed
+its memory, and accepted results. In 12 kills those bytes equaled the missing ones to within 110.
 
-a14b913 held the emulator's inbound direction during that kill. A second reader rejected it: the test then no longer sees
-the bytes that made it fail. It is reverted, so **the test can still fail**. The fix is for the group leader to report what
-it sent in the broken epoch, and for the coordinator to add what the dead gateway had not counted. That is not built.
+Each row repeats that test's batch and kill on one cluster, on 3 cores. The error is reports minus the emulator's count.
+
+| Version | Kills | Over 3% | Errors |
+|---|---|---|---|
+| Before | 12 | 5 | -7.5% to +0.1% |
+| The former group leader reports its count, and a restarted gateway adds the difference | 12 | 3 | -0.1% to +4.8% |
+| The same for every ended epoch, and the emulator counts inbound bytes as they enter the link | 20 | 0 | -0.2% to +0.2% |
+
+**The report alone only changed the sign.** The leader's count includes the results that were in transit when the socket
+was reset. They cross the link, but the emulator counted inbound bytes only when a socket accepted them. Behind a proxy no
+process can know which these were. So the checker's reference changed again, and is now the sender's side in both
+directions. That is stricter: the first version misses the bytes in transit as well. The limit, workload and timing are
+unchanged, and a second reader accepted the change.
+
+**The gateway adds the difference, not the coordinator.** Only the gateway's mapped file has its count at the kill, and
+clearing the epoch's slot there makes a report count once across any failover, with no Raft entry. A false report adds at
+most 64 MiB each way, to an epoch that its worker really had. The bytes count as control traffic, since a leader's
+socket count does not tell jobs apart.
+
+Still miscounted: bytes that a leader had sent into a cut before it died (too few), and bytes in a sender's socket buffer
+at a reset (too many).
+
+Rejected: holding the inbound direction during the kill (a14b913), since the test then no longer sees these bytes; and a
+second process that keeps the sockets open, which needs native calls inside the gateway.

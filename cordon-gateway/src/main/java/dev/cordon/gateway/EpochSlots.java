@@ -78,7 +78,8 @@ final class EpochSlots {
         LinkBytes counted = slot.getCounter().get();
         freeSlot(slot);
         return LinkBytes.newBuilder()
-                .setToUntrusted(Math.clamp(reported.getToUntrusted() - counted.getToUntrusted(), 0, MAX_UNCOUNTED_BYTES))
+                .setToUntrusted(
+                        Math.clamp(reported.getToUntrusted() - counted.getToUntrusted(), 0, MAX_UNCOUNTED_BYTES))
                 .setToTrusted(Math.clamp(reported.getToTrusted() - counted.getToTrusted(), 0, MAX_UNCOUNTED_BYTES))
                 .build();
     }
@@ -89,6 +90,11 @@ final class EpochSlots {
     }
 
     private static long computeKey(long epoch, String workerId) {
-        return Hashing.sha256().newHasher().putLong(epoch).putString(workerId, UTF_8).hash().asLong();
+        return Hashing.sha256()
+                .newHasher()
+                .putLong(epoch)
+                .putString(workerId, UTF_8)
+                .hash()
+                .asLong();
     }
 }

@@ -30,7 +30,9 @@ final class LinkConnections implements AutoCloseable {
 
     /** Opens a channel with its own TCP connection, which is made on first use. After a close, its calls fail. */
     synchronized ManagedChannel openChannel(Member member, boolean carriesUploads) {
-        MappedCounter epochCounter = slotsByWorker.computeIfAbsent(member.id(), id -> meter.getEpochSlots().openSlot(epoch, id)).getCounter();
+        MappedCounter epochCounter = slotsByWorker
+                .computeIfAbsent(member.id(), id -> meter.getEpochSlots().openSlot(epoch, id))
+                .getCounter();
         ManagedChannel channel = transport
                 .createChannelBuilder(member)
                 .channelFactory(

@@ -150,7 +150,10 @@ class InboundDecoderTest {
         valid.add(LeaderEvent.newBuilder()
                 .setEndedEpoch(MemberEpochBytes.newBuilder()
                         .setMemberIndex(2)
-                        .setBytes(EpochBytes.newBuilder().setEpoch(1).setToUntrusted(5).setToTrusted(Long.MAX_VALUE)))
+                        .setBytes(EpochBytes.newBuilder()
+                                .setEpoch(1)
+                                .setToUntrusted(5)
+                                .setToTrusted(Long.MAX_VALUE)))
                 .build());
         valid.addAll(createFrames(1, 5, 3));
         valid.addAll(createFrames(2, 0, 0));

@@ -34,7 +34,10 @@ public final class UntrustedWorker implements AutoCloseable {
         member = new MemberEndpoint(transport, store, fence, meter, jobLoader);
         link = new LinkEndpoint(transport, group, store, fence, meter);
         transport.startServer(
-                List.of(GuardedService.allow(member, Role.UNTRUSTED_WORKER), GuardedService.allow(() -> ServerInterceptors.intercept(link, meter), Role.GATEWAY)), meter::addSocket);
+                List.of(
+                        GuardedService.allow(member, Role.UNTRUSTED_WORKER),
+                        GuardedService.allow(() -> ServerInterceptors.intercept(link, meter), Role.GATEWAY)),
+                meter::addSocket);
         Thread.ofPlatform().daemon().name("verify-blocks").start(store::verifyKeptBlocks);
     }
 

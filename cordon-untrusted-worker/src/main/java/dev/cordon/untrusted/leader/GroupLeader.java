@@ -245,7 +245,10 @@ final class GroupLeader implements EpochFence.Session {
         switch (event.getEventCase()) {
             case HELLO -> {
                 for (EpochBytes bytes : event.getHello().getEndedEpochsList()) {
-                    sendToGateway(LeaderEvent.newBuilder().setEndedEpoch(MemberEpochBytes.newBuilder().setMemberIndex(member).setBytes(bytes)));
+                    sendToGateway(LeaderEvent.newBuilder()
+                            .setEndedEpoch(MemberEpochBytes.newBuilder()
+                                    .setMemberIndex(member)
+                                    .setBytes(bytes)));
                 }
                 replicas.addMember(member, event.getHello().getSanitizedIdsList());
                 if (!MemberSets.contains(excludedMembers, member)) {

@@ -63,7 +63,11 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
     private volatile @Nullable FollowerSession current;
 
     public MemberEndpoint(
-            Transport transport, BlockStore store, EpochFence fence, EpochMeter meter, Function<UntrustedCode, MapJob> jobLoader) {
+            Transport transport,
+            BlockStore store,
+            EpochFence fence,
+            EpochMeter meter,
+            Function<UntrustedCode, MapJob> jobLoader) {
         this.store = store;
         this.fence = fence;
         this.meter = meter;
@@ -184,8 +188,10 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
         @Override
         public void onInventory(List<String> blockIds) {
             send(MemberEvent.newBuilder()
-                    .setHello(
-                            MemberHello.newBuilder().setThreadCount(threadCount).addAllSanitizedIds(blockIds).addAllEndedEpochs(meter.listEndedEpochs(epoch))));
+                    .setHello(MemberHello.newBuilder()
+                            .setThreadCount(threadCount)
+                            .addAllSanitizedIds(blockIds)
+                            .addAllEndedEpochs(meter.listEndedEpochs(epoch))));
         }
 
         @Override
