@@ -3,6 +3,7 @@ package dev.cordon.analysis.reducer;
 import dev.cordon.analysis.reducer.symbolic.Cell;
 import dev.cordon.analysis.reducer.symbolic.CollectionCalls;
 import dev.cordon.analysis.reducer.symbolic.CollectionCalls.Operation;
+import dev.cordon.analysis.reducer.symbolic.GlobalState;
 import dev.cordon.analysis.reducer.symbolic.LibraryCalls;
 import dev.cordon.analysis.reducer.symbolic.LoopSummary;
 import dev.cordon.analysis.reducer.symbolic.LoopSummary.Accumulator;
@@ -388,7 +389,7 @@ final class ReplayProof {
     }
 
     private UnprovenException createOrderDependence(Cell cell) {
-        if (cell.equals(Cell.OUTPUT)) {
+        if (cell.equals(GlobalState.OUTPUT)) {
             return createFailure(
                     cell, " is written inside the loop over the values", "Write once for each key, after the loop.");
         }

@@ -7,15 +7,6 @@ import org.objectweb.asm.Type;
 
 /** A storage location that can carry state from one iteration to the next. */
 public sealed interface Cell {
-    /** The owner of all static fields. */
-    Term STATICS = new HeapObject("statics", Terms.OBJECT, HeapObject.Origin.EXISTING).toTerm();
-
-    /** Everything that the reducer has written so far. */
-    Field OUTPUT = new Field(STATICS, "", "output", Terms.OBJECT);
-
-    /** All of the job's counters, as one sum. */
-    Field COUNTERS = new Field(STATICS, "", "counters", Type.LONG_TYPE);
-
     Type type();
 
     /** A local variable of the method that holds the loop. */

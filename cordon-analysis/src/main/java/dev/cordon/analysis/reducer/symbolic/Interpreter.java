@@ -353,7 +353,7 @@ final class Interpreter implements Opcodes {
         int opcode = access.getOpcode();
         String className = classes.getField(access.owner, access.name).className();
         Term value = opcode == PUTFIELD || opcode == PUTSTATIC ? frame.pop() : null;
-        Term owner = opcode == GETFIELD || opcode == PUTFIELD ? path.dereference(frame.pop()) : Cell.STATICS;
+        Term owner = opcode == GETFIELD || opcode == PUTFIELD ? path.dereference(frame.pop()) : GlobalState.STATICS;
         Cell field = new Cell.Field(owner, className, access.name, Type.getType(access.desc));
         if (value != null) {
             path.write(field, value);

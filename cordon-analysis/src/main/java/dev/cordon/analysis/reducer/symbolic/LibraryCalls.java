@@ -147,11 +147,11 @@ public final class LibraryCalls {
             return path.check(result);
         } else if (name.equals("write") || name.equals("collect")) {
             path.write(
-                    Cell.OUTPUT,
-                    Terms.ofOpaque("write", Terms.OBJECT, memory.read(Cell.OUTPUT), call.getReceiver(), result));
+                    GlobalState.OUTPUT,
+                    Terms.ofOpaque("write", Terms.OBJECT, memory.read(GlobalState.OUTPUT), call.getReceiver(), result));
         } else if (name.equals("getCounter") || name.equals("increment") || name.equals("incrCounter")) {
             Term amount = Terms.ofOpaque("amount", Type.LONG_TYPE, call.getReceiver(), result);
-            path.write(Cell.COUNTERS, Terms.apply(Opcodes.LADD, memory.read(Cell.COUNTERS), amount));
+            path.write(GlobalState.COUNTERS, Terms.apply(Opcodes.LADD, memory.read(GlobalState.COUNTERS), amount));
         } else if (readsSettings && name.startsWith("get")) {
             path.check(result);
         } else if (!Set.of("getConfiguration", "getNumReduceTasks", "getCollector")
@@ -419,8 +419,9 @@ public final class LibraryCalls {
         changed.addAll(memory.escaped);
         changed.addAll(memory.listExistingObjects());
         for (Term object : changed) {
-            boolean isLibraryObject =
-                    object.getKind() == Term.Kind.OBJECT && object != Cell.STATICS && !path.calls.hasCallbacks(object);
+            boolean isLibraryObject = object.getKind() == Term.Kind.OBJECT
+                    && object != GlobalState.STATICS
+                    && !path.calls.hasCallbacks(object);
             if (isLibraryObject && !memory.dependsOnState(List.of(object))) {
                 memory.forgetContents(object);
             }

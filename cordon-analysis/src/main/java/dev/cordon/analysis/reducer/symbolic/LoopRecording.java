@@ -58,7 +58,7 @@ final class LoopRecording {
             caller.listLiveSlots().forEach(slot -> entryReferences.add(caller.getLocal(slot)));
         }
         BitSet stored = frame.code.findStoredLocals(frame.code.getCycle(frame.index));
-        accessPaths.put(Cell.STATICS, List.of());
+        accessPaths.put(GlobalState.STATICS, List.of());
         for (int slot : frame.listLiveSlots()) {
             Term value = frame.getLocal(slot);
             Cell local = new Cell.Local(slot, frame.code.getLocalName(slot, frame.index), value.getType());
@@ -277,8 +277,8 @@ final class LoopRecording {
 
     private boolean isShared(Cell cell) {
         return cell.getFamily().getFirst() instanceof Term root
-                && cell != Cell.OUTPUT
-                && cell != Cell.COUNTERS
+                && cell != GlobalState.OUTPUT
+                && cell != GlobalState.COUNTERS
                 && (HeapObject.hasOrigin(root, Origin.EXISTING) || entry.escaped.contains(root));
     }
 
@@ -298,7 +298,7 @@ final class LoopRecording {
                 !(written instanceof Cell.Field field) || field.className().isEmpty();
         // The object in a static final field is older than any that an instance of the reducer allocates.
         boolean isOlder = read.findOwner().getDetail() instanceof Cell.Field holder
-                && holder.owner() == Cell.STATICS
+                && holder.owner() == GlobalState.STATICS
                 && (exploration
                                         .classes
                                         .getField(holder.className(), holder.name())
@@ -306,7 +306,7 @@ final class LoopRecording {
                                         .access
                                 & Opcodes.ACC_FINAL)
                         != 0
-                && written.getFamily().getFirst() != Cell.STATICS;
+                && written.getFamily().getFirst() != GlobalState.STATICS;
         boolean isOtherKind = written.findOwner().getType().getInternalName().equals(ValueReader.TEXT)
                 && CollectionCalls.isCollection(read.findOwner().getType().getInternalName());
         return isLibraryState && !isOlder && !isOtherKind;
@@ -363,7 +363,7 @@ final class LoopRecording {
     private String getName(Cell cell) {
         return switch (cell) {
             case Cell.Local local -> local.name();
-            case Cell.Field field when field.owner() == Cell.STATICS -> field.name();
+            case Cell.Field field when field.owner() == GlobalState.STATICS -> field.name();
             case Cell.Field field when field.className().isEmpty() -> getName(field.owner());
             case Cell.Field field -> (getName(field.owner()) + "." + field.name()).replaceFirst("^this\\.", "");
             case Cell.Element element ->
