@@ -42,8 +42,7 @@ public final class EmissionBatch {
     }
 
     public long getSymbolByteCount() {
-        return (long) keys.getSymbolOffsets()[keys.getSymbolCount()]
-                + values.getSymbolOffsets()[values.getSymbolCount()];
+        return (long) keys.getSymbolByteCount() + values.getSymbolByteCount();
     }
 
     public void add(long position, long keyEntry, long valueEntry) {
@@ -54,6 +53,15 @@ public final class EmissionBatch {
         keys.getEntries()[size] = keyEntry;
         values.getEntries()[size] = valueEntry;
         size++;
+    }
+
+    /** Adds {@code count} emissions from index {@code from} of the arrays. */
+    public void addAll(long[] newPositions, long[] keyEntries, long[] valueEntries, int from, int count) {
+        reserveCapacity(count);
+        System.arraycopy(newPositions, from, positions, size, count);
+        System.arraycopy(keyEntries, from, keys.getEntries(), size, count);
+        System.arraycopy(valueEntries, from, values.getEntries(), size, count);
+        size += count;
     }
 
     /** Drops the emissions from index {@code newSize} on. Their symbols stay, so a symbol may be unused. */

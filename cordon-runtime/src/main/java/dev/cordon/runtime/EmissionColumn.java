@@ -1,5 +1,8 @@
 package dev.cordon.runtime;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import java.util.Arrays;
 
 /**
@@ -11,6 +14,10 @@ import java.util.Arrays;
  * for each dictionary code, so that consumers hash it once.
  */
 public final class EmissionColumn {
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+    /** Short symbols are copied in whole words, which may run past their end. */
+    private static final int WORD_COPY_BYTES = 2 * Long.BYTES;
+
     private long[] entries = new long[1024];
     private byte[] symbolBytes = new byte[4096];
     private int[] symbolOffsets = new int[256];
@@ -33,19 +40,50 @@ public final class EmissionColumn {
         return symbolOffsets;
     }
 
+    public int getSymbolByteCount() {
+        return symbolOffsets[symbolCount];
+    }
+
     /** Copies the bytes and returns the new symbol's index. */
     public int addSymbol(byte[] source, int offset, int length) {
-        int start = symbolOffsets[symbolCount];
+        return finishSymbol(writeSymbolBytes(getSymbolByteCount(), source, offset, length));
+    }
+
+    /** Writes a part of the next symbol, whose first part has {@link #getSymbolByteCount} as its {@code start}. Returns the end. */
+    public int writeSymbolBytes(int start, byte[] source, int offset, int length) {
+        byte[] target = symbolBytes;
+        if (length > WORD_COPY_BYTES
+                || offset > source.length - WORD_COPY_BYTES
+                || start > target.length - WORD_COPY_BYTES) {
+            return copyBytes(start, source, offset, length);
+        }
+        WORDS.set(target, start, (long) WORDS.get(source, offset));
+        WORDS.set(target, start + Long.BYTES, (long) WORDS.get(source, offset + Long.BYTES));
+        return start + length;
+    }
+
+    /** As {@link #writeSymbolBytes}, with a symbol of {@code source} as the part. */
+    public int copySymbol(int start, EmissionColumn source, int symbol) {
+        int offset = source.symbolOffsets[symbol];
+        return writeSymbolBytes(start, source.symbolBytes, offset, source.symbolOffsets[symbol + 1] - offset);
+    }
+
+    /** Adds the symbol whose last part has this {@code end}, and returns its index. */
+    public int finishSymbol(int end) {
+        if (symbolCount + 2 > symbolOffsets.length) {
+            symbolOffsets = Arrays.copyOf(symbolOffsets, symbolOffsets.length * 2);
+        }
+        symbolOffsets[symbolCount + 1] = end;
+        return symbolCount++;
+    }
+
+    private int copyBytes(int start, byte[] source, int offset, int length) {
         int end = Math.addExact(start, length);
         if (end > symbolBytes.length) {
             symbolBytes = Arrays.copyOf(symbolBytes, Math.max(end, symbolBytes.length * 2));
         }
-        if (symbolCount + 2 > symbolOffsets.length) {
-            symbolOffsets = Arrays.copyOf(symbolOffsets, symbolOffsets.length * 2);
-        }
         System.arraycopy(source, offset, symbolBytes, start, length);
-        symbolOffsets[symbolCount + 1] = end;
-        return symbolCount++;
+        return end;
     }
 
     /** Replaces the symbols with ones of these lengths, and returns {@link #getSymbolBytes} for the caller to fill. */
@@ -66,16 +104,12 @@ public final class EmissionColumn {
     /** Copies all symbols of {@code other}, and returns the index of the first. */
     public int addSymbols(EmissionColumn other) {
         int base = symbolCount;
-        int start = symbolOffsets[base];
-        int length = other.symbolOffsets[other.symbolCount];
+        int start = getSymbolByteCount();
+        copyBytes(start, other.symbolBytes, 0, other.getSymbolByteCount());
         symbolCount += other.symbolCount;
-        if (Math.addExact(start, length) > symbolBytes.length) {
-            symbolBytes = Arrays.copyOf(symbolBytes, start + length);
-        }
         if (symbolCount + 2 > symbolOffsets.length) {
-            symbolOffsets = Arrays.copyOf(symbolOffsets, symbolCount + 2);
+            symbolOffsets = Arrays.copyOf(symbolOffsets, Math.max(symbolCount + 2, symbolOffsets.length * 2));
         }
-        System.arraycopy(other.symbolBytes, 0, symbolBytes, start, length);
         for (int symbol = 1; symbol <= other.symbolCount; symbol++) {
             symbolOffsets[base + symbol] = start + other.symbolOffsets[symbol];
         }

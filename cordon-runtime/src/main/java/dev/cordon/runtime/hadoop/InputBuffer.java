@@ -1,5 +1,6 @@
 package dev.cordon.runtime.hadoop;
 
+import java.util.Arrays;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -83,6 +84,34 @@ public final class InputBuffer extends InputStream {
                 position += (Long.numberOfTrailingZeros(lastBytes) + 1) / Byte.SIZE;
             }
         }
+    }
+
+    /** Returns the number of varints that end in the remaining bytes. */
+    public int countVarints() {
+        int count = available();
+        for (int index = position; index < limit; index++) {
+            count += bytes[index] >> Byte.SIZE;
+        }
+        return count;
+    }
+
+    /** Returns how often, up to {@code maxCount} times, the last {@code length} bytes that were read follow again. */
+    public int countRepeats(int length, int maxCount) {
+        int end = position + (int) Math.min(available(), (long) length * maxCount);
+        int mismatch = Arrays.mismatch(bytes, position - length, end - length, bytes, position, end);
+        return (mismatch < 0 ? end - position : mismatch) / length;
+    }
+
+    /** Returns a reader of the last {@code length} bytes that were read. */
+    public InputBuffer rereadBytes(int length) {
+        return new InputBuffer().reset(bytes, position - length, length);
+    }
+
+    @Override
+    public long skip(long length) {
+        int count = Math.clamp(length, 0, available());
+        position += count;
+        return count;
     }
 
     public long readSignedVarint() throws IOException {

@@ -70,7 +70,7 @@ final class EntryEncoder {
     }
 
     int getSymbolByteCount() {
-        return output.getSymbolOffsets()[output.getSymbolCount()];
+        return output.getSymbolByteCount();
     }
 
     /** Returns the object's entry. If {@link #isLate} holds afterwards, the entry is meaningless. */

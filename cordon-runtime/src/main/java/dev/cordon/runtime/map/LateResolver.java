@@ -24,10 +24,15 @@ import java.util.Objects;
  * one ends in an {@link IOException} or a {@link RuntimeException}, within bounded time and memory.
  */
 final class LateResolver {
+    static final long MAX_RESOLVED_BYTES = 256 << 20;
+
     private static final int MAX_EMISSIONS = 1 << 23;
-    private static final long MAX_RESOLVED_BYTES = 256 << 20;
     private static final int MAX_TRANSFORMED_BYTES = 4 << 20;
-    private static final int NO_ROW = Integer.MAX_VALUE;
+    private static final int MAX_TILE_SIZE = 1024;
+    /** A loop prepares whole columns, which pays only when it runs for one row in this many. */
+    private static final int MAX_ROWS_PER_LOOPED_EMISSION = 32;
+
+    private static final int MIN_LOOP_LENGTH = 4;
     private static final Encoding[] ENCODINGS = Encoding.values();
 
     private final RowScope scope;
@@ -42,16 +47,36 @@ final class LateResolver {
     private final DataOutputStream encodedText = new DataOutputStream(text);
     private final OutputBuffer operand = new OutputBuffer();
     private final EntryRef literal = new EntryRef();
+    private final Emitter emitter;
+    private final EmissionBatch output;
+    private final LateLoop keyLoop;
+    private final LateLoop valueLoop;
+    private final boolean usesLoops;
+    /** A tile is consecutive emissions with one program. */
+    private final int[] tileRows;
+
+    private final long[] tilePositions;
+    private final long[] tileKeys;
+    private final long[] tileValues;
+    private int tileSize;
+    private int nextIndex;
+    /** The emissions after the tile. */
+    private int remainingCount;
+    /** How many emissions are known to repeat a program that has no loop. */
+    private int interpretedRepeatCount;
+    private int programLength;
     private int rowIndex;
     private int ordinal = EmissionBatch.FIRST_ROW_ORDINAL - 1;
-    private int emissionCount;
     private int operationCount;
     private long resolvedBytes;
 
-    LateResolver(Residue residue, RowScope scope, long blockOffset, BitSet deferredRows) throws IOException {
+    LateResolver(Residue residue, RowScope scope, long blockOffset, BitSet deferredRows, Emitter emitter, EmissionBatch output)
+            throws IOException {
         this.scope = scope;
         this.blockOffset = blockOffset;
         this.deferredRows = deferredRows;
+        this.emitter = emitter;
+        this.output = output;
         original = (OriginalView) scope.getView();
         rows = Residues.unpackStream(residue.getLateRows());
         programs = Residues.unpackStream(residue.getLatePrograms());
@@ -59,31 +84,79 @@ final class LateResolver {
         transforms = residue.getLateTransformsList().stream()
                 .map(Transform::fromMessage)
                 .toList();
-        advanceRow();
+        remainingCount = rows.countVarints();
+        check(remainingCount <= MAX_EMISSIONS, "Too many emissions");
+        usesLoops = remainingCount >= original.getRowCount() / MAX_ROWS_PER_LOOPED_EMISSION;
+        keyLoop = new LateLoop(scope, emitter.keys, output.getKeys(), true);
+        valueLoop = new LateLoop(scope, emitter.values, output.getValues(), false);
+        tileRows = new int[Math.min(remainingCount, MAX_TILE_SIZE)];
+        tilePositions = new long[tileRows.length];
+        tileKeys = new long[tileRows.length];
+        tileValues = new long[tileRows.length];
     }
 
     /** Adds the emissions of the rows before {@code endRowIndex}. */
-    void resolveRows(int endRowIndex, EntryEncoder keys, EntryEncoder values, EmissionBatch output) throws IOException {
-        while (rowIndex < endRowIndex) {
-            operationCount = 0;
-            long key = resolveEntry(keys);
-            output.add((long) rowIndex << EmissionBatch.ORDINAL_BITS | ordinal, key, resolveEntry(values));
-            advanceRow();
+    void resolveRows(int endRowIndex) throws IOException {
+        while ((nextIndex < tileSize || resolveTile()) && tileRows[nextIndex] < endRowIndex) {
+            int endIndex = nextIndex + 1;
+            while (endIndex < tileSize && tileRows[endIndex] < endRowIndex) {
+                endIndex++;
+            }
+            output.addAll(tilePositions, tileKeys, tileValues, nextIndex, endIndex - nextIndex);
+            nextIndex = endIndex;
         }
     }
 
-    private void advanceRow() throws IOException {
-        if (rows.available() == 0) {
-            check(programs.available() == 0 && literals.available() == 0, "A stream is too long");
-            rowIndex = NO_ROW;
-            return;
+    /** Returns false after the last emission. */
+    private boolean resolveTile() throws IOException {
+        if (remainingCount == 0) {
+            check(rows.available() + programs.available() + literals.available() == 0, "A stream is too long");
+            return false;
         }
-        long gap = rows.readVarint();
-        check(gap >= 0 && gap < original.getRowCount() - rowIndex, "A row index is out of range");
-        rowIndex += (int) gap;
-        ordinal = gap == 0 ? ordinal + 1 : EmissionBatch.FIRST_ROW_ORDINAL;
-        check(!deferredRows.get(rowIndex), "A row is both deferred and late-bound");
-        check(ordinal < 1 << EmissionBatch.ORDINAL_BITS && ++emissionCount <= MAX_EMISSIONS, "Too many emissions");
+        nextIndex = 0;
+        int repeatCount = usesLoops && programLength > 0 && interpretedRepeatCount <= 0
+                ? programs.countRepeats(programLength, Math.min(remainingCount, MAX_TILE_SIZE))
+                : 0;
+        if (repeatCount >= MIN_LOOP_LENGTH && loadLoops()) {
+            readRows(repeatCount);
+            programs.skip((long) repeatCount * programLength);
+            keyLoop.resolveEntries(tileRows, tileSize, literals, tileKeys);
+            valueLoop.resolveEntries(tileRows, tileSize, literals, tileValues);
+        } else {
+            readRows(1);
+            interpretedRepeatCount = Math.max(interpretedRepeatCount, repeatCount) - 1;
+            int availableBytes = programs.available();
+            operationCount = 0;
+            tileKeys[0] = resolveEntry(emitter.keys);
+            tileValues[0] = resolveEntry(emitter.values);
+            programLength = availableBytes - programs.available();
+        }
+        return true;
+    }
+
+    /** The literals of keys and values alternate in their stream, so only one of the loops may read it. */
+    private boolean loadLoops() throws IOException {
+        InputBuffer program = programs.rereadBytes(programLength);
+        return keyLoop.loadProgram(program)
+                && valueLoop.loadProgram(program)
+                && !(keyLoop.readsLiterals() && valueLoop.readsLiterals());
+    }
+
+    private void readRows(int count) throws IOException {
+        tileSize = count;
+        remainingCount -= count;
+        rows.readVarints(tilePositions, count);
+        int rowCount = original.getRowCount();
+        for (int index = 0; index < count; index++) {
+            long gap = tilePositions[index];
+            check(gap >= 0 && gap < rowCount - rowIndex, "A row index is out of range");
+            rowIndex += (int) gap;
+            ordinal = gap == 0 ? ordinal + 1 : EmissionBatch.FIRST_ROW_ORDINAL;
+            check(!deferredRows.get(rowIndex), "A row is both deferred and late-bound");
+            check(ordinal < 1 << EmissionBatch.ORDINAL_BITS, "Too many emissions");
+            tileRows[index] = rowIndex;
+            tilePositions[index] = (long) rowIndex << EmissionBatch.ORDINAL_BITS | ordinal;
+        }
     }
 
     private long resolveEntry(EntryEncoder encoder) throws IOException {
@@ -170,7 +243,7 @@ final class LateResolver {
         return scope.getColumn((int) Objects.checkIndex(programs.readVarint(), original.getColumnCount()));
     }
 
-    private static void check(boolean condition, String message) throws IOException {
+    static void check(boolean condition, String message) throws IOException {
         if (!condition) {
             throw new IOException(message);
         }

@@ -159,7 +159,7 @@ final class OriginalRun {
         for (ResidueCounter counter : residue.getCountersList()) {
             totals.getCounter(counter.getGroup(), counter.getName()).increment(counter.getValue());
         }
-        late = new LateResolver(residue, scope, context.offsetInFile(), deferredRows);
+        late = residue.hasLateRows() || residue.hasLatePrograms() || residue.hasLateLiterals() ? new LateResolver(residue, scope, context.offsetInFile(), deferredRows, emitter, output) : null;
         scope.markSparse();
         BlockCache.expectRows(deferredCount);
         mapRecords(deferredRows);
@@ -329,7 +329,7 @@ final class OriginalRun {
 
     private void resolveLateRows(int endRowIndex) throws Throwable {
         if (late != null) {
-            late.resolveRows(endRowIndex, emitter.keys, emitter.values, output);
+            late.resolveRows(endRowIndex);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.cordon.runtime.symbolic;
 
+import java.util.Optional;
 import dev.cordon.format.BlockView;
 import dev.cordon.format.ColumnFacts;
 import dev.cordon.format.FieldBytes;
@@ -29,6 +30,8 @@ public final class BlockShape {
     final Map<Integer, Boolean> emptyLabelVerdicts = new HashMap<>();
     /** By column index, test and text: whether the test is false for every visible field. */
     final Map<List<Object>, Boolean> falseTests = new HashMap<>();
+
+    final Map<Integer, Optional<FieldSymbols>> fieldSymbols = new HashMap<>();
 
     private final int rowCount;
     private final int[] lineBreakColumns;

@@ -102,6 +102,15 @@ public final class Column {
         }
     }
 
+    /** For an original block. Returns null unless every field is short and ASCII. */
+    public @Nullable FieldSymbols findSymbols() {
+        getVector();
+        return scope.shape
+                .fieldSymbols
+                .computeIfAbsent(index, _ -> FieldSymbols.collectFields(this, scope.getView().getRowCount()))
+                .orElse(null);
+    }
+
     int getDecimalScale() {
         if (decimalScale == UNKNOWN) {
             decimalScale = getVector().getDecimalScale();

@@ -1,5 +1,7 @@
 package dev.cordon.trusted.mapping;
 
+import java.util.function.Function;
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -82,6 +84,26 @@ class ResidueTest {
             assertThatThrownBy(() -> runner.trusted.completeSanitized(original, context, residue, output))
                     .isInstanceOf(UnusableResultException.class);
             assertThat(output.getSize()).isZero();
+        }
+    }
+
+    /** Repeated programs run as loops, which make the same checks. */
+    @Test
+    void malformedLiteralsOfRepeatedProgramsAreRejected() throws UnusableResultException {
+        BlockRunner runner = new BlockRunner(CODE, BY_FACILITY);
+        int count = original.getRowCount() - 1;
+        byte[] rows = "\1".repeat(count).getBytes(StandardCharsets.US_ASCII);
+        // The key is field 0, and the value is a literal.
+        byte[] programs = "\2\0\5".repeat(count).getBytes(StandardCharsets.US_ASCII);
+        Function<String, ByteString> createResidue = lastLiteral -> frameResidue(createLateResidue(rows, programs)
+                .setLateLiterals(PackedStream.newBuilder()
+                        .setContent(ByteString.copyFromUtf8("\1a".repeat(count - 1) + lastLiteral))));
+        runner.trusted.completeSanitized(original, context, createResidue.apply("\1a"), output);
+        assertThat(output.getSize()).isEqualTo(count + 1);
+        for (String lastLiteral : List.of("", "\2a", "\1ab")) {
+            assertThatThrownBy(() ->
+                            runner.trusted.completeSanitized(original, context, createResidue.apply(lastLiteral), output))
+                    .isInstanceOf(UnusableResultException.class);
         }
     }
 

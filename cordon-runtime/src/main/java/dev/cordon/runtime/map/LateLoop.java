@@ -1,0 +1,135 @@
+package dev.cordon.runtime.map;
+
+import static dev.cordon.runtime.map.LateResolver.check;
+
+import dev.cordon.runtime.EmissionColumn;
+import dev.cordon.runtime.hadoop.EntryKind;
+import dev.cordon.runtime.hadoop.EntryRef;
+import dev.cordon.runtime.hadoop.InputBuffer;
+import dev.cordon.runtime.symbolic.Column;
+import dev.cordon.runtime.symbolic.FieldSymbols;
+import dev.cordon.runtime.symbolic.RowScope;
+import java.io.IOException;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves the keys, or the values, of consecutive late emissions that have one program: a number, a field, or a
+ * concatenation of fields and literals.
+ */
+final class LateLoop {
+    private static final int MAX_PART_COUNT = 16;
+
+    private final RowScope scope;
+    private final EntryEncoder encoder;
+    private final EmissionColumn output;
+    private final boolean isKey;
+    private final EntryRef literal = new EntryRef();
+    /** The index in {@code output} of the first symbol of each column that was copied there. */
+    private final Map<FieldSymbols, Integer> firstSymbols = new IdentityHashMap<>();
+    /** Null for a literal. */
+    private final @Nullable FieldSymbols[] parts = new FieldSymbols[MAX_PART_COUNT];
+
+    private @Nullable Column column;
+    private int operation;
+    private int partCount;
+    private boolean readsLiterals;
+
+    LateLoop(RowScope scope, EntryEncoder encoder, EmissionColumn output, boolean isKey) {
+        this.scope = scope;
+        this.encoder = encoder;
+        this.output = output;
+        this.isKey = isKey;
+    }
+
+    /** Reads an entry's program, which has run once and is therefore valid. Returns whether it has a loop. */
+    boolean loadProgram(InputBuffer program) throws IOException {
+        operation = program.read();
+        readsLiterals = operation == LateEmissions.NUMBER;
+        if (operation == LateEmissions.FIELD) {
+            column = scope.getColumn((int) program.readVarint());
+            return true;
+        }
+        if (operation == LateEmissions.LITERAL) {
+            partCount = 1;
+            return loadPart(0, operation, program);
+        }
+        if (operation != LateEmissions.CONCATENATION) {
+            return operation == LateEmissions.NUMBER;
+        }
+        partCount = Math.clamp(program.readVarint(), 0, MAX_PART_COUNT + 1);
+        boolean hasLoop = partCount <= MAX_PART_COUNT;
+        for (int index = 0; index < partCount && hasLoop; index++) {
+            hasLoop = loadPart(index, program.read(), program);
+        }
+        return hasLoop;
+    }
+
+    boolean readsLiterals() {
+        return readsLiterals;
+    }
+
+    /** Stores the entries of the first {@code count} of {@code rowIndexes} in {@code entries}. */
+    void resolveEntries(int[] rowIndexes, int count, InputBuffer literals, long[] entries) throws IOException {
+        if (operation == LateEmissions.NUMBER) {
+            readNumbers(count, literals, entries);
+        } else if (operation == LateEmissions.FIELD && column != null) {
+            addFields(column, rowIndexes, count, entries);
+        } else {
+            concatenateParts(rowIndexes, count, literals, entries);
+        }
+    }
+
+    private boolean loadPart(int index, int partOperation, InputBuffer program) throws IOException {
+        parts[index] = partOperation == LateEmissions.FIELD
+                ? scope.getColumn((int) program.readVarint()).findSymbols()
+                : null;
+        readsLiterals |= partOperation == LateEmissions.LITERAL;
+        return parts[index] != null || partOperation == LateEmissions.LITERAL;
+    }
+
+    private void readNumbers(int count, InputBuffer literals, long[] entries) throws IOException {
+        literals.readVarints(entries, count);
+        check(encoder.getKind().decodeEntries(entries, count), "A number is invalid for its class");
+    }
+
+    private void addFields(Column source, int[] rowIndexes, int count, long[] entries) throws IOException {
+        // A combiner evaluates every symbol of the values, so those get no unused ones.
+        FieldSymbols fields = isKey ? source.findSymbols() : null;
+        if (fields == null) {
+            for (int index = 0; index < count; index++) {
+                entries[index] = encoder.addField(source, rowIndexes[index]);
+                checkSize();
+            }
+            return;
+        }
+        int firstSymbol = firstSymbols.computeIfAbsent(fields, _ -> output.addSymbols(fields.symbols()));
+        checkSize();
+        int[] symbolsByRow = fields.symbolsByRow();
+        for (int index = 0; index < count; index++) {
+            entries[index] = firstSymbol + symbolsByRow[rowIndexes[index]];
+        }
+    }
+
+    private void concatenateParts(int[] rowIndexes, int count, InputBuffer literals, long[] entries)
+            throws IOException {
+        for (int index = 0; index < count; index++) {
+            int end = output.getSymbolByteCount();
+            for (int part = 0; part < partCount; part++) {
+                if (parts[part] instanceof FieldSymbols fields) {
+                    end = output.copySymbol(end, fields.symbols(), fields.symbolsByRow()[rowIndexes[index]]);
+                } else {
+                    literals.readBytes(literals.readVarint(), literal);
+                    end = output.writeSymbolBytes(end, literal.bytes, literal.offset, literal.length);
+                }
+            }
+            entries[index] = output.finishSymbol(end);
+            checkSize();
+        }
+    }
+
+    private void checkSize() throws IOException {
+        check(output.getSymbolByteCount() <= LateResolver.MAX_RESOLVED_BYTES, "The emissions are too large");
+    }
+}
