@@ -120,10 +120,12 @@ final class TrustedDispatcher {
 
     private void dispatchReduces(long nowNanos) {
         int maxRangeCount = 0;
+        int readyCount = countReadyReduces(nowNanos);
+        int threadCount = readyCount == 0 ? 1 : countThreads();
         for (ScheduledJob job : jobs.getOrder()) {
             while (hasReduceTask(job, nowNanos)) {
                 WorkerSession session = findLeastLoaded().orElseThrow();
-                if (!session.hasCapacity()) {
+                if (!session.hasReduceCapacity(readyCount-- / threadCount)) {
                     return;
                 }
                 maxRangeCount = maxRangeCount > 0 ? maxRangeCount : countThreadsPerPartition(nowNanos);
@@ -161,19 +163,32 @@ final class TrustedDispatcher {
 
     /** A partition's share of the threads that are idle now, or of all threads once only reduce tasks remain. */
     private int countThreadsPerPartition(long nowNanos) {
-        int threadCount = 0;
         int idleCount = 0;
         for (WorkerSession session : sessions.values()) {
-            threadCount += session.threadCount;
             idleCount += Math.max(0, session.threadCount - session.tasks.size());
         }
-        int readyCount = 0;
         int unfinishedCount = 0;
         for (ScheduledJob job : jobs.getOrder()) {
-            readyCount += hasReduceTask(job, nowNanos) ? job.reduces.getPendingCount() : 0;
             unfinishedCount += job.reduces.getUnfinishedCount();
         }
-        return Math.clamp(Math.max(idleCount / readyCount, threadCount / unfinishedCount), 1, MAX_RANGE_COUNT);
+        return Math.clamp(
+                Math.max(idleCount / countReadyReduces(nowNanos), countThreads() / unfinishedCount),
+                1,
+                MAX_RANGE_COUNT);
+    }
+
+    private int countThreads() {
+        return sessions.values().stream()
+                .mapToInt(session -> session.threadCount)
+                .sum();
+    }
+
+    private int countReadyReduces(long nowNanos) {
+        int readyCount = 0;
+        for (ScheduledJob job : jobs.getOrder()) {
+            readyCount += hasReduceTask(job, nowNanos) ? job.reduces.getPendingCount() : 0;
+        }
+        return readyCount;
     }
 
     /** Lets a job of higher priority, or of a run that has had less service, pass a queue of ready results. */

@@ -20,6 +20,8 @@ public final class WorkerSession {
         void close();
     }
 
+    private static final int MAX_REDUCES_PER_THREAD = 8;
+
     final String workerId;
     final Connection connection;
     final Map<Long, Task> tasks = new LinkedHashMap<>();
@@ -41,6 +43,14 @@ public final class WorkerSession {
     /** One task waits behind the running ones, so that no thread idles for a round trip. */
     boolean hasCapacity() {
         return tasks.size() < threadCount + 1 + threadCount / 4;
+    }
+
+    /**
+     * A small reduce task mostly waits for its fetch and for its replicas, so more of them run at once, as long as
+     * enough remain to even out the workers' finish.
+     */
+    boolean hasReduceCapacity(int readyTasksPerThread) {
+        return hasCapacity() || tasks.size() < threadCount * Math.min(MAX_REDUCES_PER_THREAD, readyTasksPerThread / 2);
     }
 
     boolean hasIdleThread() {

@@ -16,7 +16,6 @@ import dev.cordon.runtime.shuffle.SortBuffer;
 import dev.cordon.runtime.shuffle.SpillSpace;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
@@ -126,27 +125,23 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
     }
 
     private void combinePending(@Nullable PendingAdds adds) throws IOException {
-        if (adds == null) {
-            return;
-        }
-        long reserveBytes = 0;
-        try (adds) {
-            reserveBytes = spillSpace.acquireReserve();
-            long maxBytes = Math.min(MAX_TABLE_BYTES, Math.max(reserveBytes, spillSpace.getLimitBytes() / 64));
-            EmissionBatch batch = new EmissionBatch();
-            for (int index = 0; index < adds.getAddCount(); ) {
-                CombinerTable table = new CombinerTable(program);
-                do {
-                    JobExecution.reportProgress();
-                    adds.replay(index++, table, batch);
-                } while (index < adds.getAddCount() && table.getRetainedBytes() < maxBytes);
-                flush(table);
+        if (adds != null) {
+            try (adds) {
+                spillSpace.runWithReserve(reserveBytes -> replayAdds(adds, reserveBytes));
             }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new StorageException(new InterruptedIOException("Interrupted while waiting for memory"));
-        } finally {
-            spillSpace.releaseReserve(reserveBytes);
+        }
+    }
+
+    private void replayAdds(PendingAdds adds, long reserveBytes) throws IOException {
+        long maxBytes = Math.min(MAX_TABLE_BYTES, Math.max(reserveBytes, spillSpace.getLimitBytes() / 64));
+        EmissionBatch batch = new EmissionBatch();
+        for (int index = 0; index < adds.getAddCount(); ) {
+            CombinerTable table = new CombinerTable(program);
+            do {
+                JobExecution.reportProgress();
+                adds.replay(index++, table, batch);
+            } while (index < adds.getAddCount() && table.getRetainedBytes() < maxBytes);
+            flush(table);
         }
     }
 
@@ -177,7 +172,7 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
     public PartitionLayout writePartition(PartitionQuery query, OutputStream output) throws IOException {
         lock.writeLock().lock();
         try {
-            flushIdleTables();
+            spillSpace.runSort(tableBytes.get(), this::flushIdleTables);
             combinePending(takePending());
         } catch (IOException | RuntimeException | Error e) {
             sorted.recordFailure(e);

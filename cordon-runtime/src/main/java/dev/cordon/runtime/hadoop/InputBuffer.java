@@ -1,12 +1,12 @@
 package dev.cordon.runtime.hadoop;
 
-import java.util.Arrays;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /** Reads a range of a byte array without locking; the counterpart of {@link OutputBuffer}. */
 public final class InputBuffer extends InputStream {

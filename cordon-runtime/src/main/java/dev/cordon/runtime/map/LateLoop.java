@@ -3,7 +3,6 @@ package dev.cordon.runtime.map;
 import static dev.cordon.runtime.map.LateResolver.check;
 
 import dev.cordon.runtime.EmissionColumn;
-import dev.cordon.runtime.hadoop.EntryKind;
 import dev.cordon.runtime.hadoop.EntryRef;
 import dev.cordon.runtime.hadoop.InputBuffer;
 import dev.cordon.runtime.symbolic.Column;

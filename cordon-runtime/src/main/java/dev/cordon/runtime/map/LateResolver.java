@@ -64,13 +64,20 @@ final class LateResolver {
     private int remainingCount;
     /** How many emissions are known to repeat a program that has no loop. */
     private int interpretedRepeatCount;
+
     private int programLength;
     private int rowIndex;
     private int ordinal = EmissionBatch.FIRST_ROW_ORDINAL - 1;
     private int operationCount;
     private long resolvedBytes;
 
-    LateResolver(Residue residue, RowScope scope, long blockOffset, BitSet deferredRows, Emitter emitter, EmissionBatch output)
+    LateResolver(
+            Residue residue,
+            RowScope scope,
+            long blockOffset,
+            BitSet deferredRows,
+            Emitter emitter,
+            EmissionBatch output)
             throws IOException {
         this.scope = scope;
         this.blockOffset = blockOffset;

@@ -159,7 +159,9 @@ final class OriginalRun {
         for (ResidueCounter counter : residue.getCountersList()) {
             totals.getCounter(counter.getGroup(), counter.getName()).increment(counter.getValue());
         }
-        late = residue.hasLateRows() || residue.hasLatePrograms() || residue.hasLateLiterals() ? new LateResolver(residue, scope, context.offsetInFile(), deferredRows, emitter, output) : null;
+        late = residue.hasLateRows() || residue.hasLatePrograms() || residue.hasLateLiterals()
+                ? new LateResolver(residue, scope, context.offsetInFile(), deferredRows, emitter, output)
+                : null;
         scope.markSparse();
         BlockCache.expectRows(deferredCount);
         mapRecords(deferredRows);

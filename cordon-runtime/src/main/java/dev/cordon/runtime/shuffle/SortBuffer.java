@@ -130,7 +130,7 @@ public final class SortBuffer implements Closeable {
         List<ByteLog.Range> runs = new ArrayList<>();
         addLock.writeLock().lock();
         try {
-            flushStage(takeStage());
+            spillSpace.runSort(getStageBytes(), () -> flushStage(takeStage()));
             synchronized (log) {
                 if (failure instanceof OutOfMemoryError || failure instanceof StorageException) {
                     throw StorageException.forCorruption("The buffer lost records to " + failure);
@@ -220,6 +220,10 @@ public final class SortBuffer implements Closeable {
                 || (stageBytes > SMALL_STAGE_BYTES
                         && stage.getRecordCount() / MIN_RECORDS_PER_KEY > stage.getKeyCount());
         return isFull ? takeStage() : null;
+    }
+
+    private synchronized long getStageBytes() {
+        return stageBytes;
     }
 
     /** The stage stays in the memory budget until the caller has sorted or dropped it. */

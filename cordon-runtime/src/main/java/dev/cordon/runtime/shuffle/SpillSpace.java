@@ -1,12 +1,16 @@
 package dev.cordon.runtime.shuffle;
 
+import dev.cordon.runtime.StorageException;
 import dev.cordon.runtime.hadoop.JobExecution;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.hadoop.util.functional.ConsumerRaisingIOE;
+import org.apache.hadoop.util.functional.InvocationRaisingIOE;
 
 /** The memory budget that all buffers of a worker share, and the directory to which they spill. Thread-safe. */
 public final class SpillSpace {
@@ -49,22 +53,39 @@ public final class SpillSpace {
     }
 
     /**
-     * Waits for a share of the reserve, which is memory beyond the budget for short tasks that need much of it. The
-     * caller must release it. Returns the share's size, or zero after a timeout: its holder may be stuck in job code.
+     * Runs {@code action} with a share of the reserve, which is memory beyond the budget for short tasks that need much
+     * of it. It is passed the share's size, or zero after a timeout: the share's holder may be stuck in job code.
      */
-    public long acquireReserve() throws InterruptedException {
-        for (int pollCount = 0; pollCount < RESERVE_TIMEOUT_SECONDS; pollCount++) {
-            JobExecution.reportProgress();
-            if (reserveShares.tryAcquire(1, TimeUnit.SECONDS)) {
-                return Math.max(1, limitBytes / 2 / RESERVE_SHARE_COUNT);
-            }
+    public void runWithReserve(ConsumerRaisingIOE<Long> action) throws IOException {
+        boolean hasShare = acquireShare();
+        try {
+            action.accept(hasShare ? Math.max(1, limitBytes / 2 / RESERVE_SHARE_COUNT) : 0);
+        } finally {
+            reserveShares.release(hasShare ? 1 : 0);
         }
-        return 0;
     }
 
-    public void releaseReserve(long shareBytes) {
-        if (shareBytes > 0) {
-            reserveShares.release();
+    /** Runs a reader's {@code sort} of {@code bufferBytes}, which needs as much again. Large ones take turns. */
+    public void runSort(long bufferBytes, InvocationRaisingIOE sort) throws IOException {
+        if (bufferBytes > limitBytes / 64) {
+            runWithReserve(_ -> sort.apply());
+        } else {
+            sort.apply();
+        }
+    }
+
+    private boolean acquireShare() {
+        try {
+            for (int pollCount = 0; pollCount < RESERVE_TIMEOUT_SECONDS; pollCount++) {
+                JobExecution.reportProgress();
+                if (reserveShares.tryAcquire(1, TimeUnit.SECONDS)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new StorageException(new InterruptedIOException("Interrupted while waiting for memory"));
         }
     }
 

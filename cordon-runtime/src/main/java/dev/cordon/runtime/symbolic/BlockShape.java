@@ -1,6 +1,5 @@
 package dev.cordon.runtime.symbolic;
 
-import java.util.Optional;
 import dev.cordon.format.BlockView;
 import dev.cordon.format.ColumnFacts;
 import dev.cordon.format.FieldBytes;
@@ -11,6 +10,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.WeakHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

@@ -107,7 +107,9 @@ public final class Column {
         getVector();
         return scope.shape
                 .fieldSymbols
-                .computeIfAbsent(index, _ -> FieldSymbols.collectFields(this, scope.getView().getRowCount()))
+                .computeIfAbsent(
+                        index,
+                        _ -> FieldSymbols.collectFields(this, scope.getView().getRowCount()))
                 .orElse(null);
     }
 

@@ -19,7 +19,9 @@ public record FieldSymbols(EmissionColumn symbols, int[] symbolsByRow) {
         }
         ColumnVector vector = column.getVector();
         int[] successorSymbols = new int[vector.getDictionarySize()];
-        int[] symbolsByRow = successorSymbols.length == 0 ? new int[rowCount] : vector.getCodes().clone();
+        int[] symbolsByRow = successorSymbols.length == 0
+                ? new int[rowCount]
+                : vector.getCodes().clone();
         EmissionColumn symbols = new EmissionColumn();
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int code = symbolsByRow[rowIndex];

@@ -6,10 +6,11 @@ import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.URI;
-import java.nio.file.Path;
 import java.util.List;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.util.functional.ConsumerRaisingIOE;
 
 /** The cluster's storage, as tasks use it. Thread-safe. */
 interface ClusterFiles {
@@ -36,6 +37,6 @@ interface ClusterFiles {
     /** Opens a file that {@link #storeFile} returned. */
     InputStream openStoredFile(FileEntry file) throws IOException;
 
-    /** Stores a local file as blobs that are durable on at least two workers, and returns its unpublished entry. */
-    FileEntry storeFile(Path file, String outputPath) throws IOException;
+    /** Stores a file as blobs that are durable on at least two workers, and returns its unpublished entry. */
+    FileEntry storeFile(ConsumerRaisingIOE<OutputStream> writeContent, String outputPath) throws IOException;
 }

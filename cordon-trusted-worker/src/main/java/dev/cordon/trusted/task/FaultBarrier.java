@@ -1,6 +1,7 @@
 package dev.cordon.trusted.task;
 
 import dev.cordon.protocol.task.FailureKind;
+import dev.cordon.runtime.StorageException;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.EOFException;
@@ -35,7 +36,7 @@ record FaultBarrier(Attempt attempt) {
                 | AccessControlException
                 | EOFException e) {
             throw e;
-        } catch (IOException | UncheckedIOException | StatusRuntimeException e) {
+        } catch (IOException | UncheckedIOException | StorageException | StatusRuntimeException e) {
             if (!CATALOG_REFUSALS.contains(Status.fromThrowable(e).getCode())) {
                 attempt.abort(TaskException.classify(e, FailureKind.FAILURE_KIND_TRANSIENT));
             }

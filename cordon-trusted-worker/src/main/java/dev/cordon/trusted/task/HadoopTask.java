@@ -1,8 +1,11 @@
 package dev.cordon.trusted.task;
 
+import static org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.SUCCEEDED_FILE_NAME;
+import static org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER;
+
 import dev.cordon.runtime.hadoop.TaskCounters;
 import dev.cordon.runtime.hadoop.TaskReporter;
-import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Locale;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -20,11 +23,16 @@ import org.apache.hadoop.mapreduce.OutputFormat;
 import org.apache.hadoop.mapreduce.RecordWriter;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.hadoop.mapreduce.TaskType;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitterFactory;
+import org.apache.hadoop.mapreduce.lib.output.PathOutputCommitterFactory;
 import org.apache.hadoop.mapreduce.lib.output.TextOutputFormat;
 import org.apache.hadoop.util.ReflectionUtils;
+import org.jspecify.annotations.Nullable;
 
 /** One map or reduce task as Hadoop's APIs present it: its settings, counters, committer and output format. */
 final class HadoopTask extends TaskReporter {
+    private static final String BASE_NAME_SETTING = "mapreduce.output.basename";
+
     private final Attempt attempt;
     private final JobConf configuration;
     private final boolean usesNewApi;
@@ -32,10 +40,10 @@ final class HadoopTask extends TaskReporter {
     private final Counters counters = new Counters();
 
     private final TaskAttemptContextImpl context;
-    private final OutputCommitter committer;
+    private @Nullable OutputCommitter committer;
 
     /** Adds the task's settings to {@code configuration}, and makes its class loader the thread's. */
-    HadoopTask(Attempt attempt, JobConf configuration, TaskType type, int taskIndex) throws Exception {
+    HadoopTask(Attempt attempt, JobConf configuration, TaskType type, int taskIndex) {
         this.attempt = attempt;
         this.configuration = configuration;
         boolean isMap = type == TaskType.MAP;
@@ -63,7 +71,6 @@ final class HadoopTask extends TaskReporter {
                 attempt.recordProgress();
             }
         };
-        committer = usesNewApi ? createOutputFormat().getOutputCommitter(context) : configuration.getOutputCommitter();
     }
 
     JobConf getConfiguration() {
@@ -74,7 +81,11 @@ final class HadoopTask extends TaskReporter {
         return context;
     }
 
-    OutputCommitter getCommitter() {
+    OutputCommitter getCommitter() throws Exception {
+        if (committer == null) {
+            committer =
+                    usesNewApi ? createOutputFormat().getOutputCommitter(context) : configuration.getOutputCommitter();
+        }
         return committer;
     }
 
@@ -82,31 +93,39 @@ final class HadoopTask extends TaskReporter {
         return usesNewApi;
     }
 
-    void setUpJob() throws IOException {
-        committer.setupJob(
-                new JobContextImpl(configuration, context.getTaskAttemptID().getJobID()));
+    void setUpJob() throws Exception {
+        getCommitter()
+                .setupJob(new JobContextImpl(
+                        configuration, context.getTaskAttemptID().getJobID()));
     }
 
-    void commitJob() throws IOException {
-        committer.commitJob(
-                new JobContextImpl(configuration, context.getTaskAttemptID().getJobID()));
+    void commitJob() throws Exception {
+        getCommitter()
+                .commitJob(new JobContextImpl(
+                        configuration, context.getTaskAttemptID().getJobID()));
     }
 
-    void setUpTask() throws IOException {
+    void setUpTask() throws Exception {
         Path outputPath = FileOutputFormat.getOutputPath(configuration);
         if (outputPath != null) {
             FileOutputFormat.setWorkOutputPath(
                     configuration,
-                    committer instanceof FileOutputCommitter files ? files.getTaskAttemptPath(context) : outputPath);
+                    getCommitter() instanceof FileOutputCommitter files
+                            ? files.getTaskAttemptPath(context)
+                            : outputPath);
         }
-        committer.setupTask(context);
+        getCommitter().setupTask(context);
     }
 
     /** Commits the task's files to the attempt's directory, and returns its counters. */
-    TaskCounters commitTask() throws IOException {
-        if (committer.needsTaskCommit(context)) {
-            committer.commitTask(context);
+    TaskCounters commitTask() throws Exception {
+        if (getCommitter().needsTaskCommit(context)) {
+            getCommitter().commitTask(context);
         }
+        return copyCounters();
+    }
+
+    TaskCounters copyCounters() {
         TaskCounters totals = new TaskCounters();
         for (Counters.Group group : counters) {
             for (Counters.Counter counter : group) {
@@ -122,7 +141,7 @@ final class HadoopTask extends TaskReporter {
         if (usesNewApi) {
             OutputFormat<Object, Object> format = createOutputFormat();
             RecordWriter<Object, Object> writer = TextLineWriter.canReplaceWriter(format, context)
-                    ? new TextLineWriter((TextOutputFormat<?, ?>) format, context)
+                    ? TextLineWriter.openWorkFile((TextOutputFormat<?, ?>) format, context)
                     : format.getRecordWriter(context);
             return createSink(recordCounter, writer::write, () -> writer.close(context));
         }
@@ -132,6 +151,33 @@ final class HadoopTask extends TaskReporter {
                 .getOutputFormat()
                 .getRecordWriter(FileSystem.get(configuration), configuration, name, this);
         return createSink(recordCounter, writer::write, () -> writer.close(this));
+    }
+
+    /**
+     * For a task whose code cannot reach its files or its committer. If the result is just Hadoop's default text file,
+     * opens it without the committer's temporary directories, and otherwise returns null.
+     *
+     * @param commitsJob whether to add the job's success marker
+     */
+    @Nullable
+    RecordSink tryOpenCommittedOutput(Enum<?> recordCounter, AttemptOutput output, boolean commitsJob)
+            throws ClassNotFoundException {
+        Path outputPath = FileOutputFormat.getOutputPath(configuration);
+        if (!usesNewApi
+                || outputPath == null
+                || configuration.get(BASE_NAME_SETTING) != null
+                || !TextLineWriter.canReplaceWriter(createOutputFormat(), context)
+                || PathOutputCommitterFactory.getCommitterFactory(outputPath, configuration)
+                                .getClass()
+                        != FileOutputCommitterFactory.class) {
+            return null;
+        }
+        if (commitsJob && configuration.getBoolean(SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, true)) {
+            output.createBufferedFile(SUCCEEDED_FILE_NAME);
+        }
+        OutputStream file = output.createBufferedFile(TextOutputFormat.getUniqueFile(context, "part", ""));
+        TextLineWriter writer = new TextLineWriter(new FaultBarrier(attempt).guardOutput(file), configuration);
+        return createSink(recordCounter, writer::write, () -> writer.close(context));
     }
 
     RecordSink createSink(Enum<?> recordCounter, RecordSink.Consumer consumer, AutoCloseable closer) {

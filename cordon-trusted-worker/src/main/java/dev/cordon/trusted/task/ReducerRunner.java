@@ -3,11 +3,13 @@ package dev.cordon.trusted.task;
 import dev.cordon.runtime.shuffle.Shuffle;
 import java.io.IOException;
 import org.apache.hadoop.mapreduce.Counter;
+import org.apache.hadoop.mapreduce.OutputCommitter;
 import org.apache.hadoop.mapreduce.ReduceContext;
 import org.apache.hadoop.mapreduce.Reducer;
 import org.apache.hadoop.mapreduce.TaskCounter;
 import org.apache.hadoop.mapreduce.lib.reduce.WrappedReducer;
 import org.apache.hadoop.mapreduce.task.TaskInputOutputContextImpl;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a reducer of either API over a partition's groups; it is also the new API's context. */
 final class ReducerRunner extends TaskInputOutputContextImpl<Object, Object, Object, Object>
@@ -17,18 +19,22 @@ final class ReducerRunner extends TaskInputOutputContextImpl<Object, Object, Obj
     private final Counter groupCounter;
     private final Counter recordCounter;
 
-    private ReducerRunner(HadoopTask task, Shuffle.ReduceInput input, RecordSink output) {
-        super(task.getConfiguration(), task.getContext().getTaskAttemptID(), output, task.getCommitter(), task);
+    private ReducerRunner(
+            HadoopTask task, Shuffle.ReduceInput input, RecordSink output, @Nullable OutputCommitter committer) {
+        super(task.getConfiguration(), task.getContext().getTaskAttemptID(), output, committer, task);
         this.task = task;
         this.input = input;
         groupCounter = task.getCounter(TaskCounter.REDUCE_INPUT_GROUPS);
         recordCounter = task.getCounter(TaskCounter.REDUCE_INPUT_RECORDS);
     }
 
+    /** Closes {@code output}. Only a reducer that cannot ask for the {@code committer} may lack one. */
     @SuppressWarnings("unchecked")
-    static void runReducer(HadoopTask task, Shuffle.ReduceInput input) throws Exception {
-        try (RecordSink output = task.openOutput(TaskCounter.REDUCE_OUTPUT_RECORDS)) {
-            ReducerRunner runner = new ReducerRunner(task, input, output);
+    static void runReducer(
+            HadoopTask task, Shuffle.ReduceInput input, RecordSink output, @Nullable OutputCommitter committer)
+            throws Exception {
+        try (output) {
+            ReducerRunner runner = new ReducerRunner(task, input, output, committer);
             if (task.usesNewApi()) {
                 ((Reducer<Object, Object, Object, Object>) input.createReducer())
                         .run(new WrappedReducer<>().getReducerContext(runner));

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.hadoop.mapred.JobConf;
+import org.apache.hadoop.mapreduce.TaskCounter;
 import org.apache.hadoop.mapreduce.TaskType;
 import org.jspecify.annotations.Nullable;
 
@@ -196,11 +197,20 @@ final class Reduction extends Task {
         try (Shuffle.ReduceInput input =
                 openInput(attempt.getResources().getRuntime().getShuffle(), data, partition)) {
             HadoopTask task = new HadoopTask(attempt, input.getConfiguration(), TaskType.REDUCE, partition);
+            // A reducer that may be split is proven to do no I/O.
+            RecordSink committed = getJob().getPlan().getSplitsReduce()
+                    ? task.tryOpenCommittedOutput(TaskCounter.REDUCE_OUTPUT_RECORDS, output, commitsJob)
+                    : null;
+            if (committed != null) {
+                ReducerRunner.runReducer(task, input, committed, null);
+                return task.copyCounters();
+            }
             if (commitsJob) {
                 task.setUpJob();
             }
             task.setUpTask();
-            ReducerRunner.runReducer(task, input);
+            ReducerRunner.runReducer(
+                    task, input, task.openOutput(TaskCounter.REDUCE_OUTPUT_RECORDS), task.getCommitter());
             TaskCounters counters = task.commitTask();
             if (commitsJob) {
                 task.commitJob();

@@ -14,15 +14,15 @@ import dev.cordon.storage.StorageClient;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
+import org.apache.hadoop.util.functional.ConsumerRaisingIOE;
 
 /** The catalog and the replicated blobs. */
 record StoredClusterFiles(StorageClient storage) implements ClusterFiles {
@@ -87,9 +87,9 @@ record StoredClusterFiles(StorageClient storage) implements ClusterFiles {
     }
 
     @Override
-    public FileEntry storeFile(Path file, String outputPath) throws IOException {
+    public FileEntry storeFile(ConsumerRaisingIOE<OutputStream> writeContent, String outputPath) throws IOException {
         try (BlobOutputStream blobs = storage.createBlobStream()) {
-            Files.copy(file, blobs);
+            writeContent.accept(blobs);
             return blobs.finishFile(outputPath);
         }
     }

@@ -4,6 +4,7 @@ import dev.cordon.runtime.hadoop.OutputBuffer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.NullWritable;
 import org.apache.hadoop.io.Text;
@@ -22,11 +23,15 @@ final class TextLineWriter extends RecordWriter<Object, Object> {
     private final OutputStream output;
     private boolean closed;
 
-    TextLineWriter(TextOutputFormat<?, ?> format, TaskAttemptContext context) throws IOException {
-        separator =
-                context.getConfiguration().get(TextOutputFormat.SEPARATOR, "\t").getBytes(StandardCharsets.UTF_8);
+    TextLineWriter(OutputStream output, Configuration configuration) {
+        this.output = output;
+        separator = configuration.get(TextOutputFormat.SEPARATOR, "\t").getBytes(StandardCharsets.UTF_8);
+    }
+
+    static TextLineWriter openWorkFile(TextOutputFormat<?, ?> format, TaskAttemptContext context) throws IOException {
         Path file = format.getDefaultWorkFile(context, "");
-        output = file.getFileSystem(context.getConfiguration()).create(file, false);
+        return new TextLineWriter(
+                file.getFileSystem(context.getConfiguration()).create(file, false), context.getConfiguration());
     }
 
     static boolean canReplaceWriter(OutputFormat<?, ?> format, TaskAttemptContext context) {

@@ -1,7 +1,5 @@
 package dev.cordon.trusted.mapping;
 
-import java.util.function.Function;
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,10 +14,12 @@ import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.map.BlockMapper.BlockContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -101,8 +101,8 @@ class ResidueTest {
         runner.trusted.completeSanitized(original, context, createResidue.apply("\1a"), output);
         assertThat(output.getSize()).isEqualTo(count + 1);
         for (String lastLiteral : List.of("", "\2a", "\1ab")) {
-            assertThatThrownBy(() ->
-                            runner.trusted.completeSanitized(original, context, createResidue.apply(lastLiteral), output))
+            assertThatThrownBy(() -> runner.trusted.completeSanitized(
+                            original, context, createResidue.apply(lastLiteral), output))
                     .isInstanceOf(UnusableResultException.class);
         }
     }

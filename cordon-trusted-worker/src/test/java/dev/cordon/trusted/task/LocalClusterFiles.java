@@ -5,12 +5,12 @@ import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.lang.reflect.Proxy;
 import java.net.URI;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -19,6 +19,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.hadoop.util.functional.ConsumerRaisingIOE;
 
 /** Cluster paths are local paths, and blobs are in memory. A file named "unreachable" cannot be opened. */
 final class LocalClusterFiles implements ClusterFiles {
@@ -92,10 +93,12 @@ final class LocalClusterFiles implements ClusterFiles {
     }
 
     @Override
-    public FileEntry storeFile(Path file, String outputPath) throws IOException {
+    public FileEntry storeFile(ConsumerRaisingIOE<OutputStream> writeContent, String outputPath) throws IOException {
+        ByteArrayOutputStream content = new ByteArrayOutputStream();
+        writeContent.accept(content);
         return FileEntry.newBuilder()
-                .setLength(Files.size(file))
-                .addBlocks(addBlob(Files.readAllBytes(file)))
+                .setLength(content.size())
+                .addBlocks(addBlob(content.toByteArray()))
                 .setPath(outputPath)
                 .build();
     }
