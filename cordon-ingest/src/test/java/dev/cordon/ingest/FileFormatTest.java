@@ -3,6 +3,7 @@ package dev.cordon.ingest;
 import static dev.cordon.ingest.Blocks.sanitize;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,7 +12,11 @@ import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.ingest.table.TableReader;
 import dev.cordon.ingest.testing.MemoryIngest;
 import dev.cordon.ingest.testing.MemoryIngest.IngestedFile;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +62,36 @@ class FileFormatTest {
     void aHeaderlessFileTakesThePolicysColumnsInOrder() throws IOException {
         assertThat(sanitize(POLICY + "header: false", "Jo|A|fine\nAl|B|well\n"))
                 .containsExactly("#|A|fine", "#|B|well");
+    }
+
+    /** Hadoop gives that line the offset 0, and a row would start after the mark. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 1_000})
+    void aFirstRecordAfterAByteOrderMarkStaysWithTheMark(int targetBlockWeight) throws IOException {
+        String firstLine = "\uFEFF\"Lindqvist, Jo\",A,fine\n";
+        byte[] file = (firstLine + "Al,B,saw lindqvist jo\nBo,C,well\n").getBytes(UTF_8);
+        IngestedFile ingested = MemoryIngest.ingest(POLICY + "header: false", file, targetBlockWeight);
+
+        assertThat(Blocks.openViews(ingested).getFirst().getExcludedRecords().getFirst().bytes())
+                .isEqualTo(firstLine.getBytes(UTF_8));
+        assertThat(Blocks.readSanitizedRows(ingested)).containsExactly("#|B|#", "#|C|well");
+        assertThat(Blocks.readFile(ingested)).isEqualTo(file);
+    }
+
+    /** No pattern would match in such a file, and no header check refuses it. */
+    @Test
+    void rejectsTextThatIsCompressedOrUtf16WithoutAMark() throws IOException {
+        String line = "ssn 123-45-6789\n";
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(compressed)) {
+            output.write(line.getBytes(UTF_8));
+        }
+
+        for (byte[] file : List.of(compressed.toByteArray(), line.getBytes(UTF_16LE))) {
+            assertThatThrownBy(() -> MemoryIngest.ingest("format: text\ndefault: scan", file))
+                    .isInstanceOf(InvalidInputException.class)
+                    .hasMessageContaining("NUL");
+        }
     }
 
     @Test

@@ -49,7 +49,7 @@ public final class BlockEncoder {
     }
 
     private void splitRecords() {
-        int offset = records.preambleBytes();
+        int offset = records.skipPreamble(parser);
         if (offset > 0) {
             addExcludedRecord(0, offset);
         }

@@ -48,7 +48,7 @@ public final class Labeler {
     public static RecordLabels labelRecords(Records records, Dictionary dictionary) {
         Labeler labeler = new Labeler(records, dictionary);
         if (records.preambleBytes() > 0) {
-            labeler.addExcludedRecord(records.preambleBytes(), Exclusion.HEADER);
+            labeler.addExcludedRecord(records.skipPreamble(labeler.record), Exclusion.HEADER);
         }
         while (labeler.record.parseNextRecord()) {
             labeler.labelRecord();

@@ -27,10 +27,11 @@ import java.util.stream.Stream;
  * policy requires, so a wrong delimiter or a title can cause an error but never a misread.
  */
 final class HeaderReader {
-    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+    static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
     private static final String DELIMITERS = ",\t;|";
     private static final int MAX_TITLE_ROWS = 100;
     private static final int SAMPLE_RECORDS = 1_000;
+    private static final int BINARY_CHECK_BYTES = 4_096;
     private static final int SHAPE_COUNT = 8;
 
     private final Policy policy;
@@ -51,6 +52,12 @@ final class HeaderReader {
     Header readHeader() throws InvalidInputException {
         if (head.length >= 2 && Set.of(0xFFFE, 0xFEFF).contains((head[0] & 0xFF) << 8 | (head[1] & 0xFF))) {
             throw new InvalidInputException("the file is UTF-16; add 'encoding: utf-16' to the policy");
+        }
+        // Matching finds nothing in such bytes, and without a header nothing else would refuse them.
+        if ((policy.format() == Format.TEXT || !policy.hasHeader())
+                && IntStream.range(0, Math.min(head.length, BINARY_CHECK_BYTES)).anyMatch(index -> head[index] == 0)) {
+            throw new InvalidInputException("the file has a NUL among its first " + BINARY_CHECK_BYTES
+                    + " bytes, so it is not text; decompress it, or declare its encoding in the policy");
         }
         return switch (policy.format()) {
             case CSV, TSV, PARQUET -> policy.hasHeader() ? findHeaderLine() : bindHeaderless();

@@ -1,5 +1,7 @@
 package dev.cordon.ingest.table;
 
+import java.util.Arrays;
+
 /**
  * Consecutive whole records of one file, in {@code bytes[0, length)}.
  *
@@ -10,5 +12,15 @@ public record Records(Schema schema, byte[] bytes, int length, int preambleBytes
     /** Returns a parser for the records after the preamble. */
     public RecordParser createParser() {
         return schema.createParser(bytes, preambleBytes, length);
+    }
+
+    /**
+     * Returns the length of the leading bytes that are one excluded record, and moves a new {@code parser} past them. A
+     * byte-order mark without a header takes the first record with it, because Hadoop gives that line the offset 0.
+     */
+    public int skipPreamble(RecordParser parser) {
+        boolean isMarkOnly = Arrays.equals(
+                bytes, 0, preambleBytes, HeaderReader.BYTE_ORDER_MARK, 0, HeaderReader.BYTE_ORDER_MARK.length);
+        return isMarkOnly && parser.parseNextRecord() ? parser.getRecordEnd() : preambleBytes;
     }
 }

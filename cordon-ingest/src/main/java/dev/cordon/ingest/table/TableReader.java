@@ -61,24 +61,24 @@ public final class TableReader {
                 return null;
             }
             if (size >= MAX_RECORD_BYTES) {
-                throw new InvalidInputException("the record at byte " + offset + " exceeds the limit of "
+                throw new InvalidInputException("the record at byte " + (offset + preambleBytes) + " exceeds the limit of "
                         + MAX_RECORD_BYTES + " bytes; it may have a quote that is never closed");
             }
         }
     }
 
-    /** A record that reaches {@code length} may continue, even after a CR, so it does not count. */
+    /** A record that reaches {@code length} may continue, even after a CR, so it does not count. Returns 0 for none. */
     private int findLastRecordEnd(byte[] bytes, int length) {
-        int end = preambleBytes;
-        if (schema.getDelimiter() < 0 || ByteSearch.findQuote(bytes, end, length) == length) {
-            for (int index = length - 2; index >= end; index--) {
+        if (schema.getDelimiter() < 0 || ByteSearch.findQuote(bytes, preambleBytes, length) == length) {
+            for (int index = length - 2; index >= preambleBytes; index--) {
                 if (bytes[index] == '\n' || (bytes[index] == '\r' && bytes[index + 1] != '\n')) {
                     return index + 1;
                 }
             }
-            return end;
+            return 0;
         }
-        RecordParser parser = schema.createParser(bytes, end, length);
+        int end = 0;
+        RecordParser parser = schema.createParser(bytes, preambleBytes, length);
         while (parser.parseNextRecord() && parser.getRecordEnd() < length) {
             end = parser.getRecordEnd();
         }
