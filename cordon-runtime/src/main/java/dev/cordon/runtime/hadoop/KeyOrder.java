@@ -1,5 +1,6 @@
 package dev.cordon.runtime.hadoop;
 
+import java.lang.reflect.Field;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -131,11 +132,16 @@ public final class KeyOrder {
                     .getClass()
                     .getMethod("compare", byte[].class, int.class, int.class, byte[].class, int.class, int.class)
                     .getDeclaringClass();
-            return declaringClass == WritableComparator.class
-                            && WritableComparable.class.isAssignableFrom(codec.getType())
+            if (declaringClass != WritableComparator.class) {
+                return KeyForm.SERIALIZED;
+            }
+            // The comparator deserializes into this object, which may be null or of a class that reads only a prefix.
+            Field instance = WritableComparator.class.getDeclaredField("key1");
+            instance.setAccessible(true);
+            return instance.get(comparator) instanceof Object key && key.getClass() == codec.getType()
                     ? KeyForm.WRITABLE
                     : KeyForm.SERIALIZED;
-        } catch (NoSuchMethodException e) {
+        } catch (ReflectiveOperationException e) {
             throw new AssertionError(e);
         }
     }

@@ -3,6 +3,11 @@ package dev.cordon.runtime.shuffle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cordon.protocol.shuffle.ShuffleKey;
+import org.apache.hadoop.io.IntWritable;
+import java.util.stream.LongStream;
+import dev.cordon.runtime.hadoop.EntryRef;
+import dev.cordon.runtime.hadoop.KeyOrder;
 import com.google.protobuf.ByteString;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.protocol.shuffle.KeyRange;
@@ -64,6 +69,20 @@ class OrderedShuffleTest {
         @SuppressWarnings("rawtypes")
         public int compare(WritableComparable first, WritableComparable second) {
             return first.toString().compareToIgnoreCase(second.toString());
+        }
+    }
+
+    /** Reads only the first four bytes of a key, which are the high half of a LongWritable. */
+    public static final class PrefixComparator extends WritableComparator {
+        public PrefixComparator() {
+            super(IntWritable.class, true);
+        }
+    }
+
+    /** Has no key objects to deserialize into, so Hadoop fails at its first comparison of bytes. */
+    public static final class ComparatorWithoutInstances extends WritableComparator {
+        public ComparatorWithoutInstances() {
+            super(LongWritable.class);
         }
     }
 
@@ -194,6 +213,24 @@ class OrderedShuffleTest {
                 buffer.close();
             }
         }
+    }
+
+    @Test
+    void aWritableComparatorDeserializesKeysAsInHadoop() {
+        assertThat(compareLongKeys(PrefixComparator.class, 1, 2)).isZero();
+        assertThatThrownBy(() -> compareLongKeys(ComparatorWithoutInstances.class, 1, 2))
+                .isInstanceOf(NullPointerException.class);
+    }
+
+    private static int compareLongKeys(Class<? extends WritableComparator> comparator, long first, long second) {
+        JobConf configuration = createJob(Scenario.SIGNED_KEYS).configuration();
+        configuration.setOutputKeyComparatorClass(comparator);
+        KeyOrder order = new KeyOrder(configuration);
+        List<KeyOrder.SortKey> keys = LongStream.of(first, second)
+                .mapToObj(value -> EntryRef.fromMessage(ShuffleKey.newBuilder().setValue(value).build()))
+                .map(entry -> order.createSortKey().set(entry))
+                .toList();
+        return order.compare(keys.getFirst(), keys.getLast());
     }
 
     @Test
