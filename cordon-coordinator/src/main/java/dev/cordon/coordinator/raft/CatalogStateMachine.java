@@ -207,7 +207,7 @@ final class CatalogStateMachine extends BaseStateMachine {
                 Message.valueOf(UnsafeByteOperations.unsafeWrap(result.toByteArray())));
     }
 
-    /** Ratis calls this once a read is linearizable. The caller then reads the catalog itself. */
+    /** Ratis calls this once it has applied what it knows to be committed. The caller then reads the catalog itself. */
     @Override
     public CompletableFuture<Message> query(Message request) {
         return CompletableFuture.completedFuture(Message.EMPTY);

@@ -64,6 +64,7 @@ public final class RaftMember {
     private final AtomicLong callCount = new AtomicLong();
     private final List<String> coordinatorIds;
     private final RestartGuard guard;
+    private final LeadershipCheck leadership;
     private final RaftServer server;
     private final RaftServer.Division division;
 
@@ -74,6 +75,8 @@ public final class RaftMember {
                 .map(Member::id)
                 .toList();
         guard = new RestartGuard(transport.getConfig().id(), coordinatorIds, PeerProber.create(transport));
+        leadership = new LeadershipCheck(
+                transport.getConfig().id(), PeerProber.create(transport), stateMachine::getLeadingTerm, this::getRaftState);
         server = RaftServers.createServer(transport, directory.openRaftDirectory(), stateMachine, guard);
         server.start();
         division = server.getDivision(RaftServers.GROUP_ID);
@@ -131,6 +134,19 @@ public final class RaftMember {
 
     CatalogStateMachine getStateMachine() {
         return stateMachine;
+    }
+
+    /** Completes once the catalog holds every change that any leader acknowledged before this call. */
+    CompletableFuture<?> waitForCurrentCatalog() {
+        long term = stateMachine.getLeadingTerm();
+        CompletableFuture<Message> applied = submitRequest(RaftClientRequest.readRequestType(), Message.EMPTY);
+        return applied.isCompletedExceptionally()
+                ? applied
+                : applied.thenAcceptBoth(leadership.confirmLeadingTerm(), (_, confirmedTerm) -> {
+                    if (term < 0 || confirmedTerm != term) {
+                        throw createUnavailable("no majority confirms that it leads");
+                    }
+                });
     }
 
     /** Any failure is UNAVAILABLE, and leaves open whether a write took effect. */

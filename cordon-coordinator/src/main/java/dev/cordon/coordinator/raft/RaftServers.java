@@ -86,7 +86,7 @@ final class RaftServers {
         GrpcConfigKeys.Server.setWorkerGroupSize(properties, 1);
         GrpcConfigKeys.Client.setWorkerGroupSize(properties, 1);
 
-        // A leader lease would trust clocks across a pause, so each read confirms leadership with a majority.
+        // A leader lease would trust clocks across a pause, so LeadershipCheck asks a majority for each read.
         RaftServerConfigKeys.Read.setOption(properties, RaftServerConfigKeys.Read.Option.LINEARIZABLE);
         RaftServerConfigKeys.Read.setTimeout(properties, TimeDuration.valueOf(5, SECONDS));
 

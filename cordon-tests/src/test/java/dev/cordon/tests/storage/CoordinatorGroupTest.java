@@ -6,6 +6,8 @@ import static dev.cordon.tests.storage.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cordon.protocol.catalog.GetStatusRequest;
+import dev.cordon.protocol.catalog.CatalogServiceGrpc;
 import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.NodeConfig;
@@ -47,6 +49,23 @@ class CoordinatorGroupTest {
             assertThat(cluster.catalog.findStatus("/acknowledged")).isPresent();
             assertThat(cluster.getState(cluster.waitForLeader()).getLeadingTerm())
                     .isGreaterThan(term);
+        }
+    }
+
+    /** The other members could have elected a leader and changed the catalog. Ratis notices only after a timeout. */
+    @Test
+    void leaderWithoutAMajorityAnswersNoRead() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 3, 0)) {
+            cluster.catalog.makeDirectory("/read");
+            assertThat(cluster.catalog.findStatus("/read")).isPresent();
+            String leader = cluster.waitForLeader();
+            cluster.listIds(Role.COORDINATOR).stream()
+                    .filter(id -> !id.equals(leader))
+                    .forEach(cluster::stopNode);
+
+            assertThatThrownBy(() -> CatalogServiceGrpc.newBlockingStub(cluster.transport.getChannel(leader))
+                            .getStatus(GetStatusRequest.newBuilder().setPath("/read").build()))
+                    .hasMessageStartingWith("UNAVAILABLE");
         }
     }
 

@@ -1,0 +1,91 @@
+package dev.cordon.coordinator.raft;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cordon.protocol.catalog.CoordinatorState;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Confirms with a majority that no later term has a leader. Ratis's linearizable read does so only once for each commit
+ * index, so a paused or partitioned leader would answer from an outdated catalog. Concurrent reads share a round of
+ * probes. Thread-safe.
+ */
+final class LeadershipCheck {
+    private static final long UNCONFIRMED = -1;
+
+    private final String selfId;
+    private final PeerProber prober;
+    private final LongSupplier leadingTerm;
+    private final Supplier<CoordinatorState> raftState;
+    private CompletableFuture<Long> lastRound = CompletableFuture.completedFuture(UNCONFIRMED);
+    /** A round that has sent no probe yet. */
+    private @Nullable CompletableFuture<Long> queuedRound;
+
+    private record Answer(String memberId, boolean confirms) {}
+
+    LeadershipCheck(String selfId, PeerProber prober, LongSupplier leadingTerm, Supplier<CoordinatorState> raftState) {
+        this.selfId = selfId;
+        this.prober = prober;
+        this.leadingTerm = leadingTerm;
+        this.raftState = raftState;
+    }
+
+    /** Completes with the term in which this member led at some time after this call, or with a negative number. */
+    synchronized CompletableFuture<Long> confirmLeadingTerm() {
+        if (queuedRound == null) {
+            lastRound = lastRound.handleAsync((_, _) -> runRound(), Thread::startVirtualThread);
+            queuedRound = lastRound;
+        }
+        return queuedRound;
+    }
+
+    /** Ends at the first majority, so a silent member delays no read. */
+    private long runRound() {
+        synchronized (this) {
+            queuedRound = null;
+        }
+        long term = leadingTerm.getAsLong();
+        CoordinatorState own = raftState.get();
+        Set<String> pendingIds = new HashSet<>(own.getVoterIdsList());
+        pendingIds.addAll(own.getPreviousVoterIdsList());
+        pendingIds.remove(selfId);
+        BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
+        for (String id : pendingIds) {
+            var unused = CompletableFuture.supplyAsync(() -> confirmsTerm(id, term), Thread::startVirtualThread)
+                    .whenComplete((confirms, failure) -> answers.add(new Answer(id, failure == null && confirms)));
+        }
+        Set<String> confirmingIds = new HashSet<>(List.of(selfId));
+        while (!isMajority(confirmingIds, own.getVoterIdsList())
+                || !isMajority(confirmingIds, own.getPreviousVoterIdsList())) {
+            if (pendingIds.isEmpty()) {
+                return UNCONFIRMED;
+            }
+            Answer answer = Uninterruptibles.takeUninterruptibly(answers);
+            pendingIds.remove(answer.memberId());
+            if (answer.confirms()) {
+                confirmingIds.add(answer.memberId());
+            }
+        }
+        return term;
+    }
+
+    /** A member without a floor may have forgotten a vote in a later term. */
+    private boolean confirmsTerm(String memberId, long term) {
+        return prober.probeMember(memberId)
+                .filter(state -> state.hasFloor() && state.getPosition().getTerm() <= term)
+                .isPresent();
+    }
+
+    private static boolean isMajority(Set<String> memberIds, Collection<String> voterIds) {
+        return voterIds.isEmpty()
+                || voterIds.stream().filter(memberIds::contains).count() > voterIds.size() / 2;
+    }
+}
