@@ -72,7 +72,11 @@ class FileFormatTest {
         byte[] file = (firstLine + "Al,B,saw lindqvist jo\nBo,C,well\n").getBytes(UTF_8);
         IngestedFile ingested = MemoryIngest.ingest(POLICY + "header: false", file, targetBlockWeight);
 
-        assertThat(Blocks.openViews(ingested).getFirst().getExcludedRecords().getFirst().bytes())
+        assertThat(Blocks.openViews(ingested)
+                        .getFirst()
+                        .getExcludedRecords()
+                        .getFirst()
+                        .bytes())
                 .isEqualTo(firstLine.getBytes(UTF_8));
         assertThat(Blocks.readSanitizedRows(ingested)).containsExactly("#|B|#", "#|C|well");
         assertThat(Blocks.readFile(ingested)).isEqualTo(file);

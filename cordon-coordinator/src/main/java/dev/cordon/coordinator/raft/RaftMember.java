@@ -76,7 +76,10 @@ public final class RaftMember {
                 .toList();
         guard = new RestartGuard(transport.getConfig().id(), coordinatorIds, PeerProber.create(transport));
         leadership = new LeadershipCheck(
-                transport.getConfig().id(), PeerProber.create(transport), stateMachine::getLeadingTerm, this::getRaftState);
+                transport.getConfig().id(),
+                PeerProber.create(transport),
+                stateMachine::getLeadingTerm,
+                this::getRaftState);
         server = RaftServers.createServer(transport, directory.openRaftDirectory(), stateMachine, guard);
         server.start();
         division = server.getDivision(RaftServers.GROUP_ID);

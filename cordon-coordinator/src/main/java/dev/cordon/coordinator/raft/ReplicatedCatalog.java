@@ -96,8 +96,7 @@ public final class ReplicatedCatalog implements ClusterCatalog {
 
     /** Runs {@code query} under the catalog's lock, on a state that includes every change acknowledged so far. */
     public <T> CompletableFuture<T> read(Function<Catalog, T> query) {
-        return member.waitForCurrentCatalog()
-                .thenApply(_ -> stateMachine.readLocally(query));
+        return member.waitForCurrentCatalog().thenApply(_ -> stateMachine.readLocally(query));
     }
 
     /** As {@link #read}, but the state may be stale. */

@@ -61,8 +61,9 @@ public final class TableReader {
                 return null;
             }
             if (size >= MAX_RECORD_BYTES) {
-                throw new InvalidInputException("the record at byte " + (offset + preambleBytes) + " exceeds the limit of "
-                        + MAX_RECORD_BYTES + " bytes; it may have a quote that is never closed");
+                throw new InvalidInputException(
+                        "the record at byte " + (offset + preambleBytes) + " exceeds the limit of " + MAX_RECORD_BYTES
+                                + " bytes; it may have a quote that is never closed");
             }
         }
     }

@@ -1,8 +1,8 @@
 package dev.cordon.runtime.hadoop;
 
-import java.lang.reflect.Field;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.apache.hadoop.io.RawComparator;

@@ -3,24 +3,22 @@ package dev.cordon.runtime.shuffle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.cordon.protocol.shuffle.ShuffleKey;
-import org.apache.hadoop.io.IntWritable;
-import java.util.stream.LongStream;
-import dev.cordon.runtime.hadoop.EntryRef;
-import dev.cordon.runtime.hadoop.KeyOrder;
 import com.google.protobuf.ByteString;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.protocol.shuffle.KeyRange;
 import dev.cordon.protocol.shuffle.PartitionLayout;
 import dev.cordon.protocol.shuffle.PartitionQuery;
+import dev.cordon.protocol.shuffle.ShuffleKey;
 import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.StorageException;
 import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.hadoop.EmissionCodec;
 import dev.cordon.runtime.hadoop.EntryKind;
+import dev.cordon.runtime.hadoop.EntryRef;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.JobConfigurations;
+import dev.cordon.runtime.hadoop.KeyOrder;
 import dev.cordon.runtime.hadoop.KeyPartitioner;
 import dev.cordon.runtime.hadoop.LoadedJob;
 import java.io.ByteArrayOutputStream;
@@ -36,8 +34,10 @@ import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.hadoop.io.BytesWritable;
 import org.apache.hadoop.io.DoubleWritable;
+import org.apache.hadoop.io.IntWritable;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.io.WritableComparable;
@@ -227,7 +227,8 @@ class OrderedShuffleTest {
         configuration.setOutputKeyComparatorClass(comparator);
         KeyOrder order = new KeyOrder(configuration);
         List<KeyOrder.SortKey> keys = LongStream.of(first, second)
-                .mapToObj(value -> EntryRef.fromMessage(ShuffleKey.newBuilder().setValue(value).build()))
+                .mapToObj(value -> EntryRef.fromMessage(
+                        ShuffleKey.newBuilder().setValue(value).build()))
                 .map(entry -> order.createSortKey().set(entry))
                 .toList();
         return order.compare(keys.getFirst(), keys.getLast());

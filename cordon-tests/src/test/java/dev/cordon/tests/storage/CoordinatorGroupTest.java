@@ -6,8 +6,8 @@ import static dev.cordon.tests.storage.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.cordon.protocol.catalog.GetStatusRequest;
 import dev.cordon.protocol.catalog.CatalogServiceGrpc;
+import dev.cordon.protocol.catalog.GetStatusRequest;
 import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.NodeConfig;
@@ -64,7 +64,9 @@ class CoordinatorGroupTest {
                     .forEach(cluster::stopNode);
 
             assertThatThrownBy(() -> CatalogServiceGrpc.newBlockingStub(cluster.transport.getChannel(leader))
-                            .getStatus(GetStatusRequest.newBuilder().setPath("/read").build()))
+                            .getStatus(GetStatusRequest.newBuilder()
+                                    .setPath("/read")
+                                    .build()))
                     .hasMessageStartingWith("UNAVAILABLE");
         }
     }

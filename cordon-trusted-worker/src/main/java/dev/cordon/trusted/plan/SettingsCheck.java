@@ -9,11 +9,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.mapred.JobConf;
 
 /** Selects the settings that a mapper reads, and decides whether they may leave the trusted pool. */
@@ -70,7 +72,7 @@ final class SettingsCheck {
     private Optional<PlacementReason> checkSetting(
             String untrimmedName, PlacementReason position, Set<String> visited) {
         String name = untrimmedName.trim();
-        if (spec.getWithheldSettingsList().contains(name)) {
+        if (isWithheld(name)) {
             return describeWithheld(position, name);
         }
         String raw = configuration.getRaw(name);
@@ -96,6 +98,15 @@ final class SettingsCheck {
         }
         // A variable whose name is itself computed could expand to anything.
         return variable.replaceAll("").contains("${") ? describeVariable(position, name) : Optional.empty();
+    }
+
+    /** A deprecated name gives the value of the current one, which alone is listed. */
+    private boolean isWithheld(String name) {
+        return spec.getWithheldSettingsList().contains(name)
+                || (Configuration.isDeprecated(name)
+                        && spec.getWithheldSettingsList().stream()
+                                .anyMatch(other ->
+                                        Objects.equals(configuration.getRaw(other), configuration.getRaw(name))));
     }
 
     private boolean namesPath(String value) {

@@ -69,6 +69,13 @@ class AnalyzingPlannerTest {
         }
     }
 
+    public static class DeprecatedSettingMapper extends Mapper<LongWritable, Text, Text, Text> {
+        @Override
+        protected void map(LongWritable key, Text value, Context context) throws IOException, InterruptedException {
+            context.write(new Text(context.getConfiguration().get("mapred.mapper.regex")), new Text());
+        }
+    }
+
     public static class DoubleQuoteMapper extends Mapper<LongWritable, Text, Text, Text> {
         private final CSVParser parser = createBuilder().build();
 
@@ -276,6 +283,18 @@ class AnalyzingPlannerTest {
 
         assertThat(plan.hasUntrustedCode()).isFalse();
         assertThat(plan.getExplanation().toString()).contains(expectedReason).doesNotContain("PT9000");
+    }
+
+    /** A submitted job has only the current name of a setting, which Hadoop also returns for its deprecated name. */
+    @Test
+    void withholdsASettingUnderItsDeprecatedName() throws IOException {
+        JobPlan plan =
+                planJob(spec -> spec.putSettings(MRJobConfig.MAP_CLASS_ATTR, DeprecatedSettingMapper.class.getName())
+                        .putSettings("mapreduce.mapper.regex", "secret cohort")
+                        .addWithheldSettings("mapreduce.mapper.regex"));
+
+        assertThat(plan.hasUntrustedCode()).isFalse();
+        assertThat(plan.getExplanation().toString()).contains("may hold a cohort");
     }
 
     @Test
