@@ -65,6 +65,7 @@ public final class Scheduler implements UntrustedPool.Listener {
     private final Map<String, Long> holdDeadlinesByWorker = new HashMap<>();
     private final UntrustedDispatcher untrusted;
     private final TrustedDispatcher trusted;
+    private final Speculator speculator;
     private final JobLifecycle lifecycle;
     private final TaskOutcomes outcomes;
     private final MergeScheduler merges;
@@ -96,6 +97,7 @@ public final class Scheduler implements UntrustedPool.Listener {
         VerificationSampler sampler = new VerificationSampler(environment.getRandom());
         untrusted = new UntrustedDispatcher(pool, jobs, newUntrustedId, nowNanos);
         trusted = new TrustedDispatcher(jobs, sessions, untrusted, sampler, newId);
+        speculator = new Speculator(sessions, trusted);
         lifecycle = new JobLifecycle(sessions, jobs, untrusted, sampler, catalog, pool, environment);
         outcomes = new TaskOutcomes(jobs, lifecycle, sampler, pool, environment);
         RangeTasks ranges = new RangeTasks(pool, newUntrustedId);
@@ -278,7 +280,8 @@ public final class Scheduler implements UntrustedPool.Listener {
                         .forEach(session::releaseJob);
             }
         }
-        sessions.values().forEach(WorkerSession::cancelStaleReduces);
+        sessions.values().forEach(WorkerSession::cancelObsoleteTasks);
+        speculator.tick(nowNanos);
         Map.copyOf(holdDeadlinesByWorker).forEach((workerId, deadlineNanos) -> {
             if (nowNanos > deadlineNanos) {
                 releaseHolds(workerId);

@@ -67,6 +67,9 @@ final class SliceLedger {
     private int pendingCount;
     private int storedCount;
 
+    /** Tasks that may still add a slice to a second store, because another attempt has already stored it. */
+    private int supersededTaskCount;
+
     SliceLedger(int sliceCount) {
         this.sliceCount = sliceCount;
         pending.set(0, sliceCount);
@@ -82,7 +85,7 @@ final class SliceLedger {
     }
 
     boolean isComplete() {
-        return storedCount == sliceCount;
+        return storedCount == sliceCount && supersededTaskCount == 0;
     }
 
     Collection<Store> getStores() {
@@ -153,6 +156,14 @@ final class SliceLedger {
             }
             storedCount++;
         }
+    }
+
+    void addSupersededTask() {
+        supersededTaskCount++;
+    }
+
+    void removeSupersededTask() {
+        supersededTaskCount--;
     }
 
     /** Returns whether the store was known. */

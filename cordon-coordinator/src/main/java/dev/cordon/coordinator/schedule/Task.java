@@ -1,6 +1,7 @@
 package dev.cordon.coordinator.schedule;
 
 import dev.cordon.protocol.job.JobExplanation;
+import dev.cordon.protocol.task.ReduceTask;
 import dev.cordon.protocol.task.UntrustedResultReference;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -8,13 +9,29 @@ import org.jspecify.annotations.Nullable;
 
 /** A task that a trusted worker has not answered yet. */
 sealed interface Task {
-    record Plan(ScheduledJob job) implements Task {}
+    /** Whether the worker may stop the task, because nothing depends on its result. */
+    default boolean isObsolete() {
+        return switch (this) {
+            case Plan task -> task.attempts().hasSucceeded() || task.job().phase == ScheduledJob.Phase.ENDED;
+            case Reduce task -> !task.isCurrent();
+            case Map task ->
+                task.assignments().stream()
+                        .allMatch(part -> !part.isCurrent() || part.attempts().hasSucceeded());
+            case Explain _, Piece _ -> false;
+        };
+    }
+
+    record Plan(ScheduledJob job, Attempts attempts) implements Task {
+        boolean isCurrent() {
+            return job.phase == ScheduledJob.Phase.PLANNING && !attempts.hasSucceeded();
+        }
+    }
 
     record Explain(CompletableFuture<JobExplanation> explanation) implements Task {}
 
-    record Reduce(ScheduledJob job, ReduceLedger.Unit unit) implements Task {
+    record Reduce(ScheduledJob job, ReduceLedger.Unit unit, ReduceTask message, Attempts attempts) implements Task {
         boolean isCurrent() {
-            return job.phase == ScheduledJob.Phase.RUNNING && job.reduces.isCurrent(unit);
+            return job.phase == ScheduledJob.Phase.RUNNING && job.reduces.isCurrent(unit) && !attempts.hasSucceeded();
         }
     }
 
@@ -25,10 +42,14 @@ sealed interface Task {
     record Map(
             int slice,
             List<Assignment> assignments,
-            @Nullable Offload offload) implements Task {}
+            @Nullable Offload offload) implements Task {
+        List<Assignment> listCurrentAssignments() {
+            return assignments.stream().filter(Assignment::isCurrent).toList();
+        }
+    }
 
     /** One job's part of a map task. It is void once the job has restarted or is ending. */
-    record Assignment(ScheduledJob job, SliceLedger ledger, long storeId, boolean verified) {
+    record Assignment(ScheduledJob job, SliceLedger ledger, long storeId, boolean verified, Attempts attempts) {
         boolean isCurrent() {
             return job.ledger == ledger && job.phase != ScheduledJob.Phase.ENDED;
         }

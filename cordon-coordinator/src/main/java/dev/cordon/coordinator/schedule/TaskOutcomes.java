@@ -51,12 +51,14 @@ final class TaskOutcomes {
             } else {
                 explanation.complete(finished.getPlan().getExplanation());
             }
-        } else if (task instanceof Task.Plan(ScheduledJob job) && job.phase == ScheduledJob.Phase.PLANNING) {
+        } else if (task instanceof Task.Plan plan && plan.isCurrent()) {
+            ScheduledJob job = plan.job();
             job.addTrustedCpu(finished.getCpuNanos());
             if (finished.hasFailure()) {
-                job.phase = ScheduledJob.Phase.UNPLANNED;
+                giveBack(plan);
                 onFailure(job, finished.getFailure());
             } else {
+                plan.attempts().recordSuccess();
                 job.recordProgress();
                 lifecycle.start(job, finished.getPlan());
             }
@@ -82,7 +84,9 @@ final class TaskOutcomes {
             if (!assignment.isCurrent()) {
                 continue;
             }
-            if (outcome.hasFailure()) {
+            if (assignment.attempts().hasSucceeded()) {
+                onSupersededSlice(session, assignment, outcome);
+            } else if (outcome.hasFailure()) {
                 onSliceFailed(session, task, assignment, outcome.getFailure());
             } else {
                 onSliceMapped(session, task, assignment, outcome);
@@ -114,12 +118,13 @@ final class TaskOutcomes {
                 // Only the whole partition gives the reference's failure, which is that of its first failing group.
                 rejectSplit(job, "a key range failed");
             } else {
-                job.reduces.giveBack(task.unit());
+                giveBack(task);
                 onFailure(job, finished.getFailure());
             }
             return;
         }
         job.recordProgress();
+        task.attempts().recordSuccess();
         if (!job.reduces.accept(task.unit(), finished)) {
             rejectSplit(job, "the key ranges were not adjacent");
         } else if (job.reduces.getUnfinishedCount() == 0) {
@@ -132,14 +137,14 @@ final class TaskOutcomes {
             switch (lost) {
                 case Task.Explain task ->
                     task.explanation().completeExceptionally(Status.UNAVAILABLE.asRuntimeException());
-                case Task.Plan(ScheduledJob job) -> {
-                    if (job.phase == ScheduledJob.Phase.PLANNING) {
-                        job.phase = ScheduledJob.Phase.UNPLANNED;
+                case Task.Plan task -> {
+                    if (task.isCurrent()) {
+                        giveBack(task);
                     }
                 }
                 case Task.Reduce task -> {
                     if (task.isCurrent()) {
-                        task.job().reduces.giveBack(task.unit());
+                        giveBack(task);
                         task.job().addFailedAttempts(1);
                     }
                 }
@@ -155,6 +160,18 @@ final class TaskOutcomes {
         }
     }
 
+    private static void giveBack(Task.Plan task) {
+        if (task.attempts().recordFailure()) {
+            task.job().phase = ScheduledJob.Phase.UNPLANNED;
+        }
+    }
+
+    private static void giveBack(Task.Reduce task) {
+        if (task.attempts().recordFailure()) {
+            task.job().reduces.giveBack(task.unit());
+        }
+    }
+
     private static void rejectSplit(ScheduledJob job, String cause) {
         job.addFailedAttempts(1);
         job.addReason(cause + ", so one task reduces each remaining partition");
@@ -162,11 +179,13 @@ final class TaskOutcomes {
     }
 
     private void holdSlices(WorkerSession session, Task.Map task) {
-        for (Task.Assignment assignment : task.assignments()) {
-            if (assignment.isCurrent()) {
+        for (Task.Assignment assignment : task.listCurrentAssignments()) {
+            if (assignment.attempts().hasSucceeded()) {
+                assignment.ledger().removeSupersededTask();
+            } else if (assignment.attempts().recordFailure()) {
                 assignment.ledger().hold(session.workerId, task.slice());
-                assignment.job().addFailedAttempts(1);
             }
+            assignment.job().addFailedAttempts(1);
         }
         Task.Offload offload = task.offload();
         if (offload != null) {
@@ -178,6 +197,9 @@ final class TaskOutcomes {
         ScheduledJob job = assignment.job();
         long length = job.scan.getSlice(task.slice()).length();
         long cpuNanos = outcome.getStatistics().getCpuNanos() - outcome.getVerificationCpuNanos();
+        if (assignment.attempts().recordSuccess()) {
+            job.ledger.addSupersededTask();
+        }
         job.ledger.accept(session.workerId, assignment.storeId(), task.slice(), outcome);
         if (outcome.hasHeldPartial()) {
             job.merging.estimate.addPartial(outcome.getHeldPartial());
@@ -197,32 +219,37 @@ final class TaskOutcomes {
         }
     }
 
+    /** The slower attempt's store is dropped unless the cancellation came before the slice entered it. */
+    private void onSupersededSlice(WorkerSession session, Task.Assignment assignment, SliceOutcome outcome) {
+        assignment.ledger().removeSupersededTask();
+        if (!outcome.hasFailure() || outcome.getFailure().getKind() == FailureKind.FAILURE_KIND_STORE_LOST) {
+            lifecycle.dropStore(assignment.job(), session.workerId, assignment.storeId());
+        }
+    }
+
     private void onSliceFailed(WorkerSession session, Task.Map task, Task.Assignment assignment, TaskFailure failure) {
         ScheduledJob job = assignment.job();
-        switch (failure.getKind()) {
-            case FAILURE_KIND_RESULT_UNUSABLE, FAILURE_KIND_MISMATCH -> {
+        FailureKind kind = failure.getKind();
+        boolean isUnusable =
+                kind == FailureKind.FAILURE_KIND_RESULT_UNUSABLE || kind == FailureKind.FAILURE_KIND_MISMATCH;
+        boolean isOfJob = kind == FailureKind.FAILURE_KIND_JOB || kind == FailureKind.FAILURE_KIND_OUT_OF_MEMORY;
+        if (assignment.attempts().recordFailure()) {
+            if (isUnusable || isOfJob) {
                 job.ledger.giveBackTrustedOnly(task.slice());
-                job.costs.recordUnusableResult();
-                job.addFailedAttempts(1);
-            }
-            case FAILURE_KIND_JOB, FAILURE_KIND_OUT_OF_MEMORY -> {
-                // An untrusted result must not be able to fail a job: the trusted pool maps the block and decides.
-                job.ledger.giveBackTrustedOnly(task.slice());
-                if (task.offload() == null) {
-                    onFailure(job, failure);
-                } else {
-                    job.addFailedAttempts(1);
-                }
-            }
-            case FAILURE_KIND_STORE_LOST -> {
+            } else {
                 job.ledger.giveBack(task.slice());
-                lifecycle.dropStore(job, session.workerId, assignment.storeId());
-                onFailure(job, failure);
             }
-            default -> {
-                job.ledger.giveBack(task.slice());
-                onFailure(job, failure);
-            }
+        }
+        if (isUnusable) {
+            job.costs.recordUnusableResult();
+        } else if (kind == FailureKind.FAILURE_KIND_STORE_LOST) {
+            lifecycle.dropStore(job, session.workerId, assignment.storeId());
+        }
+        // An untrusted result must not be able to fail a job: the trusted pool maps the block and decides.
+        if (isUnusable || (isOfJob && task.offload() != null)) {
+            job.addFailedAttempts(1);
+        } else {
+            onFailure(job, failure);
         }
     }
 

@@ -92,7 +92,7 @@ final class TrustedDispatcher {
                 job.phase = ScheduledJob.Phase.PLANNING;
                 sendPlan(
                         candidates.get(Math.floorMod(mapperName.hashCode(), candidates.size())),
-                        new Task.Plan(job),
+                        new Task.Plan(job, new Attempts()),
                         job.id,
                         job.spec,
                         job.inputs);
@@ -131,7 +131,6 @@ final class TrustedDispatcher {
                 maxRangeCount = maxRangeCount > 0 ? maxRangeCount : countThreadsPerPartition(nowNanos);
                 ReduceLedger.Unit unit = job.reduces.takeUnit();
                 ReduceTask.Builder reduce = ReduceTask.newBuilder()
-                        .setTaskId(addTask(session, new Task.Reduce(job, unit)))
                         .setJobId(job.id)
                         .setPartition(unit.partition())
                         .setSliceCount(job.scan.getSliceCount());
@@ -150,11 +149,46 @@ final class TrustedDispatcher {
                     }
                 }
                 job.merging.addPieceStores(reduce);
-                session.defineJob(job);
-                session.connection.send(
-                        WorkerCommand.newBuilder().setReduce(reduce).build());
+                sendReduce(session, new Task.Reduce(job, unit, reduce.build(), new Attempts()));
             }
         }
+    }
+
+    private void sendReduce(WorkerSession session, Task.Reduce task) {
+        session.defineJob(task.job());
+        session.connection.send(WorkerCommand.newBuilder()
+                .setReduce(task.message().toBuilder().setTaskId(addTask(session, task)))
+                .build());
+    }
+
+    /** Repeats a task of another worker. A block is mapped whole, also when the first attempt completes a result. */
+    void sendSpeculativeAttempt(WorkerSession session, Task task) {
+        switch (task) {
+            case Task.Plan(ScheduledJob job, Attempts attempts) -> {
+                recordSpeculation(job, attempts);
+                sendPlan(session, task, job.id, job.spec, job.inputs);
+            }
+            case Task.Reduce reduce -> {
+                recordSpeculation(reduce.job(), reduce.attempts());
+                sendReduce(session, reduce);
+            }
+            case Task.Map map -> {
+                List<Task.Assignment> current = map.listCurrentAssignments();
+                MapTaskBuilder builder =
+                        new MapTaskBuilder(session, current.getFirst().job().scan, map.slice());
+                for (Task.Assignment assignment : current) {
+                    recordSpeculation(assignment.job(), assignment.attempts());
+                    builder.addJob(assignment.job(), 0, false, assignment.attempts());
+                }
+                builder.send(null);
+            }
+            case Task.Explain _, Task.Piece _ -> throw new IllegalArgumentException("task has only one attempt");
+        }
+    }
+
+    private static void recordSpeculation(ScheduledJob job, Attempts attempts) {
+        attempts.addSpeculativeAttempt();
+        job.addSpeculativeAttempts(1);
     }
 
     private static boolean hasReduceTask(ScheduledJob job, long nowNanos) {
@@ -282,7 +316,7 @@ final class TrustedDispatcher {
                 .sorted(Comparator.comparing(candidate -> candidate != verified))
                 .toList()) {
             part.close();
-            builder.addJob(part.job, part.resultIndex, part == verified);
+            builder.addJob(part.job, part.resultIndex, part == verified, new Attempts());
         }
         builder.send(new Task.Offload(task.group, result.reference()));
     }
@@ -413,14 +447,14 @@ final class TrustedDispatcher {
             double jobNanos = job.costs.getTrustedNanos(scan.getSlice(slice).length());
             job.costs.recordDispatch(false);
             jobs.addService(job, jobNanos);
-            addJob(job, 0, false);
+            addJob(job, 0, false, new Attempts());
             return jobNanos;
         }
 
-        void addJob(ScheduledJob job, int resultIndex, boolean verify) {
+        void addJob(ScheduledJob job, int resultIndex, boolean verify, Attempts attempts) {
             long storeId = job.ledger.openStore(session.workerId, newId);
             session.defineJob(job);
-            assignments.add(new Task.Assignment(job, job.ledger, storeId, verify));
+            assignments.add(new Task.Assignment(job, job.ledger, storeId, verify, attempts));
             message.addJobs(JobSlice.newBuilder()
                     .setJobId(job.id)
                     .setSliceIndex(slice)

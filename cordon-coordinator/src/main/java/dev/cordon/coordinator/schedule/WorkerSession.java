@@ -91,13 +91,13 @@ public final class WorkerSession {
         }
     }
 
-    /** Such a task may be waiting for a paused worker's store, and would hold its slot until the connection fails. */
-    void cancelStaleReduces() {
+    /** Such a task may be blocked, as on a paused worker's store, and would hold its slot. */
+    void cancelObsoleteTasks() {
         cancelledTaskIds.retainAll(tasks.keySet());
         tasks.forEach((taskId, task) -> {
-            if (task instanceof Task.Reduce reduce && !reduce.isCurrent() && cancelledTaskIds.add(taskId)) {
+            if (task.isObsolete() && cancelledTaskIds.add(taskId)) {
                 connection.send(
-                        WorkerCommand.newBuilder().setCancelReduceTaskId(taskId).build());
+                        WorkerCommand.newBuilder().setCancelTaskId(taskId).build());
             }
         });
     }

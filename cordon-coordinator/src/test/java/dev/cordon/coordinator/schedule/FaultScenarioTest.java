@@ -57,6 +57,29 @@ class FaultScenarioTest {
         assertThat(simulation.endedJobs.get(1L).getAttemptsFailed()).isGreaterThanOrEqualTo(BLOCK_COUNT + 2);
     }
 
+    /** The job's planning worker is t0. A plan, a map task and a reduce task may each be blocked in turn. */
+    @ParameterizedTest
+    @EnumSource(names = {"PLACEMENT_TRUSTED", "PLACEMENT_UNTRUSTED"})
+    void blockedWorkerWithALiveSessionOnlyDelaysAJob(Placement placement) {
+        injectAtEveryInstant(
+                JobModel.Kind.OFFLOADABLE,
+                placement,
+                simulation -> simulation.workers.get("t0").blockTasks(2 * LIMIT_SECONDS));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyThePlanOfAJobWithSideEffectsIsSpeculated(boolean hasSideEffects) {
+        Simulation simulation = createSimulation(JobModel.Kind.TRUSTED_ONLY, Placement.PLACEMENT_TRUSTED);
+        simulation.hasSideEffects = hasSideEffects;
+        simulation.workers.get("t0").blockTasks(300);
+
+        double seconds = simulation.runToEnd(LIMIT_SECONDS);
+
+        assertThat(seconds > 300).as("whether the job waited for t0").isEqualTo(hasSideEffects);
+        assertThat(simulation.endedJobs.get(1L).getAttemptsSpeculative() == 1).isEqualTo(hasSideEffects);
+    }
+
     private static void injectAtEveryInstant(JobModel.Kind kind, Placement placement, Consumer<Simulation> fault) {
         double cleanSeconds = createSimulation(kind, placement).runToEnd(LIMIT_SECONDS);
         int delayedCount = 0;

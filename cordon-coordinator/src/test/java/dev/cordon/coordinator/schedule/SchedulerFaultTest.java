@@ -19,7 +19,7 @@ class SchedulerFaultTest {
         LongAdder rangeCount = new LongAdder();
         LongStream.range(0, Long.getLong("cordon.seeds", 300)).parallel().forEach(seed -> {
             try {
-                rangeCount.add(runSeed(seed, merges, false).pool.merges.readRangeCount);
+                rangeCount.add(runSeed(seed, merges, false, 0).pool.merges.readRangeCount);
             } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError("seed " + seed + " failed", e);
             }
@@ -33,7 +33,7 @@ class SchedulerFaultTest {
                 .parallel()
                 .map(seed -> {
                     try {
-                        return runSeed(seed, seed % 2 == 0, true).ranges.splitFileCount;
+                        return runSeed(seed, seed % 2 == 0, true, 0).ranges.splitFileCount;
                     } catch (AssertionError | RuntimeException e) {
                         throw new AssertionError("seed " + seed + " failed", e);
                     }
@@ -44,7 +44,18 @@ class SchedulerFaultTest {
                 .isGreaterThan(50);
     }
 
-    private static Simulation runSeed(long seed, boolean merges, boolean splitsPartitions) {
+    @Test
+    void promisesHoldWhileTasksAreBlocked() {
+        LongStream.range(0, Long.getLong("cordon.seeds", 300)).parallel().forEach(seed -> {
+            try {
+                runSeed(seed, seed % 2 == 0, seed % 3 == 0, 10);
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("seed " + seed + " failed", e);
+            }
+        });
+    }
+
+    private static Simulation runSeed(long seed, boolean merges, boolean splitsPartitions, int blockageCount) {
         RandomGenerator random = new SimulatedClock(~seed).getRandom();
         Simulation simulation = new Simulation(
                 seed,
@@ -83,6 +94,10 @@ class SchedulerFaultTest {
         }
         if (splitsPartitions) {
             injectRangeFaults(simulation, random);
+        }
+        for (int count = 0; count < blockageCount; count++) {
+            SimulatedWorker worker = simulation.workers.get("t" + random.nextInt(simulation.workers.size()));
+            simulation.clock.schedule(random.nextDouble(60), () -> worker.blockTasks(random.nextDouble(4, 12)));
         }
         double makespan = simulation.runToEnd(3000);
         simulation.runUntil(makespan + 60);

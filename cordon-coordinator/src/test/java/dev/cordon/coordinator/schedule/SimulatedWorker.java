@@ -25,6 +25,7 @@ import dev.cordon.protocol.task.WorkerHello;
 import dev.cordon.protocol.untrusted.MapperTraits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,6 +43,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class SimulatedWorker {
     private static final double NETWORK_SECONDS = 0.0005;
+    private static final double MAX_CANCELLATION_SECONDS = 3;
 
     /** One attempt's output for a slice: all of it, or all but its held partial, or one key range of that. */
     record MappedSlice(
@@ -67,10 +69,11 @@ final class SimulatedWorker {
     private final Map<Long, Store> pieceStores = new HashMap<>();
     private final Set<Long> rejectingJobIds = new HashSet<>();
     private final Deque<WorkerCommand> queue = new ArrayDeque<>();
+    private final Map<Long, WorkerCommand> running = new HashMap<>();
     private WorkerSession session;
-    private int runningCount;
     private boolean alive = true;
     private double pausedUntilSeconds;
+    private double blockedUntilSeconds;
 
     SimulatedWorker(String id, int threadCount, Simulation simulation) {
         this.id = id;
@@ -101,12 +104,17 @@ final class SimulatedWorker {
         pausedUntilSeconds = clock.getSeconds() + seconds;
     }
 
+    /** Tasks that start within {@code seconds} end only after that time or by cancellation; heartbeats go on. */
+    void blockTasks(double seconds) {
+        blockedUntilSeconds = clock.getSeconds() + seconds;
+    }
+
     void disconnect() {
         WorkerSession closed = session;
         session = null;
         queue.clear();
         pieceStores.clear();
-        runningCount = 0;
+        running.clear();
         if (closed != null) {
             clock.schedule(NETWORK_SECONDS, () -> simulation.deliver(scheduler -> scheduler.onSessionClosed(closed)));
         }
@@ -188,6 +196,11 @@ final class SimulatedWorker {
                     stores.remove(command.getDropStore().getJobId());
                 }
             }
+            case CANCEL_TASK_ID ->
+                runInSession(
+                        session.connection,
+                        clock.getRandom().nextDouble(MAX_CANCELLATION_SECONDS),
+                        () -> cancelTask(command.getCancelTaskId()));
             case PLAN, REDUCE -> queue.addFirst(command);
             case PIECE -> {
                 openStore(pieceStores, command.getPiece().getTarget());
@@ -210,13 +223,15 @@ final class SimulatedWorker {
     }
 
     private void startTasks() {
-        while (runningCount < threadCount && !queue.isEmpty()) {
+        while (running.size() < threadCount && !queue.isEmpty()) {
             WorkerCommand command = queue.removeFirst();
             double seconds = getSeconds(command);
-            runningCount++;
+            running.put(getTaskId(command), command);
             simulation.trustedCpuSeconds += seconds;
-            runInSession(session.connection, seconds, () -> {
-                runningCount--;
+            runInSession(session.connection, seconds + Math.max(0, blockedUntilSeconds - clock.getSeconds()), () -> {
+                if (running.remove(getTaskId(command)) == null) {
+                    return;
+                }
                 WorkerEvent.Builder event = WorkerEvent.newBuilder();
                 send(
                         switch (command.getCommandCase()) {
@@ -228,6 +243,39 @@ final class SimulatedWorker {
                 startTasks();
             });
         }
+    }
+
+    private void cancelTask(long taskId) {
+        WorkerCommand command = queue.stream()
+                .filter(queued -> getTaskId(queued) == taskId)
+                .findAny()
+                .orElse(running.remove(taskId));
+        if (command == null) {
+            return;
+        }
+        queue.remove(command);
+        TaskFailure failure = createFailure(FailureKind.FAILURE_KIND_TRANSIENT).build();
+        SliceOutcome outcome = SliceOutcome.newBuilder().setFailure(failure).build();
+        WorkerEvent.Builder event = WorkerEvent.newBuilder();
+        switch (command.getCommandCase()) {
+            case PLAN -> event.getPlanFinishedBuilder().setTaskId(taskId).setFailure(failure);
+            case REDUCE -> event.getReduceFinishedBuilder().setTaskId(taskId).setFailure(failure);
+            default ->
+                event.getMapFinishedBuilder()
+                        .setTaskId(taskId)
+                        .addAllOutcomes(Collections.nCopies(command.getMap().getJobsCount(), outcome));
+        }
+        send(event);
+        startTasks();
+    }
+
+    private static long getTaskId(WorkerCommand command) {
+        return switch (command.getCommandCase()) {
+            case PLAN -> command.getPlan().getTaskId();
+            case MAP -> command.getMap().getTaskId();
+            case PIECE -> command.getPiece().getTaskId();
+            default -> command.getReduce().getTaskId();
+        };
     }
 
     private double getSeconds(WorkerCommand command) {
@@ -279,6 +327,7 @@ final class SimulatedWorker {
                 .setSliceKind(SliceKind.SLICE_KIND_BLOCK)
                 .setMapperTraits(
                         MapperTraits.newBuilder().setDeterministic(model.kind() != JobModel.Kind.NONDETERMINISTIC))
+                .setHasSideEffects(simulation.hasSideEffects)
                 .setRewriteMapper(true)
                 .setReducerDecomposed(true)
                 .setSplitsReduce(simulation.ranges.isEnabled)

@@ -54,6 +54,7 @@ final class Simulation implements JobCatalog {
     final int blockCount;
     long term = 1;
     double taskFaultProbability;
+    boolean hasSideEffects;
     /** Is asked once for each trusted map attempt, with its slice index. */
     IntPredicate failsMapAttempt = _ -> false;
 

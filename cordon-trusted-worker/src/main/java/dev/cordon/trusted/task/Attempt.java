@@ -11,14 +11,12 @@ import org.jspecify.annotations.Nullable;
 /** One job's part of a task. Everything that may call the job's code runs in {@link #call}. */
 final class Attempt {
     private static final InheritableThreadLocal<@Nullable Attempt> CURRENT = new InheritableThreadLocal<>();
-    private static final Duration ABANDON_TIMEOUT = Duration.ofSeconds(3);
 
     private final WorkerJob job;
     private final JobResources resources;
     private final @Nullable AttemptOutput output;
     private final JobExecution execution;
     private final AtomicReference<@Nullable TaskException> abortReason = new AtomicReference<>();
-    private volatile long abortNanos;
     private long progressNanos;
 
     /** Without {@code output}, the job's file system refuses writes under the output path. */
@@ -60,10 +58,6 @@ final class Attempt {
 
     /** Ends the attempt with the first reason given, whatever the job's code does with the resulting exceptions. */
     void abort(TaskException reason) {
-        long nowNanos = System.nanoTime();
-        if (abortReason.get() == null) {
-            abortNanos = nowNanos;
-        }
         if (abortReason.compareAndSet(null, reason)) {
             execution.cancel();
         }
@@ -90,10 +84,8 @@ final class Attempt {
         }
     }
 
-    /** Returns the reason of an abort that has had no effect for some time: library code has no cancellation points. */
     @Nullable
-    TaskException findIgnoredAbort(long nowNanos) {
-        TaskException reason = abortReason.get();
-        return reason != null && nowNanos - abortNanos > ABANDON_TIMEOUT.toNanos() ? reason : null;
+    TaskException findAbortReason() {
+        return abortReason.get();
     }
 }

@@ -45,6 +45,11 @@ final class BlockMapping extends Task {
     }
 
     @Override
+    long getTaskId() {
+        return message.getTaskId();
+    }
+
+    @Override
     Kind getKind() {
         return Kind.MAP;
     }

@@ -39,6 +39,11 @@ final class PieceMapping extends Task {
     }
 
     @Override
+    long getTaskId() {
+        return message.getTaskId();
+    }
+
+    @Override
     Kind getKind() {
         return Kind.MAP;
     }

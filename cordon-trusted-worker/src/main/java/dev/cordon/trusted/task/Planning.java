@@ -29,6 +29,11 @@ final class Planning extends Task {
     }
 
     @Override
+    long getTaskId() {
+        return message.getTaskId();
+    }
+
+    @Override
     Kind getKind() {
         return Kind.PLAN;
     }

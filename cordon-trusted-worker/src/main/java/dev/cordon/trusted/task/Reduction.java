@@ -54,6 +54,7 @@ final class Reduction extends Task {
         output = new AttemptOutput(services, job == null ? "" : job.getSpec().getOutputPath());
     }
 
+    @Override
     long getTaskId() {
         return message.getTaskId();
     }

@@ -40,6 +40,11 @@ final class SplitMapping extends Task {
     }
 
     @Override
+    long getTaskId() {
+        return taskId;
+    }
+
+    @Override
     Kind getKind() {
         return Kind.MAP;
     }

@@ -26,6 +26,12 @@ abstract class Task {
         return THREADS.getCurrentThreadCpuTime();
     }
 
+    static long readThreadCpuNanos(Thread thread) {
+        return THREADS.getThreadCpuTime(thread.threadId());
+    }
+
+    abstract long getTaskId();
+
     abstract Kind getKind();
 
     /** Fetches what the task needs. */
@@ -36,7 +42,7 @@ abstract class Task {
     /** Stores what the task wrote. */
     void finish() throws IOException {}
 
-    /** Releases the task's resources, and returns its answer. Called once, also when {@link #run} never returns. */
+    /** Releases the task's resources, and returns its answer. Called once, also when a step never returns. */
     abstract WorkerEvent complete(@Nullable TaskFailure failure);
 
     final void cancel() {
@@ -45,6 +51,10 @@ abstract class Task {
         if (attempt != null) {
             attempt.abort(TaskException.forCancellation());
         }
+    }
+
+    final boolean isCancelled() {
+        return cancelled;
     }
 
     final void throwIfCancelled() {

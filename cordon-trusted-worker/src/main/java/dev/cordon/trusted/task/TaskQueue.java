@@ -4,7 +4,9 @@ import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.TaskFailure;
 import dev.cordon.protocol.task.WorkerEvent;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -14,7 +16,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,12 @@ import org.slf4j.LoggerFactory;
 /** Takes tasks through their steps, and answers each exactly once. */
 final class TaskQueue implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TaskQueue.class);
+
+    /** How long a task may ignore an abort: library code has no cancellation points. */
+    static final Duration ABANDON_TIMEOUT = Duration.ofSeconds(3);
+
+    /** How long a step may use no CPU time outside job code, which has {@code mapreduce.task.timeout} instead. */
+    static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(60);
 
     private final ExecutorService ioThreads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("task-io-", 0).factory());
@@ -57,25 +64,22 @@ final class TaskQueue implements AutoCloseable {
     }
 
     void cancelAll() {
-        cancelTasks(_ -> true);
+        unanswered.forEach(entry -> entry.task.cancel());
     }
 
-    void cancelTasks(Predicate<Task> filter) {
-        unanswered.stream().map(entry -> entry.task).filter(filter).forEach(Task::cancel);
+    void cancelTask(long taskId) {
+        unanswered.stream().filter(entry -> entry.task.getTaskId() == taskId).forEach(entry -> entry.task.cancel());
     }
 
-    /** Answers the tasks that ignore an abort, and replaces their threads. */
+    /** Answers the tasks that are blocked or ignore an abort, and replaces their threads. One thread calls this. */
     void abandonStuckTasks(long nowNanos) {
         for (Entry entry : unanswered) {
-            Attempt attempt = entry.task.getRunningAttempt();
-            TaskException reason = attempt == null ? null : attempt.findIgnoredAbort(nowNanos);
-            if (reason != null && abandoned.add(entry)) {
-                LOG.warn("Abandoning the thread of a task that ignores its cancellation");
-                entry.task.cancel();
-                entry.answer(reason.getFailure());
+            TaskException reason = entry.findAbandonReason(nowNanos);
+            if (reason != null) {
+                entry.abandon(reason);
             }
         }
-        abandoned.removeIf(entry -> entry.task.getRunningAttempt() == null);
+        abandoned.removeIf(entry -> !entry.holdsCpuThread);
         int poolSize = threadCount + abandoned.size();
         if (poolSize != cpuThreads.getCorePoolSize()) {
             cpuThreads.setMaximumPoolSize(Math.max(poolSize, cpuThreads.getCorePoolSize()));
@@ -94,6 +98,11 @@ final class TaskQueue implements AutoCloseable {
         private final long arrivalIndex = arrivalCount.getAndIncrement();
         private final Task task;
         private final Consumer<WorkerEvent> reply;
+        private volatile @Nullable Thread stepThread;
+        private volatile boolean holdsCpuThread;
+        private @Nullable Long abortNanos;
+        private long observedCpuNanos = -1;
+        private long progressNanos;
 
         Entry(Task task, Consumer<WorkerEvent> reply) {
             this.task = task;
@@ -102,18 +111,61 @@ final class TaskQueue implements AutoCloseable {
 
         @Override
         public void run() {
-            runStep(task::run, () -> ioThreads.execute(() -> runStep(task::finish, () -> answer(null))));
+            holdsCpuThread = true;
+            try {
+                runStep(task::run, () -> ioThreads.execute(() -> runStep(task::finish, () -> answer(null))));
+            } finally {
+                holdsCpuThread = false;
+            }
         }
 
         void runStep(Step step, Runnable next) {
             try {
                 task.throwIfCancelled();
+                stepThread = Thread.currentThread();
                 step.run();
+                stepThread = null;
                 next.run();
             } catch (Throwable e) {
                 answer(TaskException.classify(e, FailureKind.FAILURE_KIND_TRANSIENT)
                         .getFailure());
             }
+        }
+
+        @Nullable
+        TaskException findAbandonReason(long nowNanos) {
+            Attempt attempt = task.getRunningAttempt();
+            TaskException abortReason = attempt == null ? null : attempt.findAbortReason();
+            if (abortReason != null || task.isCancelled()) {
+                abortNanos = Objects.requireNonNullElse(abortNanos, nowNanos);
+                return nowNanos - abortNanos > ABANDON_TIMEOUT.toNanos()
+                        ? Objects.requireNonNullElseGet(abortReason, TaskException::forCancellation)
+                        : null;
+            }
+            abortNanos = null;
+            Thread thread = stepThread;
+            long cpuNanos = thread == null || attempt != null ? -1 : Task.readThreadCpuNanos(thread);
+            if (cpuNanos < 0 || cpuNanos != observedCpuNanos) {
+                observedCpuNanos = cpuNanos;
+                progressNanos = nowNanos;
+            }
+            return nowNanos - progressNanos > BLOCKED_TIMEOUT.toNanos()
+                    ? new TaskException(
+                            FailureKind.FAILURE_KIND_TRANSIENT,
+                            "A task was blocked for " + BLOCKED_TIMEOUT.toSeconds() + " s outside the job's code")
+                    : null;
+        }
+
+        void abandon(TaskException reason) {
+            Thread thread = stepThread;
+            if (thread != null) {
+                Throwable location = new Throwable("The stack of " + thread.getName());
+                location.setStackTrace(thread.getStackTrace());
+                LOG.warn("Abandoning the thread of task {}", task.getTaskId(), location);
+            }
+            task.cancel();
+            abandoned.add(this);
+            answer(reason.getFailure());
         }
 
         void answer(@Nullable TaskFailure failure) {

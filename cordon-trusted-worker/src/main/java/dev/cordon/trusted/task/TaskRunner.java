@@ -138,9 +138,7 @@ public final class TaskRunner implements AutoCloseable {
                         session::send);
             case PIECE -> queue.submit(new PieceMapping(services, command.getPiece(), jobs), session::send);
             case REDUCE -> queue.submit(new Reduction(services, command.getReduce(), jobs, mapOutput), session::send);
-            case CANCEL_REDUCE_TASK_ID ->
-                queue.cancelTasks(task -> task instanceof Reduction reduction
-                        && reduction.getTaskId() == command.getCancelReduceTaskId());
+            case CANCEL_TASK_ID -> queue.cancelTask(command.getCancelTaskId());
             case HEARTBEAT, COMMAND_NOT_SET -> {}
         }
     }

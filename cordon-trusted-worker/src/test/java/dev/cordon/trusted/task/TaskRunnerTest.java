@@ -214,7 +214,7 @@ class TaskRunnerTest {
         silentStores.startedCalls.acquire(3);
 
         ReduceFinished finished = workers[0]
-                .runTask(WorkerCommand.newBuilder().setCancelReduceTaskId(7))
+                .runTask(WorkerCommand.newBuilder().setCancelTaskId(7))
                 .getReduceFinished();
 
         assertThat(finished.getFailure())

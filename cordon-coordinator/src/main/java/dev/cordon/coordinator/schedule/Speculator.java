@@ -1,0 +1,78 @@
+package dev.cordon.coordinator.schedule;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Gives each overdue trusted task one more attempt, on an idle thread of another worker. It leaves out jobs with side
+ * effects, and splits: a split enters its store while it is mapped, so the slower attempt would cost that whole store.
+ */
+final class Speculator {
+    private static final long MIN_OVERDUE_NANOS = 5_000_000_000L;
+    private static final int OVERDUE_CPU_MULTIPLE = 4;
+
+    private final Map<String, WorkerSession> sessions;
+    private final TrustedDispatcher dispatcher;
+    private Map<Long, Long> startNanosByTask = Map.of();
+
+    Speculator(Map<String, WorkerSession> sessions, TrustedDispatcher dispatcher) {
+        this.sessions = sessions;
+        this.dispatcher = dispatcher;
+    }
+
+    void tick(long nowNanos) {
+        Map<Long, Long> running = new HashMap<>();
+        for (WorkerSession session : sessions.values()) {
+            session.tasks.forEach((taskId, task) -> {
+                long startNanos = startNanosByTask.getOrDefault(taskId, nowNanos);
+                running.put(taskId, startNanos);
+                long excessNanos = nowNanos - startNanos - MIN_OVERDUE_NANOS;
+                if (excessNanos > 0 && excessNanos > OVERDUE_CPU_MULTIPLE * estimateCpuNanos(task) && mayRepeat(task)) {
+                    sessions.values().stream()
+                            .filter(other -> other != session && other.hasIdleThread())
+                            .min(Comparator.comparingDouble(WorkerSession::getLoad))
+                            .ifPresent(other -> dispatcher.sendSpeculativeAttempt(other, task));
+                }
+            });
+        }
+        startNanosByTask = running;
+    }
+
+    private static boolean mayRepeat(Task task) {
+        return switch (task) {
+            case Task.Plan plan -> plan.isCurrent() && !plan.attempts().isSpeculated();
+            case Task.Reduce reduce -> reduce.isCurrent() && mayRepeat(reduce.job(), reduce.attempts());
+            case Task.Map map -> {
+                List<Task.Assignment> current = map.listCurrentAssignments();
+                yield !current.isEmpty()
+                        && current.stream()
+                                .allMatch(
+                                        part -> part.job().scan.isOfBlocks() && mayRepeat(part.job(), part.attempts()));
+            }
+            case Task.Explain _, Task.Piece _ -> false;
+        };
+    }
+
+    private static boolean mayRepeat(ScheduledJob job, Attempts attempts) {
+        return !attempts.isSpeculated() && !job.plan.getHasSideEffects();
+    }
+
+    /** A reduce task is assumed to cost its partition's share of all trusted CPU time that the job has used. */
+    private static double estimateCpuNanos(Task task) {
+        return switch (task) {
+            case Task.Reduce reduce ->
+                reduce.job().report.getCpuSecondsTrusted()
+                        * 1e9
+                        / reduce.job().plan.getPartitionCount();
+            case Task.Map map ->
+                map.listCurrentAssignments().stream()
+                        .map(Task.Assignment::job)
+                        .mapToDouble(job -> job.costs.getTrustedNanos(
+                                job.scan.getSlice(map.slice()).length()))
+                        .sum();
+            case Task.Plan _, Task.Explain _, Task.Piece _ -> 0;
+        };
+    }
+}
