@@ -1,5 +1,6 @@
 package dev.cordon.cli;
 
+import dev.cordon.client.TemporaryFiles;
 import dev.cordon.client.ingest.DryRun;
 import dev.cordon.client.ingest.Ingester;
 import dev.cordon.client.ingest.LocalSources;
@@ -140,8 +141,7 @@ final class IngestCommand implements Callable<Integer> {
 
     /** An ingest reads its sources more than once. Only the owner can read the temporary file. */
     private static Path spoolStandardInput() throws IOException {
-        Path file = Files.createTempFile("cordon-ingest", null);
-        file.toFile().deleteOnExit();
+        Path file = TemporaryFiles.createFile(".input");
         try (OutputStream output = Files.newOutputStream(file)) {
             System.in.transferTo(output);
         }

@@ -1,5 +1,6 @@
 package dev.cordon.client;
 
+import dev.cordon.storage.VersionConflictException;
 import dev.cordon.protocol.job.GetJobRequest;
 import dev.cordon.protocol.job.JobExplanation;
 import dev.cordon.protocol.job.JobReport;
@@ -89,6 +90,9 @@ public final class JobClient {
         } catch (StatusRuntimeException e) {
             if (e.getStatus().getCode() == Status.Code.ALREADY_EXISTS) {
                 throw new FileAlreadyExistsException(Failures.describe(e));
+            }
+            if (e.getStatus().getCode() == Status.Code.ABORTED) {
+                throw new VersionConflictException(Failures.describe(e));
             }
             throw new IOException(Failures.describe(e), e);
         }

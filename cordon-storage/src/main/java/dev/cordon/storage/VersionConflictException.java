@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class VersionConflictException extends IOException {
     private static final long serialVersionUID = 1;
 
-    VersionConflictException(String message) {
+    public VersionConflictException(String message) {
         super(message);
     }
 }

@@ -82,6 +82,10 @@ public final class TestCluster implements AutoCloseable {
     public record RunningCommand(Process process, CompletableFuture<CommandResult> result) {}
 
     public RunningCommand startCommand(Object... arguments) throws IOException {
+        return startJava(List.of(), arguments);
+    }
+
+    public RunningCommand startJava(List<String> javaOptions, Object... arguments) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
@@ -93,6 +97,7 @@ public final class TestCluster implements AutoCloseable {
                 "-cp",
                 COMMAND.readClassPath(),
                 COMMAND.mainClassName()));
+        command.addAll(1, javaOptions);
         Stream.of(arguments).map(Object::toString).forEach(command::add);
         Path output = Files.createTempFile(directory, "command", ".out");
         Path errors = Files.createTempFile(directory, "command", ".err");

@@ -1,5 +1,6 @@
 package dev.cordon.client.driver;
 
+import dev.cordon.client.TemporaryFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -91,8 +92,7 @@ public final class JobJar implements Closeable {
                         entry.getName().startsWith("lib/") && entry.getName().matches("lib/[^/]+\\.jar"))
                 .sorted(Comparator.comparing(JarEntry::getName))
                 .toList()) {
-            Path copy = Files.createTempFile("cordon-library-", ".jar");
-            copy.toFile().deleteOnExit();
+            Path copy = TemporaryFiles.createFile(".jar");
             try (InputStream input = file.getInputStream(entry)) {
                 Files.copy(input, copy, StandardCopyOption.REPLACE_EXISTING);
             }

@@ -24,7 +24,7 @@ final class CordonProtocol extends TasklessProtocol {
 
     @Override
     public JobID getNewJobID() {
-        return session.createJobId();
+        return session.createJobId(configuration);
     }
 
     @Override

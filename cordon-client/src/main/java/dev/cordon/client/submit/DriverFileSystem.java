@@ -102,7 +102,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
     @Override
     public FileStatus[] listStatus(Path path) throws IOException {
         FileStatus[] statuses = lookUp(path, () -> getCluster().listStatus(makeQualified(path)));
-        session.getInputs().recordListing(getAbsolutePath(path), statuses);
+        session.recordListing(getAbsolutePath(path), statuses);
         return statuses;
     }
 

@@ -1,5 +1,9 @@
 package dev.cordon.client.submit;
 
+import dev.cordon.storage.VersionConflictException;
+import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.hadoop.fs.FileStatus;
+import java.util.Objects;
 import dev.cordon.client.driver.Driver;
 import dev.cordon.client.driver.DriverClassLoader;
 import dev.cordon.client.driver.DriverEnvironment;
@@ -39,6 +43,8 @@ final class DriverSession implements DriverEnvironment, AccessListener {
             "mapreduce.client.progressmonitor.pollinterval", "1",
             "mapreduce.client.libjars.wildcard", "false");
 
+    private static final int MAX_SUBMISSION_ATTEMPTS = 10;
+
     private final ClusterRunner runner;
     private final Driver driver;
     private final CordonFileSystem files;
@@ -46,6 +52,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     private final StagingArea staging = new StagingArea();
     private final Map<String, Long> versionsByPath = new ConcurrentHashMap<>();
     private final Map<JobID, JobReport> reports = new ConcurrentSkipListMap<>();
+    private final Map<JobID, SplitListing> listingsByJob = new ConcurrentHashMap<>();
     private final AtomicInteger lastJobNumber = new AtomicInteger();
     private volatile Path workingDirectory;
     private volatile @Nullable ClusterUnavailableException unavailability;
@@ -115,17 +122,27 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         return reports.size();
     }
 
-    JobID createJobId() {
-        return new JobID(FRAMEWORK_NAME, lastJobNumber.incrementAndGet());
+    /** Hadoop asks for the ID just before it computes the job's splits. */
+    JobID createJobId(Configuration configuration) {
+        JobID jobId = new JobID(FRAMEWORK_NAME, lastJobNumber.incrementAndGet());
+        listingsByJob.put(jobId, new SplitListing(configuration.getInt(MRJobConfig.NUM_MAPS, 1)));
+        return jobId;
+    }
+
+    void recordListing(String path, FileStatus[] statuses) {
+        inputs.recordListing(path, statuses);
+        listingsByJob.values().forEach(listing -> listing.recordDirectory(path, statuses));
     }
 
     @Override
     public void onFileListed(FileEntry file) {
+        listingsByJob.values().forEach(listing -> listing.recordFile(file));
         versionsByPath.put(file.getPath(), file.getVersion());
     }
 
     @Override
     public void onFileOpened(FileEntry file) {
+        listingsByJob.values().forEach(listing -> listing.recordFile(file));
         inputs.recordVersion(file.getPath(), file.getVersion());
         recordDataRead();
     }
@@ -148,26 +165,49 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         return exception;
     }
 
-    /** Submits the job that Hadoop has staged in {@code directory}. An explanation ends the driver instead. */
+    /**
+     * Submits the job that Hadoop has staged in {@code directory}. If its input has changed since it was listed, the
+     * splits are computed again, so the job reads the version that is current at its submission.
+     */
     JobReport submitJob(JobID jobId, String directory, Configuration driverConfiguration) throws IOException {
+        SplitListing listing = Objects.requireNonNull(listingsByJob.get(jobId));
         try {
-            JobSpec spec = withholdSettings(new StagedJob(this, directory, driverConfiguration).createSpec(jobId));
-            if (getOptions().mode() == RunOptions.Mode.EXPLAIN) {
-                runner.getListener()
-                        .onExplanation(driver, spec, runner.getJobs().explainJob(spec));
-                findLoader(driverConfiguration).getExitStatus().complete(0);
-                DriverExit.exit(0);
-                throw new AssertionError("DriverExit.exit returned");
+            for (int attempt = 1; ; attempt++) {
+                try {
+                    StagedJob staged = new StagedJob(this, directory, driverConfiguration);
+                    if (attempt > 1) {
+                        listing.clear();
+                        staged.recomputeSplits(jobId, listing.getRequestedMapCount());
+                    }
+                    JobSpec spec = staged.createSpec(jobId);
+                    listing.checkUnchanged(spec.getInputFilesList(), runner.getFiles());
+                    return submitSpec(jobId, withholdSettings(spec), driverConfiguration);
+                } catch (VersionConflictException e) {
+                    if (attempt == MAX_SUBMISSION_ATTEMPTS) {
+                        throw new IOException("The input changed during " + attempt + " submissions in a row: " + e.getMessage(), e);
+                    }
+                }
             }
-            if (!spec.getOutputPath().isEmpty()) {
-                inputs.recordWrite(spec.getOutputPath());
-            }
-            return recordReport(jobId, runner.getJobs().submitJob(spec));
         } catch (ClusterUnavailableException e) {
             throw recordFailure(e);
         } finally {
+            listingsByJob.remove(jobId);
             staging.deleteRecursively(directory);
         }
+    }
+
+    /** An explanation ends the driver instead. */
+    private JobReport submitSpec(JobID jobId, JobSpec spec, Configuration driverConfiguration) throws IOException {
+        if (getOptions().mode() == RunOptions.Mode.EXPLAIN) {
+            runner.getListener().onExplanation(driver, spec, runner.getJobs().explainJob(spec));
+            findLoader(driverConfiguration).getExitStatus().complete(0);
+            DriverExit.exit(0);
+            throw new AssertionError("DriverExit.exit returned");
+        }
+        if (!spec.getOutputPath().isEmpty()) {
+            inputs.recordWrite(spec.getOutputPath());
+        }
+        return recordReport(jobId, runner.getJobs().submitJob(spec));
     }
 
     JobReport getLastReport(JobID jobId) throws IOException {

@@ -1,5 +1,7 @@
 package dev.cordon.client.submit;
 
+import dev.cordon.storage.VersionConflictException;
+import java.io.FileNotFoundException;
 import dev.cordon.api.RowLayout;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.files.Table;
@@ -26,11 +28,16 @@ final class RowLayouts {
         this.catalog = catalog;
     }
 
-    /** A file that was replaced meanwhile gives the new layout, but its submission is then refused. */
+    /** A file that was replaced meanwhile gives the new layout, but that submission is then refused and repeated. */
     void writeLayout(InputFile file, Configuration job) throws IOException {
         Parsing parsing = parsings.get(file);
         if (parsing == null) {
-            FileEntry entry = catalog.getFile(file.getPath());
+            FileEntry entry;
+            try {
+                entry = catalog.getFile(file.getPath());
+            } catch (FileNotFoundException e) {
+                throw new VersionConflictException("input " + file.getPath() + " was removed after it was listed");
+            }
             parsing = new Parsing(convertTable(entry.getTable()), FileBlocks.isConverted(entry));
             parsings.put(file, parsing);
         }

@@ -1,5 +1,14 @@
 package dev.cordon.client.submit;
 
+import org.apache.hadoop.mapreduce.task.JobContextImpl;
+import org.apache.hadoop.mapreduce.protocol.ClientProtocol;
+import org.apache.hadoop.mapreduce.JobContext;
+import org.apache.hadoop.mapred.JobConf;
+import org.apache.hadoop.fs.FileSystem;
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Method;
+import java.lang.reflect.Constructor;
+import java.util.Objects;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
@@ -53,6 +62,29 @@ final class StagedJob {
         job.addResource(readStagedFile(MRJobConfig.JOB_CONF_FILE).openStream());
     }
 
+    /**
+     * Replaces the staged splits with those of the current input. Hadoop's submitter is not public, and only its own
+     * method numbers the tasks as on the reference.
+     *
+     * @param requestedMapCount the driver's value of the setting that the submitter overwrites with the split count
+     */
+    void recomputeSplits(JobID jobId, int requestedMapCount) throws IOException {
+        JobConf configuration = new JobConf(job);
+        configuration.setNumMapTasks(requestedMapCount);
+        Path stagingPath = new Path(session.getWorkingDirectory(), directory);
+        try {
+            Class<?> submitterClass = Class.forName("org.apache.hadoop.mapreduce.JobSubmitter");
+            Constructor<?> constructor = submitterClass.getDeclaredConstructor(FileSystem.class, ClientProtocol.class);
+            Method writeSplits = submitterClass.getDeclaredMethod("writeSplits", JobContext.class, Path.class);
+            AccessibleObject.setAccessible(new AccessibleObject[] {constructor, writeSplits}, true);
+            Object submitter = constructor.newInstance(stagingPath.getFileSystem(configuration), null);
+            configuration.setNumMapTasks((int) writeSplits.invoke(submitter, new JobContextImpl(configuration, jobId), stagingPath));
+        } catch (ReflectiveOperationException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException("Cannot compute the splits of the changed input: " + Objects.requireNonNullElse(e.getCause(), e), e);
+        }
+        configuration.forEach(setting -> job.set(setting.getKey(), setting.getValue()));
+    }
+
     JobSpec createSpec(JobID jobId) throws IOException {
         RunOptions options = session.getOptions();
         String output = job.get(FileOutputFormat.OUTDIR);
@@ -68,10 +100,9 @@ final class StagedJob {
         addRowLayouts(spec.getInputFilesList());
         Map<String, String> settings = collectSettings();
         if (!options.runId().isEmpty()) {
-            stageKey.putBytes(spec.build().toByteArray())
-                    .putUnencodedChars(session.getDriver().name() + '\0' + jobId);
+            stageKey.putBytes(spec.build().toByteArray());
             settings.forEach((name, value) -> stageKey.putUnencodedChars('\0' + name + '\0' + value));
-            spec.setRunId(options.runId()).setStageKey(stageKey.hash().toString());
+            spec.setRunId(options.runId()).setStageName(session.getDriver().name() + "/" + jobId.getId()).setStageKey(stageKey.hash().toString());
         }
         return spec.putAllSettings(settings)
                 .setSubmissionId(UUID.randomUUID().toString())

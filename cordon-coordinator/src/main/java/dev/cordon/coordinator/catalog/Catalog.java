@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.catalog;
 
+import dev.cordon.protocol.job.JobState;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
 import com.google.protobuf.ByteString;
@@ -167,6 +168,9 @@ public final class Catalog {
     }
 
     private JobReport submitJob(JobSpec spec, long timeMillis) {
+        jobs.findSupersededJob(spec).ifPresent(superseded -> endJob(EndJob.newBuilder().setReport(superseded.toBuilder()
+            .setState(JobState.JOB_STATE_KILLED)
+            .setFailure("the run was resumed with other code, settings or input for this job")).build(), timeMillis));
         long earlierJobId = jobs.getLastJobId();
         JobReport report = jobs.submitJob(spec, timeMillis);
         if (leadership != null && report.getId() > earlierJobId) {

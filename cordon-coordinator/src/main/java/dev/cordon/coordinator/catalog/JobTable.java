@@ -1,5 +1,7 @@
 package dev.cordon.coordinator.catalog;
 
+import dev.cordon.protocol.cataloglog.StoredJobOrBuilder;
+import java.util.Optional;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
 import dev.cordon.coordinator.JobCatalog.RunningJob;
@@ -43,9 +45,9 @@ final class JobTable {
     private final Publisher publisher;
     private long lastJobId;
 
-    private record Stage(String runId, String stageKey) {
+    private record Stage(String runId, String stageName) {
         Stage(JobSpec spec) {
-            this(spec.getRunId(), spec.getStageKey());
+            this(spec.getRunId(), spec.getStageName());
         }
     }
 
@@ -62,14 +64,17 @@ final class JobTable {
         if (earlierJobId != null) {
             return getJob(earlierJobId).getReport();
         }
-        Long stageJobId = jobIdsByStage.get(new Stage(spec));
-        if (stageJobId != null && isReusable(getJob(stageJobId), spec)) {
-            return getJob(stageJobId).getReport();
+        StoredJob.Builder job = StoredJob.newBuilder().setSpec(spec);
+        StoredJob stageJob = findStageJob(spec);
+        if (stageJob != null) {
+            if (isReusable(stageJob, spec)) {
+                return stageJob.getReport();
+            }
+            job.setFirstOutputVersion(stageJob.getFirstOutputVersion()).setOutputFileCount(stageJob.getOutputFileCount());
         }
-        validateOutput(spec);
+        validateOutput(job);
         Map<String, FileVersion> pins = new HashMap<>();
         spec.getInputFilesList().forEach(input -> pins.put(input.getPath(), getCurrentInput(input)));
-        StoredJob.Builder job = StoredJob.newBuilder().setSpec(spec);
         for (String jarPath : spec.getJarPathsList()) {
             job.addJarVersions(pins.computeIfAbsent(jarPath, namespace::getFile).getVersion());
         }
@@ -88,11 +93,27 @@ final class JobTable {
         return job.getReport();
     }
 
+    /** The running job of the same stage that a submission of {@code spec} makes obsolete. */
+    Optional<JobReport> findSupersededJob(JobSpec spec) {
+        return Optional.ofNullable(findStageJob(spec))
+                .filter(job -> !jobIdsBySubmission.containsKey(spec.getSubmissionId()) && !isReusable(job, spec))
+                .map(StoredJob::getReport)
+                .filter(report -> isRunning(report.getId()));
+    }
+
+    /** The latest job of the run's stage, unless it had another output path. */
+    private @Nullable StoredJob findStageJob(JobSpec spec) {
+        Long jobId = jobIdsByStage.get(new Stage(spec));
+        return jobId != null && getJob(jobId).getReport().getOutputPath().equals(spec.getOutputPath())
+                ? getJob(jobId)
+                : null;
+    }
+
     private void addJob(StoredJob job, Map<String, FileVersion> pins) {
         long jobId = job.getReport().getId();
         jobs.put(jobId, job);
         jobIdsBySubmission.put(job.getSpec().getSubmissionId(), jobId);
-        if (!job.getSpec().getRunId().isEmpty() && !job.getSpec().getStageKey().isEmpty()) {
+        if (!job.getSpec().getRunId().isEmpty() && !job.getSpec().getStageName().isEmpty()) {
             jobIdsByStage.put(new Stage(job.getSpec()), jobId);
         }
         if (job.getReport().getState() == JobState.JOB_STATE_RUNNING) {
@@ -104,33 +125,38 @@ final class JobTable {
     /** A stage is reused while it runs, and after a success for as long as all of its output files are in place. */
     private boolean isReusable(StoredJob job, JobSpec spec) {
         String outputPath = job.getReport().getOutputPath();
-        if (job.getRedacted() || !outputPath.equals(spec.getOutputPath())) {
+        if (job.getRedacted() || !job.getSpec().getStageKey().equals(spec.getStageKey())) {
             return false;
         }
-        long firstVersion = job.getFirstOutputVersion();
-        long endVersion = firstVersion + job.getOutputFileCount();
         return switch (job.getReport().getState()) {
             case JOB_STATE_RUNNING -> true;
             case JOB_STATE_SUCCEEDED ->
-                outputPath.isEmpty()
-                        || namespace
-                                        .streamCurrentFiles(outputPath)
-                                        .filter(file ->
-                                                file.getVersion() >= firstVersion && file.getVersion() < endVersion)
-                                        .count()
-                                == job.getOutputFileCount();
+                outputPath.isEmpty() || listStageFiles(job, outputPath).size() == job.getOutputFileCount();
             default -> false;
         };
     }
 
-    private void validateOutput(JobSpec spec) {
+    /** The paths of the files in {@code outputPath} that remain from the last success of the job's stage. */
+    private List<String> listStageFiles(StoredJobOrBuilder job, String outputPath) {
+        long firstVersion = job.getFirstOutputVersion();
+        return namespace
+                .streamCurrentFiles(outputPath)
+                .filter(file -> file.getVersion() >= firstVersion
+                        && file.getVersion() < firstVersion + job.getOutputFileCount())
+                .map(FileVersion::getPath)
+                .toList();
+    }
+
+    private void validateOutput(StoredJobOrBuilder job) {
+        JobSpec spec = job.getSpec();
         String path = spec.getOutputPath();
         if (path.isEmpty()) {
             return;
         }
         CatalogPaths.validateOutsideDictionary(CatalogPaths.validatePath(path));
         // A driver may write side files into the directory before it submits, so only an earlier output conflicts.
-        if (!spec.getReplaceOutput() && namespace.findNode(path + "/_SUCCESS") != null) {
+        if (!spec.getReplaceOutput() && namespace.findNode(path + "/_SUCCESS") != null
+                && !listStageFiles(job, path).contains(path + "/_SUCCESS")) {
             throw reject(Status.ALREADY_EXISTS, "Output directory %s already exists", path);
         }
         namespace.validateDirectoryPath(path);
@@ -146,8 +172,10 @@ final class JobTable {
         }
     }
 
-    FileVersion getCurrentInput(InputFile input) {
-        FileVersion file = namespace.getFile(input.getPath());
+    private FileVersion getCurrentInput(InputFile input) {
+        if (!(namespace.findNode(input.getPath()) instanceof FileVersion file)) {
+            throw reject(Status.ABORTED, "input %s was removed after the splits were computed", input.getPath());
+        }
         if (file.getVersion() != input.getVersion()) {
             throw reject(
                     Status.ABORTED,
@@ -191,17 +219,20 @@ final class JobTable {
         JobReport.Builder finalReport = StoredJobs.mergeReport(job, report);
         StoredJob.Builder ended = StoredJob.newBuilder()
                 .putAllLinkBytesByIncarnation(job.getLinkBytesByIncarnationMap())
+                .setFirstOutputVersion(job.getFirstOutputVersion())
+                .setOutputFileCount(job.getOutputFileCount())
                 .addAllSideFilePaths(StoredJobs.listSideFilePaths(spec))
                 .setSpec(JobSpec.newBuilder()
                         .setSubmissionId(spec.getSubmissionId())
                         .setRunId(spec.getRunId())
-                        .setStageKey(spec.getStageKey()));
+                        .setStageKey(spec.getStageKey()).setStageName(spec.getStageName()));
         if (report.getState() == JobState.JOB_STATE_SUCCEEDED
                 && !spec.getOutputPath().isEmpty()) {
             outputFiles.forEach(publisher::validateBlocks);
-            ended.setFirstOutputVersion(namespace.getLastVersion() + 1).setOutputFileCount(outputFiles.size());
+            long firstVersion = namespace.getLastVersion() + 1;
             try {
-                publishOutput(spec, outputFiles, timeMillis);
+                publishOutput(job, outputFiles, timeMillis);
+                ended.setFirstOutputVersion(firstVersion).setOutputFileCount(outputFiles.size());
             } catch (StatusRuntimeException conflict) {
                 // The blocks are valid, so the paths conflict, and no further attempt can succeed.
                 finalReport
@@ -216,15 +247,19 @@ final class JobTable {
         return ended.getReport();
     }
 
-    private void publishOutput(JobSpec spec, List<FileEntry> outputFiles, long timeMillis) {
+    private void publishOutput(StoredJob job, List<FileEntry> outputFiles, long timeMillis) {
+        JobSpec spec = job.getSpec();
         String directory = spec.getOutputPath();
         namespace.validateDirectoryPath(directory);
         Publish.Builder publish = Publish.newBuilder();
         if (spec.getReplaceOutput()) {
             publish.setReplacedDirectory(directory).setExistingFileRule(ExistingFileRule.EXISTING_FILE_RULE_REPLACE);
+        } else if (!listStageFiles(job, directory).isEmpty()) {
+            publish.setExistingFileRule(ExistingFileRule.EXISTING_FILE_RULE_REPLACE);
         }
         outputFiles.forEach(file -> publish.addFiles(file.toBuilder().setPath(directory + "/" + file.getPath())));
         publisher.publishFiles(publish.build(), timeMillis, spec.getUser());
+        listStageFiles(job, directory).forEach(path -> namespace.removeSubtree(path, Set.of(), timeMillis));
         namespace.createDirectories(directory, timeMillis, spec.getUser());
     }
 

@@ -1,5 +1,7 @@
 package dev.cordon.coordinator.catalog;
 
+import dev.cordon.protocol.catalog.ListStatusRequest;
+import java.util.List;
 import static dev.cordon.protocol.catalog.ExistingFileRule.EXISTING_FILE_RULE_FAIL;
 import static dev.cordon.protocol.catalog.ExistingFileRule.EXISTING_FILE_RULE_REPLACE_DIFFERENT;
 import static dev.cordon.protocol.catalog.ExistingFileRule.EXISTING_FILE_RULE_REPLACE_VERSION;
@@ -157,6 +159,29 @@ class CatalogTest {
     }
 
     @Test
+    void changedStageReplacesOnlyItsOwnOutputAndOnlyOnSuccess() {
+        driver.endJob(submitStage(), JOB_STATE_SUCCEEDED, driver.createFile("old", ""), driver.createFile("_SUCCESS", ""));
+        driver.replaceFiles(driver.createFile("/out/other", ""));
+        assertStatus(driver.submitJob(createStage("another stage", "changed")), Status.ALREADY_EXISTS);
+        assertStatus(driver.submitJob(createStage("stage", "changed").setRunId("another run")), Status.ALREADY_EXISTS);
+
+        driver.endJob(driver.submitJob(createStage("stage", "changed")).getJobReport().getId(), JOB_STATE_FAILED);
+        assertThat(listOutputPaths()).containsExactly("/out/_SUCCESS", "/out/old", "/out/other");
+        long jobId = driver.submitJob(createStage("stage", "changed")).getJobReport().getId();
+        driver.endJob(jobId, JOB_STATE_SUCCEEDED, driver.createFile("new", ""), driver.createFile("_SUCCESS", ""));
+        assertThat(listOutputPaths()).containsExactly("/out/_SUCCESS", "/out/new", "/out/other");
+
+        driver.replaceFiles(driver.createFile("/out/_SUCCESS", ""));
+        assertStatus(driver.submitJob(createStage("stage", "changed again")), Status.ALREADY_EXISTS);
+    }
+
+    private List<String> listOutputPaths() {
+        return driver.catalog.listStatus(ListStatusRequest.newBuilder().setPath("/out").build()).stream()
+                .map(status -> status.getEntry().getPath())
+                .toList();
+    }
+
+    @Test
     void countsEachGatewayProcessOnceAlsoAfterTheJobEnded() {
         long jobId = driver.submitJob(driver.createJob("")).getJobReport().getId();
         recordLinkBytes(jobId, 1, 100);
@@ -181,9 +206,11 @@ class CatalogTest {
     }
 
     private long submitStage() {
-        return driver.submitJob(driver.createJob("/out").setRunId("run").setStageKey("key"))
-                .getJobReport()
-                .getId();
+        return driver.submitJob(createStage("stage", "key")).getJobReport().getId();
+    }
+
+    private JobSpec.Builder createStage(String name, String key) {
+        return driver.createJob("/out").setRunId("run").setStageName(name).setStageKey(key);
     }
 
     @Test

@@ -1,5 +1,14 @@
 package dev.cordon.tests.nightly;
 
+import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
+import org.apache.hadoop.mapreduce.JobContext;
+import org.apache.hadoop.mapreduce.InputSplit;
+import org.apache.hadoop.fs.PathFilter;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.conf.Configuration;
+import java.io.InterruptedIOException;
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -43,15 +52,42 @@ public final class VisitReport extends Configured implements Tool {
         }
     }
 
-    /** While the local file that {@code gate} names exists, writes to it and waits. */
     public static final class Gated extends ByColumn {
         @Override
-        protected void setup(Context context) throws IOException, InterruptedException {
-            java.nio.file.Path gate =
-                    java.nio.file.Path.of(context.getConfiguration().get("gate"));
-            while (Files.exists(gate.resolve("closed"))) {
-                Files.writeString(gate.resolve("reached"), "");
+        protected void setup(Context context) throws IOException {
+            waitAtGate(context.getConfiguration());
+        }
+    }
+
+    /** Waits between two listings: after that of the table, and before those of its partitions. */
+    public static final class GatedListing extends TextInputFormat {
+        @Override
+        protected void addInputPathRecursively(List<FileStatus> result, FileSystem files, Path path, PathFilter filter)
+                throws IOException {
+            waitAtGate(files.getConf());
+            super.addInputPathRecursively(result, files, path, filter);
+        }
+    }
+
+    /** Waits between the listing and the submission. */
+    public static final class GatedSplits extends TextInputFormat {
+        @Override
+        public List<InputSplit> getSplits(JobContext context) throws IOException {
+            List<InputSplit> splits = super.getSplits(context);
+            waitAtGate(context.getConfiguration());
+            return splits;
+        }
+    }
+
+    /** While the directory that {@code gate} names holds the file "closed", writes the file "reached" and waits. */
+    private static void waitAtGate(Configuration configuration) throws IOException {
+        java.nio.file.Path gate = java.nio.file.Path.of(configuration.get("gate"));
+        while (Files.exists(gate.resolve("closed"))) {
+            Files.writeString(gate.resolve("reached"), "");
+            try {
                 Thread.sleep(Duration.ofMillis(50));
+            } catch (InterruptedException e) {
+                throw new InterruptedIOException("interrupted at " + gate);
             }
         }
     }
@@ -81,6 +117,12 @@ public final class VisitReport extends Configured implements Tool {
                     case "gated" -> Gated.class;
                     case "careless" -> Careless.class;
                     default -> ByColumn.class;
+                });
+        job.setInputFormatClass(
+                switch (arguments[0]) {
+                    case "gated-listing" -> GatedListing.class;
+                    case "gated-splits" -> GatedSplits.class;
+                    default -> TextInputFormat.class;
                 });
         job.setReducerClass(LongSumReducer.class);
         job.setOutputKeyClass(Text.class);

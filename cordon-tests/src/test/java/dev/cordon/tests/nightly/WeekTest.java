@@ -80,12 +80,12 @@ class WeekTest {
     private TestCluster cordon;
     private NodeDisks disks;
     private Visits visits;
-    private Path gate;
+    private Gate gate;
 
     @Test
     void everyNightEqualsTheReferenceAndLeaksNothing() throws Exception {
         visits = new Visits(directory.resolve("visits"), IS_LONG ? 50_000 : 2_000);
-        gate = Files.createDirectory(directory.resolve("gate"));
+        gate = new Gate(directory.resolve("gate"));
         TestJars.writeJar(directory.resolve("jobs.jar"), VisitReport.class);
         Files.writeString(directory.resolve("policy.yaml"), Visits.POLICY);
         long startNanos = System.nanoTime();
@@ -184,19 +184,15 @@ class WeekTest {
 
     private void runBatch(int night, Set<Event> events, RunningCommand reference) throws Exception {
         boolean isGated = events.contains(Event.CORRECTION) || events.contains(Event.KILLED_CLIENT);
-        Files.deleteIfExists(gate.resolve("reached"));
         if (isGated) {
-            Files.createFile(gate.resolve("closed"));
+            gate.close();
         }
         List<Object> command = new ArrayList<>(
-                List.of("batch", "--set=IN=" + TABLE, "--set=OUT=/out/" + night, "--set=GATE=" + gate, "night.yaml"));
+                List.of("batch", "--set=IN=" + TABLE, "--set=OUT=/out/" + night, "--set=GATE=" + gate.directory(), "night.yaml"));
         command.add(events.contains(Event.SUSPENSION) ? "--placement=auto" : "--placement=untrusted");
         RunningCommand batch = cordon.startCommand(command.toArray());
         if (isGated) {
-            waitUntil(
-                    "the gated job maps",
-                    () -> Files.exists(gate.resolve("reached"))
-                            || !batch.process().isAlive());
+            gate.waitUntilReached(batch);
         }
         if (events.contains(Event.CORRECTION)) {
             reference.result().join();
@@ -206,7 +202,7 @@ class WeekTest {
         if (events.contains(Event.KILLED_CLIENT)) {
             batch.process().destroyForcibly();
             String runId = batch.result().join().output().strip();
-            Files.delete(gate.resolve("closed"));
+            gate.open();
             command.add("--resume=" + runId);
             cordon.run(command.toArray()).assertSuccess();
             JsonNode jobs =
@@ -214,7 +210,7 @@ class WeekTest {
             assertThat(jobs).as("no stage ran twice").hasSize(5);
             assertThat(jobs.findValues("rows_mapped_untrusted")).anyMatch(rowCount -> rowCount.asLong() > 0);
         } else {
-            Files.deleteIfExists(gate.resolve("closed"));
+            gate.open();
             batch.result().join().assertSuccess();
         }
     }

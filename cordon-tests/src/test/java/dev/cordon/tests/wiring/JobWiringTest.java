@@ -203,7 +203,7 @@ class JobWiringTest {
 
         cordon.run("fs", "-put", input.resolve("side-file-3"), "/resumed/second")
                 .assertSuccess();
-        cordon.run("batch", "--resume", runId, "--replace-output", manifest).assertSuccess();
+        cordon.run("batch", "--resume", runId, manifest).assertSuccess();
 
         assertThat(cordon.downloadTree("/matches")).containsEntry("part-r-00000", "1\tc1\n1\tc5\n");
     }

@@ -1,0 +1,79 @@
+package dev.cordon.client.submit;
+
+import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.job.InputFile;
+import dev.cordon.storage.VersionConflictException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+
+/**
+ * What a driver saw while it computed one job's splits. The coordinator checks that each input version is current. It
+ * cannot know that the driver also saw another version, or missed a file that was added between two listings.
+ */
+final class SplitListing {
+    private record Directory(String path, Set<String> entryPaths) {}
+
+    private final int requestedMapCount;
+    private final Map<String, Long> firstVersionsByPath = new HashMap<>();
+    private final Set<String> changedPaths = new HashSet<>();
+    private final List<Directory> directories = new ArrayList<>();
+
+    SplitListing(int requestedMapCount) {
+        this.requestedMapCount = requestedMapCount;
+    }
+
+    int getRequestedMapCount() {
+        return requestedMapCount;
+    }
+
+    synchronized void recordFile(FileEntry file) {
+        if (firstVersionsByPath.computeIfAbsent(file.getPath(), _ -> file.getVersion()) != file.getVersion()) {
+            changedPaths.add(file.getPath());
+        }
+    }
+
+    synchronized void recordDirectory(String path, FileStatus[] entries) {
+        directories.add(new Directory(path, collectPaths(entries)));
+    }
+
+    synchronized void clear() {
+        firstVersionsByPath.clear();
+        changedPaths.clear();
+        directories.clear();
+    }
+
+    /** Throws {@link VersionConflictException} unless everything that was seen existed at the time of the last listing. */
+    synchronized void checkUnchanged(List<InputFile> inputs, FileSystem files) throws IOException {
+        for (InputFile input : inputs) {
+            if (changedPaths.contains(input.getPath())) {
+                throw new VersionConflictException("input " + input.getPath() + " was replaced while it was listed");
+            }
+        }
+        for (Directory directory : directories.subList(0, Math.max(0, directories.size() - 1))) {
+            Set<String> currentPaths;
+            try {
+                currentPaths = collectPaths(files.listStatus(new Path(directory.path())));
+            } catch (FileNotFoundException e) {
+                currentPaths = Set.of();
+            }
+            if (!currentPaths.equals(directory.entryPaths())) {
+                throw new VersionConflictException("directory " + directory.path() + " changed while it was listed");
+            }
+        }
+    }
+
+    private static Set<String> collectPaths(FileStatus[] entries) {
+        return Stream.of(entries).map(entry -> entry.getPath().toUri().getPath()).collect(Collectors.toSet());
+    }
+}

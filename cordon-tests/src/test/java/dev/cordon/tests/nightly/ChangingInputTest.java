@@ -1,0 +1,177 @@
+package dev.cordon.tests.nightly;
+
+import com.google.common.collect.Streams;
+import java.nio.charset.StandardCharsets;
+import java.io.Writer;
+import java.io.File;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cordon.tests.TestCluster;
+import dev.cordon.tests.TestCluster.RunningCommand;
+import dev.cordon.tests.TestJars;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Replaces a batch's input while its jobs are being submitted, and before it is resumed. */
+class ChangingInputTest {
+    @TempDir
+    static Path directory;
+
+    private static TestCluster cordon;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        TestJars.writeJar(directory.resolve("jobs.jar"), VisitReport.class);
+        Files.writeString(directory.resolve("policy.yaml"), Visits.POLICY);
+        cordon = TestCluster.start(directory, 2, 0);
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cordon.close();
+    }
+
+    @Test
+    void jobThatIsBeingSubmittedReadsTheWholeNewVersion() throws Exception {
+        reloadTable("/replaced", Map.of(1, 1, 2, 20));
+        reloadTable("/pruned", Map.of(1, 1, 2, 20));
+        reloadTable("/extended", Map.of(1, 1));
+        Path manifest = writeManifest(
+                describeJob("replaced", "gated-splits", "/replaced"),
+                describeJob("pruned", "gated-splits", "/pruned"),
+                describeJob("extended", "gated-listing", "/extended"));
+        List<Gate> gates = List.of(getGate("replaced"), getGate("pruned"), getGate("extended"));
+        for (Gate gate : gates) {
+            gate.close();
+        }
+        RunningCommand batch = cordon.startCommand("batch", manifest);
+        for (Gate gate : gates) {
+            gate.waitUntilReached(batch);
+        }
+
+        reloadTable("/replaced", Map.of(1, 300, 2, 4000));
+        reloadTable("/pruned", Map.of(1, 1));
+        reloadTable("/extended", Map.of(1, 300, 2, 4000));
+        for (Gate gate : gates) {
+            gate.open();
+        }
+
+        String runId = batch.result().join().assertSuccess().output().strip();
+        assertThat(cordon.downloadTree("/out"))
+                .containsEntry("replaced/part-r-00000", "F\t4300\n")
+                .containsEntry("pruned/part-r-00000", "F\t1\n")
+                .containsEntry("extended/part-r-00000", "F\t4300\n");
+        cordon.run("batch", "--resume", runId, manifest).assertSuccess();
+        assertThat(listStates(runId)).containsExactly("SUCCEEDED", "SUCCEEDED", "SUCCEEDED");
+    }
+
+    @Test
+    void resumeRepeatsOnlyTheJobsWhoseInputChanged() throws Exception {
+        reloadTable("/visits", Map.of(1, 1, 2, 20));
+        Path manifest = writeManifest(
+                describeJob("unchanged", "facility", "/visits/day=1"),
+                describeJob("finished", "facility", "/visits", "unchanged"),
+                describeJob("running", "gated", "/visits/day=2", "finished"));
+        Gate gate = getGate("running");
+        gate.close();
+        RunningCommand killed = cordon.startCommand("batch", manifest);
+        gate.waitUntilReached(killed);
+        killed.process().destroyForcibly();
+        String runId = killed.result().join().output().strip();
+
+        cordon.run("ingest", "--replace", writePartition(directory.resolve("correction"), 2, 4000), "/visits/day=2")
+                .assertSuccess();
+        // The gated task blocks a worker, so no job may wait for a predecessor that could be queued behind it.
+        Files.writeString(manifest, Files.readString(manifest).replace("after: [finished]", "after: []"));
+        RunningCommand resumed = cordon.startCommand("batch", "--resume", runId, manifest);
+        while (!resumed.result().isDone() && !listStates(runId).contains("KILLED")) {
+            Thread.sleep(50);
+        }
+        gate.open();
+        resumed.result().join().assertSuccess();
+
+        assertThat(cordon.downloadTree("/out"))
+                .containsEntry("unchanged/part-r-00000", "F\t1\n")
+                .containsEntry("finished/part-r-00000", "F\t4001\n")
+                .containsEntry("running/part-r-00000", "F\t4000\n");
+        assertThat(listStates(runId)).containsExactly("SUCCEEDED", "SUCCEEDED", "KILLED", "SUCCEEDED", "SUCCEEDED");
+    }
+
+    @Test
+    void nextClientDeletesTheTemporaryFilesOfAKilledOneOnly() throws Exception {
+        Path temporary = Files.createDirectory(directory.resolve("temporary"));
+        List<String> options = List.of("-Djava.io.tmpdir=" + temporary);
+        Object[] command = {"ingest", "--policy=policy.yaml", "--name=visits.csv", "-", "/spooled"};
+        RunningCommand killed = cordon.startJava(options, command);
+        waitForSpoolFiles(temporary, 1, killed);
+        RunningCommand running = cordon.startJava(options, command);
+        waitForSpoolFiles(temporary, 2, running);
+        killed.process().destroyForcibly();
+        killed.result().join();
+
+        RunningCommand next = cordon.startJava(options, command);
+        finishInput(next);
+        assertThat(listSpoolFiles(temporary)).hasSize(1);
+        finishInput(running);
+        assertThat(listSpoolFiles(temporary)).isEmpty();
+    }
+
+    private static void waitForSpoolFiles(Path temporary, int fileCount, RunningCommand command) throws Exception {
+        while (listSpoolFiles(temporary).size() < fileCount) {
+            assertThat(command.result()).isNotDone();
+            Thread.sleep(50);
+        }
+    }
+
+    /** {@link File} skips the entries that a client renames meanwhile. */
+    private static List<File> listSpoolFiles(Path temporary) {
+        return Streams.stream(com.google.common.io.Files.fileTraverser().breadthFirst(temporary.toFile()))
+                .filter(file -> file.getName().endsWith(".input"))
+                .toList();
+    }
+
+    private static void finishInput(RunningCommand command) throws IOException {
+        try (Writer input = command.process().outputWriter(StandardCharsets.UTF_8)) {
+            input.write("patient,facility,charge,note\nP1,F,1,none\n");
+        }
+        command.result().join().assertSuccess();
+    }
+
+    private static void reloadTable(String path, Map<Integer, Integer> chargesByDay) throws IOException {
+        Path table = Files.createTempDirectory(directory, "table");
+        for (Map.Entry<Integer, Integer> entry : chargesByDay.entrySet()) {
+            writePartition(table, entry.getKey(), entry.getValue());
+        }
+        cordon.run("ingest", "--replace", "--prune", "--policy=policy.yaml", table, path).assertSuccess();
+    }
+
+    private static Path writePartition(Path table, int day, int charge) throws IOException {
+        return Files.writeString(
+                Files.createDirectories(table.resolve("day=" + day)).resolve("visits.csv"),
+                "patient,facility,charge,note\nP1,F,%d,none\n".formatted(charge));
+    }
+
+    private static Gate getGate(String jobName) {
+        return new Gate(directory.resolve("gate-" + jobName));
+    }
+
+    private static String describeJob(String name, String grouping, String input, String... predecessors) {
+        return "{name: %s, jar: jobs.jar, class: %s, args: ['-Dgate=%s', %s, '%s', /out/%s], after: %s}"
+                .formatted(name, VisitReport.class.getName(), getGate(name).directory(), grouping, input, name, List.of(predecessors));
+    }
+
+    private static Path writeManifest(String... jobs) throws IOException {
+        return Files.writeString(Files.createTempFile(directory, "night", ".yaml"), "jobs: " + List.of(jobs));
+    }
+
+    private static List<String> listStates(String runId) throws IOException {
+        return cordon.run("batch", "status", "--json", runId).parseJson().get("jobs").findValuesAsText("state");
+    }
+}
