@@ -1,6 +1,5 @@
 package dev.cordon.client;
 
-import dev.cordon.storage.VersionConflictException;
 import dev.cordon.protocol.job.GetJobRequest;
 import dev.cordon.protocol.job.JobExplanation;
 import dev.cordon.protocol.job.JobReport;
@@ -13,6 +12,7 @@ import dev.cordon.protocol.job.ListJobsRequest;
 import dev.cordon.protocol.job.SetJobPriorityRequest;
 import dev.cordon.protocol.transport.CoordinatorCaller;
 import dev.cordon.protocol.transport.Failures;
+import dev.cordon.storage.VersionConflictException;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;

@@ -1,9 +1,5 @@
 package dev.cordon.client.submit;
 
-import dev.cordon.storage.VersionConflictException;
-import org.apache.hadoop.mapreduce.MRJobConfig;
-import org.apache.hadoop.fs.FileStatus;
-import java.util.Objects;
 import dev.cordon.client.driver.Driver;
 import dev.cordon.client.driver.DriverClassLoader;
 import dev.cordon.client.driver.DriverEnvironment;
@@ -15,17 +11,21 @@ import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.transport.ClusterUnavailableException;
 import dev.cordon.protocol.transport.Failures;
+import dev.cordon.storage.VersionConflictException;
 import dev.cordon.storage.hadoop.AccessListener;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.JobID;
+import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one driver on a cluster: what it has seen and read, and the jobs that it has submitted. */
@@ -184,7 +184,8 @@ final class DriverSession implements DriverEnvironment, AccessListener {
                     return submitSpec(jobId, withholdSettings(spec), driverConfiguration);
                 } catch (VersionConflictException e) {
                     if (attempt == MAX_SUBMISSION_ATTEMPTS) {
-                        throw new IOException("The input changed during " + attempt + " submissions in a row: " + e.getMessage(), e);
+                        throw new IOException(
+                                "The input changed during " + attempt + " submissions in a row: " + e.getMessage(), e);
                     }
                 }
             }

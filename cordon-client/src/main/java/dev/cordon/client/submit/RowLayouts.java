@@ -1,13 +1,13 @@
 package dev.cordon.client.submit;
 
-import dev.cordon.storage.VersionConflictException;
-import java.io.FileNotFoundException;
 import dev.cordon.api.RowLayout;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.job.InputFile;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.FileBlocks;
+import dev.cordon.storage.VersionConflictException;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.Locale;

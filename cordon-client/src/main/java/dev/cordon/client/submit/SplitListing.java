@@ -74,6 +74,8 @@ final class SplitListing {
     }
 
     private static Set<String> collectPaths(FileStatus[] entries) {
-        return Stream.of(entries).map(entry -> entry.getPath().toUri().getPath()).collect(Collectors.toSet());
+        return Stream.of(entries)
+                .map(entry -> entry.getPath().toUri().getPath())
+                .collect(Collectors.toSet());
     }
 }

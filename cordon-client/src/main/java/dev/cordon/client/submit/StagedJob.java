@@ -1,14 +1,5 @@
 package dev.cordon.client.submit;
 
-import org.apache.hadoop.mapreduce.task.JobContextImpl;
-import org.apache.hadoop.mapreduce.protocol.ClientProtocol;
-import org.apache.hadoop.mapreduce.JobContext;
-import org.apache.hadoop.mapred.JobConf;
-import org.apache.hadoop.fs.FileSystem;
-import java.lang.reflect.AccessibleObject;
-import java.lang.reflect.Method;
-import java.lang.reflect.Constructor;
-import java.util.Objects;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
@@ -19,20 +10,29 @@ import dev.cordon.protocol.job.InputFile;
 import dev.cordon.protocol.job.JobSpec;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.mapred.JobConf;
+import org.apache.hadoop.mapreduce.JobContext;
 import org.apache.hadoop.mapreduce.JobID;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
+import org.apache.hadoop.mapreduce.protocol.ClientProtocol;
+import org.apache.hadoop.mapreduce.task.JobContextImpl;
 
 /** Turns the files that Hadoop's submitter has staged into a {@link JobSpec}, and uploads the job's jars and files. */
 final class StagedJob {
@@ -78,9 +78,15 @@ final class StagedJob {
             Method writeSplits = submitterClass.getDeclaredMethod("writeSplits", JobContext.class, Path.class);
             AccessibleObject.setAccessible(new AccessibleObject[] {constructor, writeSplits}, true);
             Object submitter = constructor.newInstance(stagingPath.getFileSystem(configuration), null);
-            configuration.setNumMapTasks((int) writeSplits.invoke(submitter, new JobContextImpl(configuration, jobId), stagingPath));
+            configuration.setNumMapTasks(
+                    (int) writeSplits.invoke(submitter, new JobContextImpl(configuration, jobId), stagingPath));
         } catch (ReflectiveOperationException e) {
-            throw e.getCause() instanceof IOException cause ? cause : new IOException("Cannot compute the splits of the changed input: " + Objects.requireNonNullElse(e.getCause(), e), e);
+            throw e.getCause() instanceof IOException cause
+                    ? cause
+                    : new IOException(
+                            "Cannot compute the splits of the changed input: "
+                                    + Objects.requireNonNullElse(e.getCause(), e),
+                            e);
         }
         configuration.forEach(setting -> job.set(setting.getKey(), setting.getValue()));
     }
@@ -102,7 +108,9 @@ final class StagedJob {
         if (!options.runId().isEmpty()) {
             stageKey.putBytes(spec.build().toByteArray());
             settings.forEach((name, value) -> stageKey.putUnencodedChars('\0' + name + '\0' + value));
-            spec.setRunId(options.runId()).setStageName(session.getDriver().name() + "/" + jobId.getId()).setStageKey(stageKey.hash().toString());
+            spec.setRunId(options.runId())
+                    .setStageName(session.getDriver().name() + "/" + jobId.getId())
+                    .setStageKey(stageKey.hash().toString());
         }
         return spec.putAllSettings(settings)
                 .setSubmissionId(UUID.randomUUID().toString())

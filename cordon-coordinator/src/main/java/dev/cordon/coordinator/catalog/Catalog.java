@@ -1,6 +1,5 @@
 package dev.cordon.coordinator.catalog;
 
-import dev.cordon.protocol.job.JobState;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
 import com.google.protobuf.ByteString;
@@ -24,6 +23,7 @@ import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
+import dev.cordon.protocol.job.JobState;
 import dev.cordon.storage.Lease;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -168,9 +168,15 @@ public final class Catalog {
     }
 
     private JobReport submitJob(JobSpec spec, long timeMillis) {
-        jobs.findSupersededJob(spec).ifPresent(superseded -> endJob(EndJob.newBuilder().setReport(superseded.toBuilder()
-            .setState(JobState.JOB_STATE_KILLED)
-            .setFailure("the run was resumed with other code, settings or input for this job")).build(), timeMillis));
+        jobs.findSupersededJob(spec)
+                .ifPresent(superseded -> endJob(
+                        EndJob.newBuilder()
+                                .setReport(superseded.toBuilder()
+                                        .setState(JobState.JOB_STATE_KILLED)
+                                        .setFailure(
+                                                "the run was resumed with other code, settings or input for this job"))
+                                .build(),
+                        timeMillis));
         long earlierJobId = jobs.getLastJobId();
         JobReport report = jobs.submitJob(spec, timeMillis);
         if (leadership != null && report.getId() > earlierJobId) {

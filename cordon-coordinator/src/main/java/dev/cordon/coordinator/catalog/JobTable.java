@@ -1,7 +1,5 @@
 package dev.cordon.coordinator.catalog;
 
-import dev.cordon.protocol.cataloglog.StoredJobOrBuilder;
-import java.util.Optional;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
 import dev.cordon.coordinator.JobCatalog.RunningJob;
@@ -10,6 +8,7 @@ import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.catalog.Publish;
 import dev.cordon.protocol.cataloglog.JobLinkBytes;
 import dev.cordon.protocol.cataloglog.StoredJob;
+import dev.cordon.protocol.cataloglog.StoredJobOrBuilder;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.InputFile;
 import dev.cordon.protocol.job.JobReport;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -70,7 +70,8 @@ final class JobTable {
             if (isReusable(stageJob, spec)) {
                 return stageJob.getReport();
             }
-            job.setFirstOutputVersion(stageJob.getFirstOutputVersion()).setOutputFileCount(stageJob.getOutputFileCount());
+            job.setFirstOutputVersion(stageJob.getFirstOutputVersion())
+                    .setOutputFileCount(stageJob.getOutputFileCount());
         }
         validateOutput(job);
         Map<String, FileVersion> pins = new HashMap<>();
@@ -155,7 +156,8 @@ final class JobTable {
         }
         CatalogPaths.validateOutsideDictionary(CatalogPaths.validatePath(path));
         // A driver may write side files into the directory before it submits, so only an earlier output conflicts.
-        if (!spec.getReplaceOutput() && namespace.findNode(path + "/_SUCCESS") != null
+        if (!spec.getReplaceOutput()
+                && namespace.findNode(path + "/_SUCCESS") != null
                 && !listStageFiles(job, path).contains(path + "/_SUCCESS")) {
             throw reject(Status.ALREADY_EXISTS, "Output directory %s already exists", path);
         }
@@ -225,7 +227,8 @@ final class JobTable {
                 .setSpec(JobSpec.newBuilder()
                         .setSubmissionId(spec.getSubmissionId())
                         .setRunId(spec.getRunId())
-                        .setStageKey(spec.getStageKey()).setStageName(spec.getStageName()));
+                        .setStageKey(spec.getStageKey())
+                        .setStageName(spec.getStageName()));
         if (report.getState() == JobState.JOB_STATE_SUCCEEDED
                 && !spec.getOutputPath().isEmpty()) {
             outputFiles.forEach(publisher::validateBlocks);

@@ -19,34 +19,42 @@ final class CostModel {
     private double linkBytesPerByte;
     private double linkBytesPerSanitizedByte;
     private int linkSampleCount;
-    private long measuredTrustedNanos;
+    private double trustedWorkNanos;
+    private double untrustedWorkNanos;
     private int slicesSinceTrustedTask;
     private int slicesSinceUntrustedTask;
     private int consecutiveUnusableResults;
 
     void recordTrusted(long cpuNanos, long length) {
-        measuredTrustedNanos += cpuNanos;
         trusted.add((double) cpuNanos / length);
+        trustedWorkNanos += getTrustedNanos(length);
     }
 
     void recordCompletion(long cpuNanos, long length) {
-        measuredTrustedNanos += cpuNanos;
         completion.add((double) cpuNanos / length);
+        trustedWorkNanos += getCompletionNanos(length);
         consecutiveUnusableResults = 0;
     }
 
     void recordUntrusted(long cpuNanos, long linkBytes, long length, long sanitizedBytes) {
         untrusted.add((double) cpuNanos / length);
+        untrustedWorkNanos += getUntrustedNanos(length);
         linkSampleCount++;
         linkBytesPerByte += ((double) linkBytes / length - linkBytesPerByte) / Math.min(linkSampleCount, 2);
         linkBytesPerSanitizedByte += ((double) linkBytes / Math.max(1, sanitizedBytes) - linkBytesPerSanitizedByte)
                 / Math.min(linkSampleCount, 2);
     }
 
-    /** Returns the trusted CPU time of the slices that were recorded since the last call. */
-    long takeMeasuredTrustedNanos() {
-        long nanos = measuredTrustedNanos;
-        measuredTrustedNanos = 0;
+    /** Returns the estimated cost of the trusted slices that were recorded since the last call. */
+    double takeTrustedWorkNanos() {
+        double nanos = trustedWorkNanos;
+        trustedWorkNanos = 0;
+        return nanos;
+    }
+
+    double takeUntrustedWorkNanos() {
+        double nanos = untrustedWorkNanos;
+        untrustedWorkNanos = 0;
         return nanos;
     }
 

@@ -1,34 +1,213 @@
 package dev.cordon.coordinator.schedule;
 
+import dev.cordon.coordinator.UntrustedPool;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 
 /**
- * Projects the time until every running job has ended. A placement decision counts only the CPU time of map tasks, but
- * trusted threads also plan, reduce and wait, so their part is divided by the share of their time that mapping has had.
+ * Projects the time until every running job has ended. The jobs' {@link CostModel}s say how the remaining work compares
+ * with the work done, but not how long it takes: they count CPU time only, and lean toward the cheapest samples. So each
+ * tick samples what the threads do, which gives the thread time that a unit of modeled work has taken recently.
  */
 final class FinishEstimator {
-    /** Nothing has been mapped while the first jobs are planned. */
-    private static final double MIN_MAP_SHARE = 0.4;
+    /** "Recently" is this share of the time since jobs started, so a cold start is forgotten on nights of any length. */
+    private static final double WINDOW_SHARE = 0.15;
 
-    private long lastTickNanos;
-    private double threadNanos;
-    private double mapNanos;
+    private static final double MIN_WINDOW_NANOS = 2e9;
+    /** Reduce tasks come in bursts, so their window is counted in the time of trusted threads that reduce. */
+    private static final double REDUCE_WINDOW_NANOS_PER_THREAD = 600e9;
+    /** The weight of the assumed reduce costs against those that are observed. */
+    private static final double REDUCE_PRIOR_NANOS_PER_THREAD = 1e9;
 
-    /** Starts again whenever no job runs. */
-    void tick(long nowNanos, List<ScheduledJob> jobs, int trustedThreadCount) {
-        if (jobs.isEmpty() || lastTickNanos == 0) {
-            threadNanos = 0;
-            mapNanos = 0;
-        } else {
-            threadNanos += (double) (nowNanos - lastTickNanos) * trustedThreadCount;
-            jobs.forEach(job -> mapNanos += job.costs.takeMeasuredTrustedNanos());
+    /** Fetching a partition and writing its output to two disks. */
+    private static final double PARTITION_NANOS = 30e6;
+    /** Completing results and reducing them both grow with the number of keys; journal/projected-finish.md has both shares. */
+    private static final double REDUCE_SHARE_OF_COMPLETION = 0.25;
+
+    private static final double REDUCE_SHARE_OF_WHOLE_MAP = 0.05;
+
+    /** Thread time for each nanosecond of modeled work, from sums that decay. */
+    private static final class TimeRatio {
+        private double threadNanos;
+        private double workNanos;
+
+        void decay(double windowShare) {
+            double factor = Math.exp(-windowShare);
+            threadNanos *= factor;
+            workNanos *= factor;
         }
-        lastTickNanos = nowNanos;
+
+        /** The ratio is one until the work outweighs {@code priorNanos}. */
+        double getRatio(double priorNanos) {
+            return (threadNanos + priorNanos) / (workNanos + priorNanos);
+        }
     }
 
-    double getRemainingSeconds(PlacementPolicy.Decision decision) {
-        double mapShare = threadNanos == 0 ? 1 : Math.clamp(mapNanos / threadNanos, MIN_MAP_SHARE, 1);
-        return Math.max(
-                decision.trustedSeconds() / mapShare, Math.max(decision.untrustedSeconds(), decision.linkSeconds()));
+    private final UntrustedDispatcher untrusted;
+    private final WarmCost wholeCost = new WarmCost(CostModel::getTrustedNanos);
+    private final WarmCost completionCost = new WarmCost(CostModel::getCompletionNanos);
+    private final WarmCost untrustedCost = new WarmCost(CostModel::getUntrustedNanos);
+    private final TimeRatio trustedMap = new TimeRatio();
+    private final TimeRatio untrustedMap = new TimeRatio();
+    /** Covers merged pieces too, and is kept from one night to the next. */
+    private final TimeRatio reduce = new TimeRatio();
+    /** The planned jobs of the last tick, with their unfinished partitions at that time. */
+    private final Map<ScheduledJob, Integer> partitionCountsByJob = new HashMap<>();
+
+    /** A map task's time counts when it ends, as its work does. */
+    private Map<Long, Long> mapNanosByTaskId = new HashMap<>();
+
+    private double untrustedNanosSinceResult;
+    private long busyNanos;
+    private int trustedThreadCount = 1;
+    private double mapSeconds;
+    private double reduceSeconds;
+
+    FinishEstimator(UntrustedDispatcher untrusted) {
+        this.untrusted = untrusted;
+    }
+
+    void tick(
+            long elapsedNanos,
+            List<ScheduledJob> jobs,
+            Collection<WorkerSession> sessions,
+            PlacementPolicy.Decision decision) {
+        recordWork(jobs);
+        List.of(wholeCost, completionCost, untrustedCost).forEach(cost -> cost.update(jobs));
+        busyNanos = jobs.isEmpty() ? 0 : busyNanos + elapsedNanos;
+        double windowShare = elapsedNanos / Math.max(MIN_WINDOW_NANOS, WINDOW_SHARE * busyNanos);
+        trustedMap.decay(windowShare);
+        untrustedMap.decay(windowShare);
+        trustedThreadCount = Math.max(
+                1, sessions.stream().mapToInt(session -> session.threadCount).sum());
+        Map<Long, Long> endedNanosByTaskId = mapNanosByTaskId;
+        mapNanosByTaskId = new HashMap<>();
+        sessions.forEach(session -> sampleThreads(session, elapsedNanos, endedNanosByTaskId));
+        endedNanosByTaskId.values().forEach(nanos -> trustedMap.threadNanos += nanos);
+        untrustedNanosSinceResult += (double) elapsedNanos
+                * Math.min(
+                        untrusted.getThreadCount(), untrusted.getRunningTasks().size());
+        mapSeconds = projectMapSeconds(jobs, decision.takeBackOrder());
+        double reduceNanos = jobs.stream()
+                .mapToDouble(job -> job.reduces.getUnfinishedCount() * estimatePartitionNanos(job))
+                .sum();
+        reduceSeconds = reduceNanos * getReduceRatio() / trustedThreadCount / 1e9;
+    }
+
+    /** A task that waits for the link looks like one that runs, so CPU time replaces the samples during congestion. */
+    void recordUntrustedResult(UntrustedPool.TaskResult result) {
+        untrustedMap.threadNanos += untrusted.getLinkRate().isCongested()
+                ? result.jobs().stream()
+                        .mapToLong(UntrustedPool.JobResult::cpuNanos)
+                        .sum()
+                : untrustedNanosSinceResult;
+        untrustedNanosSinceResult = 0;
+    }
+
+    /** A job reduces after its last slice, and most jobs reach that late, so the two stages hardly overlap. */
+    double getRemainingSeconds() {
+        return mapSeconds + reduceSeconds;
+    }
+
+    String describeProjection() {
+        return String.format(
+                Locale.ROOT,
+                "%.0f (map %.0f, reduce %.0f; thread time over modeled work %.2f trusted, %.2f untrusted, %.2f reduce)",
+                getRemainingSeconds(),
+                mapSeconds,
+                reduceSeconds,
+                getTrustedRatio(),
+                getUntrustedRatio(),
+                getReduceRatio());
+    }
+
+    private void recordWork(List<ScheduledJob> jobs) {
+        partitionCountsByJob.forEach((job, partitionCount) -> {
+            trustedMap.workNanos += job.costs.takeTrustedWorkNanos();
+            untrustedMap.workNanos += job.costs.takeUntrustedWorkNanos();
+            reduce.workNanos +=
+                    Math.max(0, partitionCount - job.reduces.getUnfinishedCount()) * estimatePartitionNanos(job);
+        });
+        partitionCountsByJob.clear();
+        jobs.forEach(job -> partitionCountsByJob.put(job, job.reduces.getUnfinishedCount()));
+    }
+
+    /** Leaves out planning and verification, which are mostly over once each job and untrusted worker has begun. */
+    private void sampleThreads(WorkerSession session, long elapsedNanos, Map<Long, Long> earlierNanosByTaskId) {
+        session.tasks.entrySet().stream().limit(session.threadCount).forEach(entry -> {
+            Task task = entry.getValue();
+            if (task instanceof Task.Reduce || task instanceof Task.Piece) {
+                reduce.decay(elapsedNanos / (REDUCE_WINDOW_NANOS_PER_THREAD * trustedThreadCount));
+                reduce.threadNanos += elapsedNanos;
+            } else if (task instanceof Task.Map map
+                    && map.assignments().stream().noneMatch(Task.Assignment::verified)) {
+                mapNanosByTaskId.put(
+                        entry.getKey(),
+                        elapsedNanos + Objects.requireNonNullElse(earlierNanosByTaskId.remove(entry.getKey()), 0L));
+            }
+        });
+    }
+
+    private double projectMapSeconds(List<ScheduledJob> jobs, List<ScheduledJob> takeBackOrder) {
+        ResourceSeconds total = ResourceSeconds.ZERO;
+        for (ScheduledJob job : jobs) {
+            double offloadedLength = job.offloaded ? getResidentLength(job) : 0;
+            total = total.add(estimateWhole(job, job.getRemainingLength() - offloadedLength), 1)
+                    .add(estimateOffloaded(job, offloadedLength), 1);
+        }
+        // Trusted threads take work back until they would finish last.
+        for (ScheduledJob job : takeBackOrder) {
+            double length = getResidentLength(job);
+            ResourceSeconds change = estimateWhole(job, length).add(estimateOffloaded(job, length), -1);
+            total = total.add(change, total.findBalancingShare(change));
+        }
+        return total.getLongest();
+    }
+
+    private static double getResidentLength(ScheduledJob job) {
+        double absentShare = (double) job.scan.getAbsentSlices().length / Math.max(1, job.scan.getSliceCount());
+        return job.getRemainingLength() * (1 - absentShare);
+    }
+
+    private ResourceSeconds estimateWhole(ScheduledJob job, double length) {
+        return new ResourceSeconds(
+                wholeCost.estimateNanos(job, length) * getTrustedRatio() / trustedThreadCount / 1e9, 0, 0);
+    }
+
+    private ResourceSeconds estimateOffloaded(ScheduledJob job, double length) {
+        LinkRateEstimator link = untrusted.getLinkRate();
+        double linkRate = link.wasCongested() ? link.getConfirmedBytesPerSecond() : link.getBytesPerSecond();
+        return new ResourceSeconds(
+                completionCost.estimateNanos(job, length) * getTrustedRatio() / trustedThreadCount / 1e9,
+                untrustedCost.estimateNanos(job, length)
+                        * getUntrustedRatio()
+                        / Math.max(1, untrusted.getThreadCount())
+                        / 1e9,
+                job.costs.getLinkBytes(length) / Math.max(1, linkRate));
+    }
+
+    private double estimatePartitionNanos(ScheduledJob job) {
+        double length = job.scan.getSliceCount() * job.scan.getMeanLength();
+        double completionNanos = completionCost.estimateNanos(job, length);
+        double jobNanos = completionNanos > 0
+                ? REDUCE_SHARE_OF_COMPLETION * completionNanos
+                : REDUCE_SHARE_OF_WHOLE_MAP * wholeCost.estimateNanos(job, length);
+        return PARTITION_NANOS + jobNanos / Math.max(1, job.plan.getPartitionCount());
+    }
+
+    private double getTrustedRatio() {
+        return trustedMap.getRatio(Scheduler.TICK_NANOS * (double) trustedThreadCount);
+    }
+
+    private double getUntrustedRatio() {
+        return untrustedMap.getRatio(Scheduler.TICK_NANOS * Math.max(1.0, untrusted.getThreadCount()));
+    }
+
+    private double getReduceRatio() {
+        return reduce.getRatio(REDUCE_PRIOR_NANOS_PER_THREAD * trustedThreadCount);
     }
 }

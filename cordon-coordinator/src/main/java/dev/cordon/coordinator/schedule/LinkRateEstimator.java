@@ -16,6 +16,7 @@ final class LinkRateEstimator {
 
     private double bytesPerSecond = MIN_BYTES_PER_SECOND;
     private double peakBytesPerSecond;
+    private boolean congested;
     private boolean congestedBefore;
     private long intervalStartNanos;
     private long arrivedBytes;
@@ -32,6 +33,10 @@ final class LinkRateEstimator {
     /** The estimate, limited to a rate that has been seen. */
     double getConfirmedBytesPerSecond() {
         return Math.min(bytesPerSecond, peakBytesPerSecond);
+    }
+
+    boolean isCongested() {
+        return congested;
     }
 
     boolean wasCongested() {
@@ -53,7 +58,8 @@ final class LinkRateEstimator {
         }
         double observed = arrivedBytes * 1e9 / elapsedNanos;
         peakBytesPerSecond = Math.max(peakBytesPerSecond, observed);
-        if (minBacklogBytes > Math.max(MIN_BACKLOG_BYTES, observed * MIN_BACKLOG_SECONDS)) {
+        congested = minBacklogBytes > Math.max(MIN_BACKLOG_BYTES, observed * MIN_BACKLOG_SECONDS);
+        if (congested) {
             congestedBefore = true;
             // Arrivals come in whole results, so one interval may see none.
             double weight = observed > 0 && observed < bytesPerSecond / 4 ? 0.8 : 0.4;

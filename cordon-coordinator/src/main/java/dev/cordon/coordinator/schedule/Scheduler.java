@@ -69,7 +69,7 @@ public final class Scheduler implements UntrustedPool.Listener {
     private final JobLifecycle lifecycle;
     private final TaskOutcomes outcomes;
     private final MergeScheduler merges;
-    private final FinishEstimator finish = new FinishEstimator();
+    private final FinishEstimator finish;
     private final long recoveryEndNanos;
     private final long startMillis;
 
@@ -102,6 +102,7 @@ public final class Scheduler implements UntrustedPool.Listener {
         outcomes = new TaskOutcomes(jobs, lifecycle, sampler, pool, environment);
         RangeTasks ranges = new RangeTasks(pool, newUntrustedId);
         merges = new MergeScheduler(jobs, sessions, lifecycle, sampler, ranges, newId, environment);
+        finish = new FinishEstimator(untrusted);
         recoveryEndNanos = nowNanos + RECONNECT_NANOS;
         startMillis = environment.getCurrentMillis();
         startAtNanos = nowNanos;
@@ -149,7 +150,7 @@ public final class Scheduler implements UntrustedPool.Listener {
             return stored;
         }
         JobReport.Builder report = job.buildReport(environment.getCurrentMillis())
-                .setProjectedRemainingSeconds(finish.getRemainingSeconds(decision));
+                .setProjectedRemainingSeconds(finish.getRemainingSeconds());
         if (sessions.size() < MIN_OUTPUT_REPLICAS) {
             report.setWaitingReason("the output needs " + MIN_OUTPUT_REPLICAS + " trusted workers, and "
                     + sessions.size() + " can be reached");
@@ -238,6 +239,7 @@ public final class Scheduler implements UntrustedPool.Listener {
 
     @Override
     public void onTaskFinished(UntrustedPool.TaskResult result) {
+        finish.recordUntrustedResult(result);
         untrusted.onTaskFinished(result);
         merges.onTaskFinished(result);
     }
@@ -255,9 +257,10 @@ public final class Scheduler implements UntrustedPool.Listener {
 
     @Override
     public void onLinkBytes(long jobId, long bytesToUntrusted, long bytesToTrusted) {
-        untrusted.getLinkRate().recordArrival(bytesToTrusted);
         ScheduledJob job = jobs.find(jobId);
+        // A restarted gateway repeats the totals of ended jobs, which say nothing about the link's rate.
         if (job != null) {
+            untrusted.getLinkRate().recordArrival(bytesToTrusted);
             job.report
                     .setLinkBytesToUntrusted(job.report.getLinkBytesToUntrusted() + bytesToUntrusted)
                     .setLinkBytesToTrusted(job.report.getLinkBytesToTrusted() + bytesToTrusted);
@@ -268,7 +271,8 @@ public final class Scheduler implements UntrustedPool.Listener {
         long nowNanos = environment.getNanos();
         // After a pause of this process, the workers' silence says nothing about them.
         long pauseNanos = Math.max(0, nowNanos - lastTickNanos - 4 * TICK_NANOS);
-        jobs.decayService(nowNanos - lastTickNanos);
+        long elapsedNanos = nowNanos - lastTickNanos;
+        jobs.decayService(elapsedNanos);
         lastTickNanos = nowNanos;
         for (WorkerSession session : List.copyOf(sessions.values())) {
             session.lastEventNanos = Math.min(nowNanos, session.lastEventNanos + pauseNanos);
@@ -295,14 +299,14 @@ public final class Scheduler implements UntrustedPool.Listener {
         untrusted.tick(nowNanos);
         MergePolicy.decide(jobs.getOrder(), getLoad().getTrustedThreads(), decision, untrusted.getLinkRate());
         merges.tick();
-        finish.tick(nowNanos, jobs.getOrder(), getLoad().getTrustedThreads());
+        finish.tick(elapsedNanos, jobs.getOrder(), sessions.values(), decision);
         if (nowNanos >= nextLogNanos && !jobs.getOrder().isEmpty()) {
             nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
             LOGGER.info(
-                    "{} jobs, {} offloaded; seconds left: {} (trusted {}, untrusted {}, link {}); {}",
+                    "{} jobs, {} offloaded; seconds left: {}; as placed: trusted {}, untrusted {}, link {}; {}",
                     jobs.getOrder().size(),
                     jobs.getOrder().stream().filter(job -> job.offloaded).count(),
-                    Math.round(finish.getRemainingSeconds(decision)),
+                    finish.describeProjection(),
                     Math.round(decision.trustedSeconds()),
                     Math.round(decision.untrustedSeconds()),
                     Math.round(decision.linkSeconds()),

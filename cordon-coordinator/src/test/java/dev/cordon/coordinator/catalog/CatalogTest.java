@@ -1,7 +1,5 @@
 package dev.cordon.coordinator.catalog;
 
-import dev.cordon.protocol.catalog.ListStatusRequest;
-import java.util.List;
 import static dev.cordon.protocol.catalog.ExistingFileRule.EXISTING_FILE_RULE_FAIL;
 import static dev.cordon.protocol.catalog.ExistingFileRule.EXISTING_FILE_RULE_REPLACE_DIFFERENT;
 import static dev.cordon.protocol.catalog.ExistingFileRule.EXISTING_FILE_RULE_REPLACE_VERSION;
@@ -18,6 +16,7 @@ import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.CommitDictionaryMerge;
 import dev.cordon.protocol.catalog.DeclareIngest;
 import dev.cordon.protocol.catalog.Delete;
+import dev.cordon.protocol.catalog.ListStatusRequest;
 import dev.cordon.protocol.catalog.MakeDirectory;
 import dev.cordon.protocol.cataloglog.JobLinkBytes;
 import dev.cordon.protocol.cataloglog.LogRecord;
@@ -160,14 +159,17 @@ class CatalogTest {
 
     @Test
     void changedStageReplacesOnlyItsOwnOutputAndOnlyOnSuccess() {
-        driver.endJob(submitStage(), JOB_STATE_SUCCEEDED, driver.createFile("old", ""), driver.createFile("_SUCCESS", ""));
+        driver.endJob(
+                submitStage(), JOB_STATE_SUCCEEDED, driver.createFile("old", ""), driver.createFile("_SUCCESS", ""));
         driver.replaceFiles(driver.createFile("/out/other", ""));
         assertStatus(driver.submitJob(createStage("another stage", "changed")), Status.ALREADY_EXISTS);
         assertStatus(driver.submitJob(createStage("stage", "changed").setRunId("another run")), Status.ALREADY_EXISTS);
 
-        driver.endJob(driver.submitJob(createStage("stage", "changed")).getJobReport().getId(), JOB_STATE_FAILED);
+        driver.endJob(
+                driver.submitJob(createStage("stage", "changed")).getJobReport().getId(), JOB_STATE_FAILED);
         assertThat(listOutputPaths()).containsExactly("/out/_SUCCESS", "/out/old", "/out/other");
-        long jobId = driver.submitJob(createStage("stage", "changed")).getJobReport().getId();
+        long jobId =
+                driver.submitJob(createStage("stage", "changed")).getJobReport().getId();
         driver.endJob(jobId, JOB_STATE_SUCCEEDED, driver.createFile("new", ""), driver.createFile("_SUCCESS", ""));
         assertThat(listOutputPaths()).containsExactly("/out/_SUCCESS", "/out/new", "/out/other");
 
@@ -176,7 +178,10 @@ class CatalogTest {
     }
 
     private List<String> listOutputPaths() {
-        return driver.catalog.listStatus(ListStatusRequest.newBuilder().setPath("/out").build()).stream()
+        return driver
+                .catalog
+                .listStatus(ListStatusRequest.newBuilder().setPath("/out").build())
+                .stream()
                 .map(status -> status.getEntry().getPath())
                 .toList();
     }

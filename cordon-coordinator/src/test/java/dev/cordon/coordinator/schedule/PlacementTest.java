@@ -48,6 +48,14 @@ class PlacementTest {
         assertThat(run(NIGHT, Placement.PLACEMENT_AUTO, 3.6e6, _ -> {})).isLessThan(optimum * 1.15);
     }
 
+    @Test
+    void repeatedTotalsOfEndedJobsDoNotChangeTheLinkEstimate() {
+        Consumer<Simulation> repeatTotals =
+                simulation -> simulation.deliver(scheduler -> scheduler.onLinkBytes(1_000, 0, 1_000_000_000));
+        assertThat(run(NIGHT, Placement.PLACEMENT_AUTO, 3.6e6, repeatTotals))
+                .isEqualTo(run(NIGHT, Placement.PLACEMENT_AUTO, 3.6e6, simulation -> simulation.deliver(_ -> {})));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void placementAdaptsWithinAJob(boolean uniqueKeysFirst) {

@@ -175,7 +175,7 @@ final class SimulatedPool implements UntrustedPool {
                     oversize || simulation.drawTaskFault(),
                     oversize ? 10 : size,
                     oversize ? size : 0,
-                    (long) (model.mapSeconds() * 1e9),
+                    (long) (simulation.getSlowdown() * model.mapSeconds() * 1e9),
                     List.of()));
         }
         UntrustedResultReference reference = UntrustedResultReference.newBuilder()

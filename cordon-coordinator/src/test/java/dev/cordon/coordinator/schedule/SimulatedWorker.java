@@ -293,7 +293,8 @@ final class SimulatedWorker {
     private double getSeconds(MapTask task, JobSlice slice) {
         JobModel model = simulation.getModel(slice.getJobId());
         double completionShare = findHeldPartial(task, slice) == null ? 1 : SimulatedMerges.RESIDUE_SHARE;
-        return (task.hasUntrustedResult() ? model.completionSeconds() * completionShare : model.mapSeconds())
+        return simulation.getSlowdown()
+                        * (task.hasUntrustedResult() ? model.completionSeconds() * completionShare : model.mapSeconds())
                 + (slice.getVerify() ? model.mapSeconds() : 0);
     }
 

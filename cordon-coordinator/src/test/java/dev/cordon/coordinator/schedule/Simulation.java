@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -57,6 +58,9 @@ final class Simulation implements JobCatalog {
     boolean hasSideEffects;
     /** Is asked once for each trusted map attempt, with its slice index. */
     IntPredicate failsMapAttempt = _ -> false;
+
+    /** The factor by which cold code slows map work at each time. */
+    DoubleUnaryOperator slowdownBySeconds = _ -> 1;
 
     double trustedCpuSeconds;
     /** Real time spent in the scheduler. */
@@ -144,6 +148,17 @@ final class Simulation implements JobCatalog {
 
     JobModel getModel(long jobId) {
         return models.get((int) jobId - 1);
+    }
+
+    double getSlowdown() {
+        return slowdownBySeconds.applyAsDouble(clock.getSeconds());
+    }
+
+    double getProjectedFinishSeconds() {
+        JobReport stored = runningJobs.values().iterator().next().report().toBuilder()
+                .setState(JobState.JOB_STATE_RUNNING)
+                .build();
+        return clock.getSeconds() + scheduler.getLiveReport(stored).getProjectedRemainingSeconds();
     }
 
     boolean isRunning(long jobId) {

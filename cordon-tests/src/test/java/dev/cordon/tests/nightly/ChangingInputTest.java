@@ -1,15 +1,15 @@
 package dev.cordon.tests.nightly;
 
-import com.google.common.collect.Streams;
-import java.nio.charset.StandardCharsets;
-import java.io.Writer;
-import java.io.File;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import dev.cordon.tests.TestCluster;
 import dev.cordon.tests.TestCluster.RunningCommand;
 import dev.cordon.tests.TestJars;
+import java.io.File;
 import java.io.IOException;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,13 +40,11 @@ class ChangingInputTest {
 
     @Test
     void jobThatIsBeingSubmittedReadsTheWholeNewVersion() throws Exception {
-        reloadTable("/replaced", Map.of(1, 1, 2, 20));
-        reloadTable("/pruned", Map.of(1, 1, 2, 20));
-        reloadTable("/extended", Map.of(1, 1));
+        reloadTables("/in", Map.of("replaced", List.of(1, 20), "pruned", List.of(1, 20), "extended", List.of(1)));
         Path manifest = writeManifest(
-                describeJob("replaced", "gated-splits", "/replaced"),
-                describeJob("pruned", "gated-splits", "/pruned"),
-                describeJob("extended", "gated-listing", "/extended"));
+                describeJob("replaced", "gated-splits", "/in/replaced"),
+                describeJob("pruned", "gated-splits", "/in/pruned"),
+                describeJob("extended", "gated-listing", "/in/extended"));
         List<Gate> gates = List.of(getGate("replaced"), getGate("pruned"), getGate("extended"));
         for (Gate gate : gates) {
             gate.close();
@@ -56,9 +54,8 @@ class ChangingInputTest {
             gate.waitUntilReached(batch);
         }
 
-        reloadTable("/replaced", Map.of(1, 300, 2, 4000));
-        reloadTable("/pruned", Map.of(1, 1));
-        reloadTable("/extended", Map.of(1, 300, 2, 4000));
+        reloadTables(
+                "/in", Map.of("replaced", List.of(300, 4000), "pruned", List.of(1), "extended", List.of(300, 4000)));
         for (Gate gate : gates) {
             gate.open();
         }
@@ -74,11 +71,11 @@ class ChangingInputTest {
 
     @Test
     void resumeRepeatsOnlyTheJobsWhoseInputChanged() throws Exception {
-        reloadTable("/visits", Map.of(1, 1, 2, 20));
+        reloadTables("/data", Map.of("visits", List.of(1, 20)));
         Path manifest = writeManifest(
-                describeJob("unchanged", "facility", "/visits/day=1"),
-                describeJob("finished", "facility", "/visits", "unchanged"),
-                describeJob("running", "gated", "/visits/day=2", "finished"));
+                describeJob("unchanged", "facility", "/data/visits/day=1"),
+                describeJob("finished", "facility", "/data/visits", "unchanged"),
+                describeJob("running", "gated", "/data/visits/day=2", "finished"));
         Gate gate = getGate("running");
         gate.close();
         RunningCommand killed = cordon.startCommand("batch", manifest);
@@ -86,7 +83,11 @@ class ChangingInputTest {
         killed.process().destroyForcibly();
         String runId = killed.result().join().output().strip();
 
-        cordon.run("ingest", "--replace", writePartition(directory.resolve("correction"), 2, 4000), "/visits/day=2")
+        cordon.run(
+                        "ingest",
+                        "--replace",
+                        writePartition(directory.resolve("correction"), 2, 4000),
+                        "/data/visits/day=2")
                 .assertSuccess();
         // The gated task blocks a worker, so no job may wait for a predecessor that could be queued behind it.
         Files.writeString(manifest, Files.readString(manifest).replace("after: [finished]", "after: []"));
@@ -144,12 +145,19 @@ class ChangingInputTest {
         command.result().join().assertSuccess();
     }
 
-    private static void reloadTable(String path, Map<Integer, Integer> chargesByDay) throws IOException {
-        Path table = Files.createTempDirectory(directory, "table");
-        for (Map.Entry<Integer, Integer> entry : chargesByDay.entrySet()) {
-            writePartition(table, entry.getKey(), entry.getValue());
+    /** Each table has one partition for each of its charges. */
+    private static void reloadTables(String path, Map<String, List<Integer>> chargesByTable) throws IOException {
+        Path tables = Files.createTempDirectory(directory, "tables");
+        for (Map.Entry<String, List<Integer>> table : chargesByTable.entrySet()) {
+            for (int index = 0; index < table.getValue().size(); index++) {
+                writePartition(
+                        tables.resolve(table.getKey()),
+                        index + 1,
+                        table.getValue().get(index));
+            }
         }
-        cordon.run("ingest", "--replace", "--prune", "--policy=policy.yaml", table, path).assertSuccess();
+        cordon.run("ingest", "--replace", "--prune", "--policy=policy.yaml", tables, path)
+                .assertSuccess();
     }
 
     private static Path writePartition(Path table, int day, int charge) throws IOException {
@@ -164,7 +172,14 @@ class ChangingInputTest {
 
     private static String describeJob(String name, String grouping, String input, String... predecessors) {
         return "{name: %s, jar: jobs.jar, class: %s, args: ['-Dgate=%s', %s, '%s', /out/%s], after: %s}"
-                .formatted(name, VisitReport.class.getName(), getGate(name).directory(), grouping, input, name, List.of(predecessors));
+                .formatted(
+                        name,
+                        VisitReport.class.getName(),
+                        getGate(name).directory(),
+                        grouping,
+                        input,
+                        name,
+                        List.of(predecessors));
     }
 
     private static Path writeManifest(String... jobs) throws IOException {
@@ -172,6 +187,9 @@ class ChangingInputTest {
     }
 
     private static List<String> listStates(String runId) throws IOException {
-        return cordon.run("batch", "status", "--json", runId).parseJson().get("jobs").findValuesAsText("state");
+        return cordon.run("batch", "status", "--json", runId)
+                .parseJson()
+                .get("jobs")
+                .findValuesAsText("state");
     }
 }

@@ -21,7 +21,9 @@ record Gate(Path directory) {
     /** The command's own timeout bounds the wait. */
     void waitUntilReached(RunningCommand command) throws InterruptedException {
         while (!Files.exists(directory.resolve("reached"))) {
-            assertThat(command.result()).as("the command, before it reached the gate").isNotDone();
+            assertThat(command.result())
+                    .as("the command, before it reached the gate")
+                    .isNotDone();
             Thread.sleep(50);
         }
     }

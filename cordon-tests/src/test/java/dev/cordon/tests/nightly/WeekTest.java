@@ -187,8 +187,12 @@ class WeekTest {
         if (isGated) {
             gate.close();
         }
-        List<Object> command = new ArrayList<>(
-                List.of("batch", "--set=IN=" + TABLE, "--set=OUT=/out/" + night, "--set=GATE=" + gate.directory(), "night.yaml"));
+        List<Object> command = new ArrayList<>(List.of(
+                "batch",
+                "--set=IN=" + TABLE,
+                "--set=OUT=/out/" + night,
+                "--set=GATE=" + gate.directory(),
+                "night.yaml"));
         command.add(events.contains(Event.SUSPENSION) ? "--placement=auto" : "--placement=untrusted");
         RunningCommand batch = cordon.startCommand(command.toArray());
         if (isGated) {

@@ -1,0 +1,48 @@
+package dev.cordon.coordinator.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.cordon.protocol.job.Placement;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compares the projection at half of a simulated night with its makespan. */
+class FinishEstimatorTest {
+    private static final int BLOCK_COUNT = 150;
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # placement,       untrusted threads, link bit/s, reduce seconds
+            PLACEMENT_AUTO,    26,                58e6,       0.1
+            PLACEMENT_AUTO,    26,                58e6,       0.4
+            PLACEMENT_AUTO,    26,                1e6,        0.1
+            PLACEMENT_AUTO,    2,                 58e6,       0.1
+            PLACEMENT_TRUSTED, 26,                58e6,       0.4
+            PLACEMENT_UNTRUSTED, 26,              8e6,        0.1
+            """)
+    void halfwayProjectionIsWithinAFifth(Placement placement, int threadCount, double linkRate, double reduceSeconds) {
+        double makespan =
+                createNight(placement, threadCount, linkRate, reduceSeconds).runToEnd(10_000);
+        Simulation repeated = createNight(placement, threadCount, linkRate, reduceSeconds);
+        repeated.runUntil(makespan / 2);
+        assertThat(repeated.getProjectedFinishSeconds()).isCloseTo(makespan, withinPercentage(20));
+    }
+
+    /** Text jobs, rollups and jobs of many keys, on code that starts five times as slow as it ends. */
+    private static Simulation createNight(Placement placement, int threadCount, double linkRate, double reduceSeconds) {
+        Simulation simulation = new Simulation(1, new Simulation.Setup(2, 1, 1, threadCount, linkRate, BLOCK_COUNT));
+        simulation.slowdownBySeconds = seconds -> 1 + 4 * Math.exp(-seconds / 10);
+        Random random = new Random(1);
+        for (int index = 0; index < 30; index++) {
+            double scale = Math.exp(random.nextGaussian() / 2);
+            JobModel manyKeys = new JobModel(
+                    JobModel.Kind.OFFLOADABLE, 0.02 * scale, 0.005 * scale, _ -> 100_000, reduceSeconds * scale, 4);
+            simulation.addJob(JobModel.createOffloadable(0.2 * scale, 0.012 * scale, 1_000), placement, 0, "night");
+            simulation.addJob(JobModel.createOffloadable(0.005 * scale, 0.0005, 1_000), placement, 0, "night");
+            simulation.addJob(manyKeys, placement, 0, "night");
+        }
+        return simulation;
+    }
+}

@@ -1,0 +1,56 @@
+# The projected finish
+
+## Problem
+
+Halfway through a night the projection must be within 20% of the makespan. The earlier one divided the remaining map CPU
+time by the share of the trusted threads' time that mapping had had. On 2 + 26 workers it was 19 to 90% too long on wide
+data, and 24% too short on the tight link.
+
+## What the traces showed
+
+A temporary build logged every task of six nights, and a Python replay compared estimators on the same events. They ran
+on 2 + 2 workers that shared three cores with all other processes: 60,000 wide or 2 million narrow rows.
+
+- The share of mapping counted the start of the night, when the trusted threads plan, verify and wait. That does not recur.
+- Nothing stood for the reduce stage, which comes last. In the pinned nights it took the last 14 to 20%, and a reduce task
+  took 5 to 20 times its CPU time.
+- The longest of three resources is wrong when the trusted pool is not the longest, because it takes work back.
+- The cost model falls fast and rises slowly, which suits placement. Its sums were often 2 to 7 times below the thread time.
+- Jobs map in waves. In a simulation with code that starts five times as slow, the jobs that still waited at 40% of the
+  night kept estimates of 1.8 to 3.8 times their real cost.
+
+## Decision
+
+Modeled work is only a unit. Each tick samples what the threads run, which gives the thread time for each unit over the
+last 15% of the night. Take-back is balanced as a fluid, and the reduce stage is added.
+
+The reduce stage is modeled as 30 ms for each partition, plus a quarter of the job's completion time, or a twentieth of
+its whole map time if it is not offloaded. These are rounded from the benchmark's own nights: reduce CPU time was 0.19
+(wide) and 0.33 (narrow) of the trusted map CPU time in hybrid nights, and about 0.05 of all map CPU time. They are only
+the starting value of a ratio that finished reduce tasks correct, and that a leader keeps from night to night.
+
+Error of the projected makespan at halfway, in percent, in the replay. Each row changes one thing. "Pinned" put all trusted
+processes on one core. The last trace, with half of the notes withheld, was taken after the choice.
+
+| Estimator | Narrow, 0.6 Mbit/s | Narrow, pinned | Wide | Wide, pinned | Wide, trusted-only | Notes |
+|---|---|---|---|---|---|---|
+| The earlier one | -15 | -16 | -29 | -23 | +12 | -27 |
+| **Chosen** | -6 | -6 | -13 | +12 | +7 | +7 |
+| No correction of cold estimates | -6 | -5 | -13 | +13 | +7 | +7 |
+| Untrusted CPU time in place of thread time | -6 | -6 | -20 | -1 | +7 | -12 |
+| Untrusted thread time during congestion too | +40 | -6 | -13 | +12 | +7 | +7 |
+| Reduce costs scaled by the map ratio | 0 | +15 | +3 | +46 | +10 | +10 |
+| Moving means in place of the cost model | -9 | -4 | -14 | -24 | +5 | +9 |
+| A window of 5% | -7 | -14 | -18 | +6 | -3 | +19 |
+| A window of 40% | -6 | +1 | -11 | +8 | +18 | +3 |
+
+The correction of cold estimates hardly matters with 31 blocks. In the simulation, with 150 blocks and 26 untrusted
+threads, it took the error from +110 to +36 at 40% of the night, and from +21 to +1 at halfway. The six simulated nights
+of `FinishEstimatorTest` are between -15 and +9; the -15 has reducers four times as slow as the others'.
+
+Before 40% of these short nights the projection is still up to 150% too long: nothing predicts how far code will warm up.
+
+## A wrong link estimate
+
+The traces also showed a link estimate of 119 MB/s at the start of a night on 0.6 Mbit/s. Restarted gateways had repeated
+the totals of earlier nights' jobs, and the scheduler took them for arrivals. It now counts only running jobs' bytes.
