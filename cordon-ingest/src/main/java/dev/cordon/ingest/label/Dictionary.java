@@ -6,6 +6,11 @@ import java.nio.charset.StandardCharsets;
 public interface Dictionary {
     boolean containsEntry(long entry);
 
+    /** Returns 0 only when the entry is absent, and otherwise 1: a number, so that callers need no branch. */
+    default int probeFilter(long entry) {
+        return containsEntry(entry) ? 1 : 0;
+    }
+
     /** Whether {@code text} contains a distinctive value. */
     default boolean matchesText(String text) {
         return normalizeText(text).containsValue(this);

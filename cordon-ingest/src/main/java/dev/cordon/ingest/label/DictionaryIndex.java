@@ -45,6 +45,11 @@ public final class DictionaryIndex implements Dictionary {
     }
 
     @Override
+    public int probeFilter(long entry) {
+        return (NormalizedText.isShortEntry(entry) ? shortEntries : longEntries).probeFilter(entry);
+    }
+
+    @Override
     public boolean containsEntry(long entry) {
         return NormalizedText.isShortEntry(entry)
                 ? shortEntries.containsEntry(entry)

@@ -73,10 +73,13 @@ final class EntryTable {
         return target;
     }
 
+    /** As {@link Dictionary#probeFilter}. */
+    int probeFilter(long entry) {
+        return Long.numberOfTrailingZeros(getFilterMask(entry) & ~filter[(int) (entry >>> filterShift)]) / Long.SIZE;
+    }
+
     boolean containsEntry(long entry) {
-        long mask = getFilterMask(entry);
-        return (filter[(int) (entry >>> filterShift)] & mask) == mask
-                && slots.getAtIndex(JAVA_LONG, findSlot(entry)) == entry;
+        return probeFilter(entry) != 0 && slots.getAtIndex(JAVA_LONG, findSlot(entry)) == entry;
     }
 
     private void addEntry(long entry) {

@@ -40,6 +40,7 @@ final class NormalizedText {
     /** Token {@code i} is {@code bytes[starts[i], starts[i + 1])}. */
     private int[] starts = new int[64];
 
+    private int[] markedTokens = new int[64];
     private int length;
     private int tokenCount;
     private boolean ascii;
@@ -93,7 +94,7 @@ final class NormalizedText {
     }
 
     /** The eight bytes from {@code index}, with zeros from {@code end} on. */
-    private static long readWord(byte[] text, int index, int end) {
+    static long readWord(byte[] text, int index, int end) {
         if (end - index >= Long.BYTES) {
             return (long) LONGS.get(text, index);
         }
@@ -103,7 +104,7 @@ final class NormalizedText {
     }
 
     /** The high bit of each byte from {@code first} to {@code last}, if all of {@code word} is ASCII. */
-    private static long matchRange(long word, char first, char last) {
+    static long matchRange(long word, char first, char last) {
         return (word + (0x80 - first) * ONES) & ~(word + (0x7F - last) * ONES) & HIGH_BITS;
     }
 
@@ -238,12 +239,21 @@ final class NormalizedText {
                 && dictionary.containsEntry(hashValue());
     }
 
+    /** Whether a word has a marker is unpredictable, so a first loop without that branch selects the few to search. */
     boolean containsValue(Dictionary dictionary) {
+        int markedCount = 0;
         for (int token = 0; token < tokenCount; token++) {
             int start = starts[token];
             boolean mayHaveDigit = (~(long) LONGS.get(bytes, start) & SHORT_VALUE_LETTER_BITS) != 0;
-            if ((mayHaveDigit && startsShortValue(token, dictionary))
-                    || (hasMarker(start, DISTINCTIVE_LENGTH, dictionary) && startsLongValue(token, dictionary))) {
+            if (mayHaveDigit && startsShortValue(token, dictionary)) {
+                return true;
+            }
+            markedTokens[markedCount] = token;
+            markedCount += dictionary.probeFilter(hashRange(start, DISTINCTIVE_LENGTH, MARKER));
+        }
+        for (int index = 0; index < markedCount; index++) {
+            int token = markedTokens[index];
+            if (startsLongValue(token, dictionary) && hasMarker(starts[token], DISTINCTIVE_LENGTH, dictionary)) {
                 return true;
             }
         }
@@ -294,6 +304,11 @@ final class NormalizedText {
         for (; position <= start + count - Long.BYTES; position += Long.BYTES) {
             hash = mix(hash ^ (long) LONGS.get(bytes, position));
         }
+        return finishHash(hash, position, count);
+    }
+
+    /** Apart from {@link #hashRange}, so that both are within the workers' limit for inlining. */
+    private long finishHash(long hash, int position, int count) {
         long tail = (long) LONGS.get(bytes, position) & ((1L << (8 * (count & 7))) - 1);
         return (mix(hash ^ tail) & ~SHORT_ENTRY_BIT) | (count <= DISTINCTIVE_LENGTH ? SHORT_ENTRY_BIT : 0) | 1;
     }
@@ -314,6 +329,7 @@ final class NormalizedText {
         if (bytes.length < count + Long.BYTES) {
             bytes = new byte[count + count / 2 + Long.BYTES];
             starts = new int[bytes.length];
+            markedTokens = new int[bytes.length];
         }
     }
 }

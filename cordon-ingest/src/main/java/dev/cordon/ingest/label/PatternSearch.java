@@ -1,5 +1,6 @@
 package dev.cordon.ingest.label;
 
+import com.google.common.primitives.Booleans;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -14,6 +15,8 @@ final class PatternSearch {
 
     private final Matcher matcher;
     private final boolean[] canStart = new boolean[128];
+    private final char lowestStart;
+    private final char highestStart;
     private final boolean filtered;
 
     PatternSearch(Pattern pattern) {
@@ -25,7 +28,22 @@ final class PatternSearch {
                 canStart[first] |= matcher.lookingAt() || matcher.hitEnd();
             }
         }
+        lowestStart = (char) Math.max(0, Booleans.indexOf(canStart, true));
+        highestStart = (char) Math.max(0, Booleans.lastIndexOf(canStart, true));
         filtered = !READS_MORE_CONTEXT.matcher(pattern.pattern()).find();
+    }
+
+    /** Skips eight bytes at a time while none is in the range of the starts. The result is a valid index. */
+    private int skipOutsideRange(byte[] bytes, int start) {
+        for (int index = start; ; index += Long.BYTES) {
+            if (index >= bytes.length - Long.BYTES) {
+                return index;
+            }
+            long matches = NormalizedText.matchRange(NormalizedText.readWord(bytes, index, bytes.length), lowestStart, highestStart);
+            if (matches != 0) {
+                return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
+            }
+        }
     }
 
     boolean occursIn(String text, boolean ascii) {
@@ -36,6 +54,7 @@ final class PatternSearch {
             }
             byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
             for (int index = 0; index < bytes.length; index++) {
+                index = skipOutsideRange(bytes, index);
                 if (canStart[bytes[index] & 0x7F]
                         && matcher.region(index, text.length()).lookingAt()) {
                     return true;

@@ -26,8 +26,7 @@ final class ByteSearch {
     static int findAny(byte[] bytes, int start, int end, int first, int second, int third, int fourth) {
         int index = start;
         for (; index <= end - Long.BYTES; index += Long.BYTES) {
-            long word = (long) LONGS.get(bytes, index);
-            long matches = match(word, first) | match(word, second) | match(word, third) | match(word, fourth);
+            long matches = matchAny((long) LONGS.get(bytes, index), first, second, third, fourth);
             if (matches != 0) {
                 return index + (Long.numberOfTrailingZeros(matches) >> 3);
             }
@@ -39,6 +38,15 @@ final class ByteSearch {
             }
         }
         return index;
+    }
+
+    /** As {@link #match}, for four ASCII values, which share the last two operations. */
+    private static long matchAny(long word, int first, int second, int third, int fourth) {
+        long borrows = ((word ^ (first * ONES)) - ONES)
+                | ((word ^ (second * ONES)) - ONES)
+                | ((word ^ (third * ONES)) - ONES)
+                | ((word ^ (fourth * ONES)) - ONES);
+        return borrows & ~word & (ONES << 7);
     }
 
     /** The lowest set bit marks the first byte of {@code word} that equals {@code value}. */
