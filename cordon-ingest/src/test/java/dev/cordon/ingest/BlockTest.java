@@ -32,6 +32,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockTest {
     private static final String POLICY = """
@@ -213,6 +214,25 @@ class BlockTest {
             assertThat(Blocks.readFile(MemoryIngest.ingest(POLICY, file, 1 + random.nextInt(1_000))))
                     .isEqualTo(file);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 50})
+    void boundariesRealignAfterADeletionAmongRepeatedRows(int wardCount) throws IOException {
+        String policy = POLICY + "block_megabytes: 1\n";
+        List<String> rows = new Random(3)
+                .ints(300_000, 0, wardCount)
+                .mapToObj(ward -> "x,W" + ward + ",1,,\n")
+                .collect(Collectors.toCollection(ArrayList::new));
+        List<String> before =
+                Blocks.listSanitizedIds(MemoryIngest.ingest(policy, (HEADER + String.join("", rows)).getBytes(UTF_8)));
+
+        rows.subList(10_000, 13_000).clear();
+        List<String> after =
+                Blocks.listSanitizedIds(MemoryIngest.ingest(policy, (HEADER + String.join("", rows)).getBytes(UTF_8)));
+
+        assertThat(after).hasSizeGreaterThan(30);
+        assertThat(after.stream().filter(id -> !before.contains(id))).hasSizeBetween(1, 5);
     }
 
     @Test

@@ -129,6 +129,8 @@ class FileFormatTest {
             {format: csv, patterns: ["\\bx"]} | single quotes
             {format: csv, match_words: name} | must be a list
             {format: csv, delimiter: ab} | delimiter must be
+            {format: csv, block_megabytes: 0} | block_megabytes must be
+            {format: csv, block_megabytes: 2MB} | block_megabytes must be
             [ | not valid YAML
             '' | must be a mapping
             """)

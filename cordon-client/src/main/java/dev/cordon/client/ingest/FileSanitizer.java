@@ -85,7 +85,8 @@ final class FileSanitizer {
 
     private void labelBatch(Records batch) throws IOException {
         if (cutting == null) {
-            BlockCutter cutter = new BlockCutter(batch.schema(), BlockCutter.DEFAULT_TARGET_WEIGHT);
+            BlockCutter cutter =
+                    new BlockCutter(batch.schema(), batch.schema().getPolicy().blockWeight());
             PartReader parts = new PartReader(input, batch.schema(), batch.preambleBytes());
             cutting = new Cutting(
                     cutter, parts, round.calls().startSequence(labels -> storeBlocks(cutter.addLabels(labels), parts)));

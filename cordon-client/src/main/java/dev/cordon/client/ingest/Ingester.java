@@ -3,7 +3,6 @@ package dev.cordon.client.ingest;
 import com.google.common.base.Stopwatch;
 import dev.cordon.client.ingest.ValueScan.ScannedFile;
 import dev.cordon.ingest.InvalidInputException;
-import dev.cordon.ingest.block.BlockCutter;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.protocol.catalog.ExistingFileRule;
@@ -294,7 +293,7 @@ public final class Ingester implements AutoCloseable {
     private Optional<FileEntry.Builder> sanitizeIfCurrent(FileSanitizer.Round round, ScannedFile file, boolean hold)
             throws IOException {
         boolean isOutdated = !hold
-                && file.source().estimatedBytes() > BlockCutter.DEFAULT_TARGET_WEIGHT
+                && file.source().estimatedBytes() > file.source().policy().blockWeight()
                 && !round.dictionaryVersion().equals(readDictionaryVersion());
         return isOutdated ? Optional.empty() : Optional.of(FileSanitizer.sanitizeFile(round, file));
     }

@@ -17,8 +17,6 @@ import java.util.List;
  * <p>A block is the labels of its parts. It has several when it withholds too much for one blob.
  */
 public final class BlockCutter {
-    /** About 2,000 rows of 11 KB, or 64,000 rows of 240 bytes. */
-    public static final int DEFAULT_TARGET_WEIGHT = 22_000_000;
     /** A part holds at most this many times the target weight in bytes, or else one entry. */
     private static final int PART_SIZE_RATIO = 3;
     /** The weight of a row with a withheld text, until the file has shown a row without one. */
@@ -31,6 +29,10 @@ public final class BlockCutter {
     private final int targetWeight;
     private final Deque<Entry> pending = new ArrayDeque<>();
     private long pendingWeight;
+
+    /** Covers the last 32 rows. A hash of one row has ties where rows repeat, and boundaries then never realign. */
+    private int rollingHash;
+
     private int lastVisibleWeight = INITIAL_TEXT_ROW_WEIGHT;
 
     /** A row, or with weight 0 a run of excluded records, so that memory does not grow with their number. */
@@ -57,7 +59,8 @@ public final class BlockCutter {
                 withheldFields[index] = labels.getWithheldFields(field++);
             }
             int weight = estimateWeight(labels.getWeights(record), withheldFields);
-            pending.add(new Entry(labels.getLengths(record), 1, weight, labels.getHashes(record), withheldFields));
+            rollingHash = (rollingHash << 1) + labels.getHashes(record);
+            pending.add(new Entry(labels.getLengths(record), 1, weight, rollingHash, withheldFields));
             pendingWeight += weight;
             while (pendingWeight > getUpperWeight()) {
                 blocks.add(takeBlock(chooseEntryCount()));

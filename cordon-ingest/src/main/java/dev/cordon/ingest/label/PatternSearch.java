@@ -39,7 +39,8 @@ final class PatternSearch {
             if (index >= bytes.length - Long.BYTES) {
                 return index;
             }
-            long matches = NormalizedText.matchRange(NormalizedText.readWord(bytes, index, bytes.length), lowestStart, highestStart);
+            long matches = NormalizedText.matchRange(
+                    NormalizedText.readWord(bytes, index, bytes.length), lowestStart, highestStart);
             if (matches != 0) {
                 return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
             }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param delimiter null to take the delimiter under which the header has the policy's columns
  * @param hasHeader when false, the file's columns are {@code columns}, in order
+ * @param blockWeight the target weight of a block, in bytes
  */
 public record Policy(
         String text,
@@ -29,7 +30,8 @@ public record Policy(
         Set<String> optionalColumns,
         List<Pattern> patterns,
         Set<String> matchWords,
-        Set<String> commonValues) {
+        Set<String> commonValues,
+        int blockWeight) {
 
     public enum Format {
         CSV,

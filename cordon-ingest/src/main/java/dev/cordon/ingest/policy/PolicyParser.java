@@ -39,7 +39,12 @@ public final class PolicyParser {
             "common_values",
             "delimiter",
             "encoding",
-            "header");
+            "header",
+            "block_megabytes");
+
+    /** About 2,000 rows of 11 KB, or 64,000 rows of 240 bytes. Also the maximum. */
+    private static final int DEFAULT_BLOCK_MEGABYTES = 22;
+
     private static final ObjectMapper YAML = YAMLMapper.builder()
             .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -111,7 +116,18 @@ public final class PolicyParser {
                 parseColumnList("optional"),
                 parsePatterns(),
                 parseColumnList("match_words"),
-                parseColumnList("common_values"));
+                parseColumnList("common_values"),
+                parseBlockWeight());
+    }
+
+    /** Smaller blocks make a reload send less, and give every job more tasks (journal/block-boundaries.md). */
+    private int parseBlockWeight() throws InvalidInputException {
+        JsonNode value = root.path("block_megabytes");
+        int megabytes = value.asInt(DEFAULT_BLOCK_MEGABYTES);
+        requireValid(
+                value.isMissingNode() || (value.isInt() && megabytes >= 1 && megabytes <= DEFAULT_BLOCK_MEGABYTES),
+                "block_megabytes must be a whole number from 1 to " + DEFAULT_BLOCK_MEGABYTES);
+        return megabytes * 1_000_000;
     }
 
     private Format parseFormat() throws InvalidInputException {

@@ -27,7 +27,7 @@ public final class MemoryIngest {
     public record IngestedFile(Table table, List<EncodedBlock> blocks, Dictionary dictionary) {}
 
     public static IngestedFile ingest(String policyText, byte[] file) throws IOException {
-        return ingest(policyText, file, BlockCutter.DEFAULT_TARGET_WEIGHT);
+        return ingest(policyText, file, PolicyParser.parse(policyText).blockWeight());
     }
 
     /** @param targetBlockWeight about the bytes of a block, counting 128 more for each row */
