@@ -48,6 +48,7 @@ final class LeaderFinder {
                 probed.add(candidate);
                 LinkServiceGrpc.newStub(candidate.channel)
                         .withWaitForReady()
+                        .withDeadlineAfter(TIMEOUT)
                         .probe(
                                 ProbeRequest.getDefaultInstance(),
                                 new StreamReceiver<>(_ -> answered.add(candidate), _ -> {}));
@@ -55,7 +56,8 @@ final class LeaderFinder {
             Candidate leader = answered.poll(BATCH_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
             if (leader != null) {
                 probed.remove(leader);
-                probed.forEach(other -> other.channel.shutdownNow());
+                // A reset during a handshake would leave the member's bytes in transit uncounted.
+                probed.forEach(other -> other.channel.shutdown());
                 return leader;
             }
         }
