@@ -112,18 +112,33 @@ final class UploadPlanner {
         }
     }
 
-    /** A group may run ahead of the emptiest one by one block per worker, so that several upload at once. */
+    /**
+     * A group may run ahead of the median by one block per worker, so that several upload at once. A limit relative to
+     * the emptiest group would hold every group to the rate of the slowest.
+     */
     private @Nullable GroupState chooseGroup(ExpectedBlock block, long nowNanos) {
         List<GroupState> candidates = groups.stream()
                 .filter(group -> group.isReachable() && nowNanos >= group.nextUploadNanos)
                 .sorted(Comparator.comparingDouble(this::getBytesPerWorker))
                 .toList();
+        double limitBytesPerWorker = getMedianBytesPerWorker(candidates) + block.byteCount();
         return candidates.stream()
                 .filter(group -> residency.getUploadCount(group.getNumber()) < MAX_UPLOADS_PER_GROUP)
-                .filter(group ->
-                        getBytesPerWorker(group) <= getBytesPerWorker(candidates.getFirst()) + block.byteCount())
+                .filter(group -> getBytesPerWorker(group) <= limitBytesPerWorker)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** The lower median over the live workers of {@code sortedGroups}, which are in ascending order of bytes per worker. */
+    private double getMedianBytesPerWorker(List<GroupState> sortedGroups) {
+        int remainingWorkerCount = Math.ceilDiv(sortedGroups.stream().mapToInt(GroupState::getLiveCount).sum(), 2);
+        for (GroupState group : sortedGroups) {
+            remainingWorkerCount -= group.getLiveCount();
+            if (remainingWorkerCount <= 0) {
+                return getBytesPerWorker(group);
+            }
+        }
+        return 0;
     }
 
     private double getBytesPerWorker(GroupState group) {
