@@ -131,7 +131,8 @@ final class UploadPlanner {
 
     /** The lower median over the live workers of {@code sortedGroups}, which are in ascending order of bytes per worker. */
     private double getMedianBytesPerWorker(List<GroupState> sortedGroups) {
-        int remainingWorkerCount = Math.ceilDiv(sortedGroups.stream().mapToInt(GroupState::getLiveCount).sum(), 2);
+        int remainingWorkerCount = Math.ceilDiv(
+                sortedGroups.stream().mapToInt(GroupState::getLiveCount).sum(), 2);
         for (GroupState group : sortedGroups) {
             remainingWorkerCount -= group.getLiveCount();
             if (remainingWorkerCount <= 0) {

@@ -51,7 +51,7 @@ public final class Provenance {
     }
 
     public ByteString seal(Kind kind, ByteString payload) {
-        return computeSeal(kind, computeDigest(payload));
+        return sealDigest(kind, computeDigest(payload));
     }
 
     public ByteString seal(Kind kind, byte[] payload) {
@@ -64,7 +64,7 @@ public final class Provenance {
 
     /** As {@link #verify}, for a caller that has the payload's {@link #computeDigest digest}. */
     public boolean verifyDigest(Kind kind, HashCode digest, ByteString seal) {
-        return MessageDigest.isEqual(computeSeal(kind, digest).toByteArray(), seal.toByteArray());
+        return MessageDigest.isEqual(sealDigest(kind, digest).toByteArray(), seal.toByteArray());
     }
 
     public static HashCode computeDigest(ByteString payload) {
@@ -73,7 +73,8 @@ public final class Provenance {
         return hasher.hash();
     }
 
-    private ByteString computeSeal(Kind kind, HashCode digest) {
+    /** As {@link #seal}, for a caller that has the payload's {@link #computeDigest digest}. */
+    public ByteString sealDigest(Kind kind, HashCode digest) {
         try {
             Mac mac = Mac.getInstance(ALGORITHM);
             mac.init(key);

@@ -1,5 +1,7 @@
 package dev.cordon.trusted.ingest;
 
+import com.google.common.hash.HashCode;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cordon.format.CorruptBlockException;
 import dev.cordon.format.SanitizedBlock;
@@ -37,39 +39,36 @@ public final class SanitizedBlockService extends SanitizedBlockServiceGrpc.Sanit
 
     @Override
     public void readSanitizedBlock(Block block, StreamObserver<SanitizedChunk> response) {
-        Optional<byte[]> sanitized = findSanitizedBytes(block);
-        if (sanitized.isEmpty()) {
+        ByteString bytes =
+                findSanitizedBytes(block).map(UnsafeByteOperations::unsafeWrap).orElse(ByteString.EMPTY);
+        HashCode digest = Provenance.computeDigest(bytes);
+        if (bytes.isEmpty() || !SanitizedBlock.toId(digest).equals(block.getSanitizedId())) {
             response.onError(Status.NOT_FOUND
                     .withDescription("No intact original block has blob_id " + block.getBlobId() + " and sanitized_id "
                             + block.getSanitizedId())
                     .asException());
             return;
         }
-        byte[] bytes = sanitized.get();
         ResponseStreams.sendMessages(
-                IntStream.range(0, Math.ceilDiv(bytes.length, BlobClient.CHUNK_BYTES))
-                        .mapToObj(index -> createChunk(bytes, index * BlobClient.CHUNK_BYTES))
+                IntStream.range(0, Math.ceilDiv(bytes.size(), BlobClient.CHUNK_BYTES))
+                        .mapToObj(index -> createChunk(bytes, digest, index * BlobClient.CHUNK_BYTES))
                         .iterator(),
                 response);
     }
 
     private Optional<byte[]> findSanitizedBytes(Block block) {
         try {
-            return blobStore
-                    .mapBlob(block)
-                    .map(blob -> OriginalBlock.open(blob).readSanitizedBytes())
-                    .filter(bytes -> SanitizedBlock.computeId(bytes).equals(block.getSanitizedId()));
+            return blobStore.mapBlob(block).map(blob -> OriginalBlock.open(blob).readSanitizedBytes());
         } catch (CorruptBlockException e) {
             return Optional.empty();
         }
     }
 
-    private SanitizedChunk createChunk(byte[] bytes, int offset) {
-        int length = Math.min(BlobClient.CHUNK_BYTES, bytes.length - offset);
-        SanitizedChunk.Builder chunk =
-                SanitizedChunk.newBuilder().setData(UnsafeByteOperations.unsafeWrap(bytes, offset, length));
+    private SanitizedChunk createChunk(ByteString bytes, HashCode digest, int offset) {
+        int endOffset = Math.min(offset + BlobClient.CHUNK_BYTES, bytes.size());
+        SanitizedChunk.Builder chunk = SanitizedChunk.newBuilder().setData(bytes.substring(offset, endOffset));
         if (offset == 0) {
-            chunk.setSeal(provenance.seal(Provenance.Kind.SANITIZED_BLOCK, bytes));
+            chunk.setSeal(provenance.sealDigest(Provenance.Kind.SANITIZED_BLOCK, digest));
         }
         return chunk.build();
     }
