@@ -45,6 +45,10 @@ public final class EmissionBatch {
         return (long) keys.getSymbolByteCount() + values.getSymbolByteCount();
     }
 
+    public long getByteCount() {
+        return 3L * Long.BYTES * size + getSymbolByteCount();
+    }
+
     public void add(long position, long keyEntry, long valueEntry) {
         if (size == positions.length) {
             grow(size * 2);

@@ -61,7 +61,7 @@ final class AsciiBuffer {
             indexes = new int[characters.length];
             marks = new long[characters.length / Long.BYTES + 1];
         }
-        ResultTable asciiTexts = length < MIN_SHARED_LENGTH ? null : BlockCache.findTable(AsciiBuffer.class, text);
+        ResultTable asciiTexts = length < MIN_SHARED_LENGTH ? null : RoundCache.findTable(AsciiBuffer.class, text);
         if (asciiTexts != null && asciiTexts.findResult(text) != null) {
             text.getBytes(0, length, bytes, 0);
             return true;

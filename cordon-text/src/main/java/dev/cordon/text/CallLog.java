@@ -5,9 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The arguments and results of one job's calls, in order. A later job that makes the same calls reads them sequentially,
- * where a hash table would miss the cache.
+ * without hashing.
  */
 final class CallLog {
+    static final int ENTRY_BYTES = 24;
+
     private static final int INITIAL_CAPACITY = 16;
 
     /** Pairs of an argument and its result. */
@@ -15,6 +17,12 @@ final class CallLog {
 
     private int endIndex;
     private int nextIndex;
+
+    void clearLog() {
+        Arrays.fill(entries, 0, endIndex, null);
+        endIndex = 0;
+        nextIndex = 0;
+    }
 
     void rewindLog() {
         nextIndex = 0;

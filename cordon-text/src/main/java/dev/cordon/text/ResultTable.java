@@ -8,47 +8,48 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The results of one pure operation in one block, by argument. No mutable result is shared: a hit returns a copy. */
+/** The results of one pure operation in one round, by argument. No mutable result is shared: a hit returns a copy. */
 @SuppressWarnings({"ReferenceEquality", "StringEquality"})
 final class ResultTable {
-    static final int EMPTY_TABLE_BYTES = 256;
-    static final int ENTRY_BYTES = 96;
+    private static final int ENTRY_BYTES = 96;
+    /** A reference, a string and the header of its array. */
+    private static final int TOKEN_BYTES = 48;
+    /** After this many results, the table is disabled unless some were used. */
+    private static final int SAMPLE_RESULT_COUNT = 1024;
 
-    /** After this many short arguments, the table is disabled unless they repeat. */
-    private static final int SAMPLE_ARGUMENT_COUNT = 512;
-
-    private static final int SHORT_SLOT_COUNT = 1 << 15;
-    private static final int MAX_MISSES_PER_HIT = 8;
-    /** After this many tokens, the table is disabled if most of them were new to the dictionary. */
-    private static final int SAMPLE_TOKEN_COUNT = 16_384;
+    private static final int MAX_RESULTS_PER_HIT = 16;
 
     final Object operation;
-    final ReuseDetector reuse;
-    private final BlockCache cache;
+
+    private final RoundCache cache;
     private final Map<String, Object> results = new HashMap<>();
     private final CallLog shortCalls = new CallLog();
-    /** Pairs of a short argument and its result. A new pair replaces the one in its slot. */
-    private @Nullable Object @Nullable [] shortResults;
-
+    private int turnIndex;
     private long hitCount;
-    private long shortMissCount;
-    private long tokenCount;
-    private long newTokenCount;
+    private long resultCount;
     private boolean disabled;
 
-    private record TokenList(TokenSequence tokens) {}
+    private record TokenList(ArrayList<?> tokens) {}
 
     /** A result that is the argument itself. It answers only for that object, since another may be a literal. */
     private record Unchanged(String argument) {}
 
-    ResultTable(BlockCache cache, Object operation) {
+    ResultTable(RoundCache cache, Object operation) {
         this.cache = cache;
         this.operation = operation;
-        reuse = new ReuseDetector(operation);
     }
 
-    void beginRun() {
-        shortCalls.rewindLog();
+    void enterTurn(int index) {
+        if (turnIndex != index) {
+            turnIndex = index;
+            shortCalls.rewindLog();
+        }
+    }
+
+    void clearResults() {
+        results.clear();
+        shortCalls.clearLog();
+        disabled = resultCount > SAMPLE_RESULT_COUNT && resultCount > MAX_RESULTS_PER_HIT * hitCount;
     }
 
     boolean isDisabled() {
@@ -58,8 +59,9 @@ final class ResultTable {
     /** Returns null when no result is stored. */
     @Nullable
     Object findResult(String argument) {
-        Object stored =
-                argument.length() < BlockCache.MIN_LONG_TEXT_LENGTH ? findShortResult(argument) : results.get(argument);
+        Object stored = argument.length() < RoundCache.MIN_LONG_TEXT_LENGTH
+                ? shortCalls.findResult(argument)
+                : results.get(argument);
         if (stored == null) {
             return null;
         }
@@ -67,11 +69,11 @@ final class ResultTable {
         if (stored instanceof Number) {
             return stored;
         }
-        if (stored instanceof TokenSequence tokens) {
-            return tokens.toArray();
+        if (stored instanceof String[] tokens) {
+            return tokens.clone();
         }
         if (stored instanceof TokenList list) {
-            return list.tokens().toList();
+            return list.tokens().clone();
         }
         if (stored instanceof Unchanged unchanged) {
             return unchanged.argument() == argument ? argument : null;
@@ -81,130 +83,70 @@ final class ResultTable {
 
     /** Stores {@code result} if it is immutable, or an array or {@code ArrayList} of strings. */
     void addResult(String argument, Object result) {
-        if (!cache.hasBudget()) {
-            return;
-        }
-        Object stored = switch (result) {
-            case String string when string == argument -> new Unchanged(argument);
-            case String string -> {
-                // An equal text that is retained already is another object, so the result needs its own memory.
-                if (string.length() >= BlockCache.MIN_LONG_TEXT_LENGTH && cache.retainText(string) != string) {
-                    cache.chargeBytes(string.length());
-                }
-                yield string;
-            }
-            case Integer _, Long _, Double _, Float _, Boolean _, Character _ -> result;
-            case String[] array -> copyTokens(argument, Arrays.asList(array));
-            case ArrayList<?> list
-            when list.getClass() == ArrayList.class ->
-                copyTokens(argument, list) instanceof TokenSequence tokens ? new TokenList(tokens) : null;
-            default -> null;
-        };
+        Object stored = cache.hasBudget() ? copyResult(argument, result) : null;
         if (stored != null) {
             putResult(argument, stored);
         }
     }
 
-    /** Returns the stored tokens of {@code text}, or cuts it; null if it is not ASCII, has one token, or the budget is spent. */
-    @Nullable
-    TokenSequence getTokens(String text, Supplier<SeparatorClass> separators, boolean dropsTrailingEmpty) {
-        if (results.get(text) instanceof TokenSequence tokens) {
+    /**
+     * Returns the tokens of {@code text}, which the caller must not modify; null if it is not ASCII, has one token, or
+     * the budget is spent.
+     */
+    String @Nullable [] getTokens(String text, Supplier<SeparatorClass> separators, boolean dropsTrailingEmpty) {
+        if (results.get(text) instanceof String[] tokens) {
+            hitCount++;
             return tokens;
         }
-        if (!cache.hasBudget()) {
-            return null;
-        }
-        TokenSequence tokens = cutTokens(text, separators.get(), dropsTrailingEmpty);
+        String[] tokens = cache.hasBudget() ? separators.get().cutPieces(text, dropsTrailingEmpty) : null;
         // The JDK returns an uncut text itself, which may be a literal.
-        if (tokens == null || tokens.getCount() == 1) {
+        if (tokens == null || tokens.length == 1) {
             return null;
         }
+        cache.chargeBytes((long) TOKEN_BYTES * tokens.length + text.length());
         putResult(text, tokens);
         return tokens;
     }
 
-    private @Nullable TokenSequence cutTokens(String text, SeparatorClass separators, boolean dropsTrailingEmpty) {
-        if (cache.keepsPlainTokens()) {
-            String[] pieces = separators.cutPieces(text, dropsTrailingEmpty);
-            return pieces == null ? null : createSequence(pieces, text.length());
+    private @Nullable Object copyResult(String argument, Object result) {
+        if (result instanceof Integer || result instanceof Long || result instanceof Boolean) {
+            return result;
         }
-        TokenDictionary dictionary = cache.getDictionary();
-        int previousSize = dictionary.getSize();
-        int[] codes = separators.encodePieces(text, dictionary, dropsTrailingEmpty);
-        return codes == null ? null : createSequence(codes, previousSize);
+        return switch (result) {
+            case String string when string == argument -> new Unchanged(argument);
+            case String string -> {
+                cache.chargeBytes(TOKEN_BYTES + string.length());
+                yield string;
+            }
+            case Double _, Float _, Character _ -> result;
+            case String[] array -> chargeTokens(argument, Arrays.asList(array)) ? array.clone() : null;
+            case ArrayList<?> list
+            when list.getClass() == ArrayList.class ->
+                chargeTokens(argument, list) ? new TokenList(new ArrayList<>(list)) : null;
+            default -> null;
+        };
     }
 
-    private @Nullable TokenSequence copyTokens(String argument, List<?> elements) {
-        String[] tokens = new String[elements.size()];
-        long characterCount = 0;
-        for (int index = 0; index < tokens.length; index++) {
+    /** Returns whether all {@code elements} are strings other than {@code argument}. */
+    private boolean chargeTokens(String argument, List<?> elements) {
+        long byteCount = 0;
+        for (int index = 0; index < elements.size(); index++) {
             if (!(elements.get(index) instanceof String token) || token == argument) {
-                return null;
+                return false;
             }
-            tokens[index] = token;
-            characterCount += token.length();
+            byteCount += TOKEN_BYTES + token.length();
         }
-        return cache.keepsPlainTokens() ? createSequence(tokens, characterCount) : encodeTokens(tokens);
-    }
-
-    private @Nullable TokenSequence encodeTokens(String[] tokens) {
-        TokenDictionary dictionary = cache.getDictionary();
-        int previousSize = dictionary.getSize();
-        int[] codes = new int[tokens.length];
-        for (int index = 0; index < codes.length; index++) {
-            codes[index] = dictionary.encodeToken(tokens[index]);
-            if (!dictionary.mayReplace(tokens[index], codes[index])) {
-                return null;
-            }
-        }
-        return createSequence(codes, previousSize);
-    }
-
-    private TokenSequence createSequence(String[] tokens, long characterCount) {
-        cache.chargeBytes((long) PlainTokens.TOKEN_BYTES * tokens.length + characterCount);
-        return new PlainTokens(tokens);
-    }
-
-    private TokenSequence createSequence(int[] codes, int previousDictionarySize) {
-        TokenDictionary dictionary = cache.getDictionary();
-        tokenCount += codes.length;
-        newTokenCount += dictionary.getSize() - previousDictionarySize;
-        disabled |= tokenCount > SAMPLE_TOKEN_COUNT && 2 * newTokenCount > tokenCount;
-        cache.chargeBytes((long) Integer.BYTES * codes.length);
-        return new EncodedTokens(dictionary, codes);
+        cache.chargeBytes(byteCount);
+        return true;
     }
 
     private void putResult(String argument, Object stored) {
-        if (argument.length() >= BlockCache.MIN_LONG_TEXT_LENGTH) {
-            results.put(cache.retainText(argument), stored);
-            cache.chargeBytes(ENTRY_BYTES);
-            return;
+        resultCount++;
+        if (argument.length() >= RoundCache.MIN_LONG_TEXT_LENGTH) {
+            results.put(argument, stored);
+            cache.chargeBytes(ENTRY_BYTES + argument.length());
+        } else if (shortCalls.addResult(argument, stored)) {
+            cache.chargeBytes(CallLog.ENTRY_BYTES);
         }
-        // The hash table is fast only for a dictionary's tokens, which it compares by identity.
-        if (cache.keepsPlainTokens() && shortCalls.addResult(argument, stored)) {
-            cache.chargeBytes(ENTRY_BYTES);
-            return;
-        }
-        if (shortResults == null) {
-            shortResults = new Object[2 * SHORT_SLOT_COUNT];
-            cache.chargeBytes((long) SHORT_SLOT_COUNT * ENTRY_BYTES);
-        }
-        int index = getShortIndex(argument);
-        shortResults[index] = argument;
-        shortResults[index + 1] = stored;
-        disabled |= ++shortMissCount > SAMPLE_ARGUMENT_COUNT && shortMissCount > MAX_MISSES_PER_HIT * hitCount;
-    }
-
-    private @Nullable Object findShortResult(String argument) {
-        Object logged = shortCalls.findResult(argument);
-        if (logged != null || shortResults == null) {
-            return logged;
-        }
-        int index = getShortIndex(argument);
-        return argument.equals(shortResults[index]) ? shortResults[index + 1] : null;
-    }
-
-    private static int getShortIndex(String argument) {
-        return 2 * ((argument.hashCode() * 0x9e3779b9 >>> 16) & (SHORT_SLOT_COUNT - 1));
     }
 }

@@ -1,7 +1,6 @@
 package dev.cordon.text;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -82,33 +81,6 @@ final class SeparatorClass {
             pieces.removeLast();
         }
         return pieces.toArray(new String[0]);
-    }
-
-    /** As {@link #cutPieces} for a text that is not empty, with each piece as its code in {@code dictionary}. */
-    int @Nullable [] encodePieces(String text, TokenDictionary dictionary, boolean dropsTrailingEmpty) {
-        AsciiBuffer buffer = AsciiBuffer.loadText(text);
-        if (buffer == null) {
-            return null;
-        }
-        int endCount = findPieceEnds(buffer, text.length());
-        byte[] bytes = buffer.getBytes();
-        // The codes overwrite the ends that were read.
-        int[] indexes = buffer.getIndexes();
-        dictionary.prefetchEntries(bytes, indexes, endCount);
-        int codeCount = 0;
-        for (int index = 0, start = 0; index < endCount; index++) {
-            int end = indexes[index];
-            if (end > start) {
-                indexes[codeCount++] = dictionary.encodeToken(bytes, start, end - start);
-            } else if (keepsEmptyPiece(index, endCount)) {
-                indexes[codeCount++] = TokenDictionary.EMPTY_CODE;
-            }
-            start = end + 1;
-        }
-        while (dropsTrailingEmpty && codeCount > 0 && indexes[codeCount - 1] == TokenDictionary.EMPTY_CODE) {
-            codeCount--;
-        }
-        return Arrays.copyOf(indexes, codeCount);
     }
 
     /** Whether the pattern matches each longest run of its characters. */

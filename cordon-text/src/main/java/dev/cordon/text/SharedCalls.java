@@ -5,7 +5,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pure operations on a real string whose results the jobs of a block share through the {@link BlockCache}. A returned
+ * Pure operations on a real string whose results the jobs of a task share through the {@link RoundCache}. A returned
  * string may be the same object as an equal one from another call, so callers must not trust {@code ==} on equal strings.
  */
 public final class SharedCalls {
@@ -19,7 +19,7 @@ public final class SharedCalls {
     public static @Nullable Object findResult(String function, @Nullable String argument) {
         return argument != null
                         && !argument.isEmpty()
-                        && BlockCache.findTable(function, argument) instanceof ResultTable table
+                        && RoundCache.findTable(function, argument) instanceof ResultTable table
                 ? table.findResult(argument)
                 : null;
     }
@@ -33,27 +33,23 @@ public final class SharedCalls {
     public static @Nullable Object addResult(@Nullable Object result, String function, @Nullable String argument) {
         if (argument != null
                 && result != null
-                && BlockCache.findTable(function, argument) instanceof ResultTable table) {
+                && RoundCache.findTable(function, argument) instanceof ResultTable table) {
             table.addResult(argument, result);
         }
         return result;
     }
 
     public static String toLowerCase(String text, Locale locale) {
-        return text.length() < BlockCache.MIN_LONG_TEXT_LENGTH
+        return text.length() < RoundCache.MIN_LONG_TEXT_LENGTH
                 ? text.toLowerCase(locale)
                 : computeOnce(new LowerCase(locale), text, () -> text.toLowerCase(locale));
     }
 
-    /** Returns the tokens that a {@code StringTokenizer} gives, or null if they are not shared. */
-    public static @Nullable TokenSequence findTokens(String text, String delimiters) {
-        if (findTable(new Tokenization(delimiters), text) instanceof ResultTable table
-                && table.getTokens(text, () -> SeparatorClass.fromDelimiters(delimiters), false)
-                        instanceof TokenSequence tokens) {
-            tokens.prefetchTokens();
-            return tokens;
-        }
-        return null;
+    /** Returns the tokens that a {@code StringTokenizer} gives, which must not be modified; null if they are not shared. */
+    public static String @Nullable [] findTokens(String text, String delimiters) {
+        return findTable(new Tokenization(delimiters), text) instanceof ResultTable table
+                ? table.getTokens(text, () -> SeparatorClass.fromDelimiters(delimiters), false)
+                : null;
     }
 
     /** Returns the result of {@code computation}, which depends only on {@code operation} and {@code text}. */
@@ -71,6 +67,6 @@ public final class SharedCalls {
     }
 
     static @Nullable ResultTable findTable(Object operation, String text) {
-        return text.length() < BlockCache.MIN_LONG_TEXT_LENGTH ? null : BlockCache.findTable(operation, text);
+        return text.length() < RoundCache.MIN_LONG_TEXT_LENGTH ? null : RoundCache.findTable(operation, text);
     }
 }

@@ -61,7 +61,7 @@ public final class TextCalls {
         // String.split handles one plain or escaped character without a pattern.
         boolean isOneCharacter = regex.length() == 1
                 || (regex.length() == 2 && regex.charAt(0) == '\\' && !Character.isLetterOrDigit(regex.charAt(1)));
-        if (isOneCharacter && text.length() < BlockCache.MIN_LONG_TEXT_LENGTH) {
+        if (isOneCharacter && text.length() < RoundCache.MIN_LONG_TEXT_LENGTH) {
             return text.split(regex, limit);
         }
         PatternProfile profile = PatternProfile.compile(regex);
@@ -82,10 +82,9 @@ public final class TextCalls {
     }
 
     /** Returns the tokens that a {@code StringTokenizer} gives; null if {@code text} is short or is not ASCII. */
-    public static @Nullable TokenSequence cutTokens(String text, String delimiters) {
+    public static String @Nullable [] cutTokens(String text, String delimiters) {
         return text.length() >= MIN_CUT_LENGTH
-                        && SeparatorClass.fromDelimiters(delimiters).cutPieces(text, false) instanceof String[] tokens
-                ? new PlainTokens(tokens)
+                ? SeparatorClass.fromDelimiters(delimiters).cutPieces(text, false)
                 : null;
     }
 
@@ -95,8 +94,8 @@ public final class TextCalls {
                 || !(profile.getAnalysis(text).separators() instanceof SeparatorClass separators)) {
             return null;
         }
-        return table.getTokens(text, () -> separators, limit == 0) instanceof TokenSequence tokens
-                ? tokens.toArray()
+        return table.getTokens(text, () -> separators, limit == 0) instanceof String[] tokens
+                ? tokens.clone()
                 : SharedCalls.computeOnce(table.operation, text, () -> profile.pattern.split(text, limit));
     }
 

@@ -8,6 +8,7 @@ import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.runtime.combine.HeldPartials;
 import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.job.SanitizedJob;
+import dev.cordon.runtime.map.BlockPass;
 import dev.cordon.runtime.shuffle.SpillSpace;
 import dev.cordon.untrusted.member.MapJob;
 import java.io.OutputStream;
@@ -55,8 +56,8 @@ public final class UntrustedWorkerMain {
         SanitizedJob job = SanitizedJob.load(code);
         return new MapJob() {
             @Override
-            public SanitizedMapResult mapBlock(BlockView block, int sliceIndex) {
-                return job.mapBlock(block, sliceIndex);
+            public BlockPass<SanitizedMapResult, RuntimeException> beginBlock(BlockView block, int sliceIndex) {
+                return job.beginBlock(block, sliceIndex);
             }
 
             @Override

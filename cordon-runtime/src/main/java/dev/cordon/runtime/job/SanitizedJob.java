@@ -10,6 +10,7 @@ import dev.cordon.protocol.untrusted.ClassFile;
 import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.Setting;
 import dev.cordon.protocol.untrusted.UntrustedCode;
+import dev.cordon.runtime.BatchPool;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.combine.HeldPartials;
 import dev.cordon.runtime.combine.PartialMerger;
@@ -18,16 +19,16 @@ import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.map.BlockMapper;
+import dev.cordon.runtime.map.BlockPass;
 import dev.cordon.runtime.shuffle.SpillSpace;
 import java.io.OutputStream;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,15 +37,15 @@ import org.slf4j.LoggerFactory;
 /** A job as an untrusted worker runs it. Thread-safe. */
 public final class SanitizedJob {
     private static final Logger LOG = LoggerFactory.getLogger(SanitizedJob.class);
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    private static final SanitizedMapResult FAILED =
+            SanitizedMapResult.newBuilder().setFailed(true).build();
     private static final int MAX_CACHED_CODES = 512;
     /** Jobs with equal classes share one instance, and with it their class loaders and compiled code. */
     private static final Cache<List<ClassFile>, JobCode> CODES = Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_CODES)
             .executor(Runnable::run)
             .build();
-
-    private static final ThreadLocal<EmissionBatch> BATCH = ThreadLocal.withInitial(EmissionBatch::new);
 
     private final Supplier<JobRuntime> runtime;
     private final Set<JobExecution> executions = ConcurrentHashMap.newKeySet();
@@ -62,21 +63,8 @@ public final class SanitizedJob {
     }
 
     /** Maps one block on the calling platform thread. Any failure gives a result that is marked as failed. */
-    public SanitizedMapResult mapBlock(BlockView sanitized, int sliceIndex) {
-        long startNanos = THREADS.getCurrentThreadCpuTime();
-        SanitizedMapResult.Builder result;
-        try {
-            result = executeMapper(runtime.get(), sanitized, sliceIndex);
-        } catch (Throwable e) {
-            // The batch may be what exhausted the heap.
-            BATCH.remove();
-            if (!cancelled) {
-                LOG.warn("Slice {} failed: {}", sliceIndex, e.toString());
-            }
-            result = SanitizedMapResult.newBuilder().setFailed(true);
-        }
-        return result.setCpuMicros(TimeUnit.NANOSECONDS.toMicros(THREADS.getCurrentThreadCpuTime() - startNanos))
-                .build();
+    public BlockPass<SanitizedMapResult, RuntimeException> beginBlock(BlockView sanitized, int sliceIndex) {
+        return new SlicePass(sanitized, sliceIndex);
     }
 
     /** Returns null when the job is cancelled or its partials cannot be merged. */
@@ -90,7 +78,7 @@ public final class SanitizedJob {
         }
     }
 
-    /** Makes the running and all later calls of {@link #mapBlock} fail promptly, and drops the held partials. */
+    /** Makes the running and all later passes fail promptly, and drops the held partials. */
     public void cancel() {
         cancelled = true;
         executions.forEach(JobExecution::cancel);
@@ -99,29 +87,6 @@ public final class SanitizedJob {
                 held.close();
                 held = null;
             }
-        }
-    }
-
-    private SanitizedMapResult.Builder executeMapper(JobRuntime job, BlockView sanitized, int sliceIndex)
-            throws Exception {
-        JobExecution execution =
-                new JobExecution(job.getJob().configuration().getClassLoader(), OutputStream.nullOutputStream());
-        executions.add(execution);
-        try {
-            if (cancelled) {
-                execution.cancel();
-            }
-            return execution.call(() -> {
-                EmissionBatch batch = BATCH.get();
-                BlockMapper mapper = job.acquireMapper();
-                ByteString residue = mapper.mapSanitized(sanitized, batch);
-                job.releaseMapper(mapper);
-                return SanitizedMapResult.newBuilder()
-                        .setResidue(residue)
-                        .setPartial(job.getShuffle().encodePartial(sliceIndex, batch));
-            });
-        } finally {
-            executions.remove(execution);
         }
     }
 
@@ -136,5 +101,91 @@ public final class SanitizedJob {
                 JobConfigurations.create(settings, JobClassLoaders.getSharedLoader(code)),
                 untrusted.getMapperTraits());
         return new JobRuntime(job, untrusted.getReducerDecomposed());
+    }
+
+    private final class SlicePass implements BlockPass<SanitizedMapResult, RuntimeException> {
+        private final BlockView sanitized;
+        private final int sliceIndex;
+        private final EmissionBatch batch = BatchPool.acquireBatch();
+        private @Nullable JobExecution execution;
+        private @Nullable BlockMapper mapper;
+        private @Nullable BlockPass<ByteString, RuntimeException> pass;
+        private boolean failed;
+
+        SlicePass(BlockView sanitized, int sliceIndex) {
+            this.sanitized = sanitized;
+            this.sliceIndex = sliceIndex;
+        }
+
+        @Override
+        public int mapUntil(int endRowIndex) {
+            return execute(() -> getPass().mapUntil(endRowIndex), END);
+        }
+
+        @Override
+        public long getOutputBytes() {
+            return batch.getByteCount();
+        }
+
+        @Override
+        public SanitizedMapResult finish() {
+            SanitizedMapResult result = execute(this::createResult, FAILED);
+            abort();
+            return result;
+        }
+
+        @Override
+        public void abort() {
+            failed = true;
+            if (pass != null) {
+                pass.abort();
+            }
+            if (execution != null) {
+                executions.remove(execution);
+            }
+        }
+
+        private SanitizedMapResult createResult() {
+            ByteString residue = getPass().finish();
+            runtime.get().releaseMapper(Objects.requireNonNull(mapper));
+            ByteString partial = runtime.get().getShuffle().encodePartial(sliceIndex, batch);
+            BatchPool.releaseBatch(batch);
+            return SanitizedMapResult.newBuilder()
+                    .setResidue(residue)
+                    .setPartial(partial)
+                    .build();
+        }
+
+        private BlockPass<ByteString, RuntimeException> getPass() {
+            if (pass == null) {
+                mapper = runtime.get().acquireMapper();
+                pass = mapper.beginSanitized(sanitized, batch);
+            }
+            return pass;
+        }
+
+        private <T> T execute(Callable<T> step, T resultOfFailure) {
+            try {
+                return failed ? resultOfFailure : getExecution().call(step);
+            } catch (Throwable e) {
+                abort();
+                if (!cancelled) {
+                    LOG.warn("Slice {} failed: {}", sliceIndex, e.toString());
+                }
+                return resultOfFailure;
+            }
+        }
+
+        private JobExecution getExecution() {
+            if (execution == null) {
+                ClassLoader loader = runtime.get().getJob().configuration().getClassLoader();
+                execution = new JobExecution(loader, OutputStream.nullOutputStream());
+                executions.add(execution);
+                if (cancelled) {
+                    execution.cancel();
+                }
+            }
+            return execution;
+        }
     }
 }

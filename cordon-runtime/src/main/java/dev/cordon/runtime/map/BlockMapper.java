@@ -12,25 +12,30 @@ import java.util.List;
 
 /**
  * Maps blocks for one job whose mapper is independent between records. An instance belongs to one thread at a time.
- * Each method clears {@code output} first, and throws {@link JobFailedException} when the job's code fails.
+ * Each pass clears {@code output} first, and its end throws {@link JobFailedException} when the job's code has failed.
  */
 public interface BlockMapper {
-    /** Maps what needs no withheld content into {@code output}, and returns the residue, which describes the rest. */
-    ByteString mapSanitized(BlockView sanitized, EmissionBatch output);
+    /** Maps what needs no withheld content into {@code output}, and gives the residue, which describes the rest. */
+    BlockPass<ByteString, RuntimeException> beginSanitized(BlockView sanitized, EmissionBatch output);
 
     /**
      * Verifies the residue's assumptions, resolves its late-bound emissions, and maps the deferred rows and the
-     * excluded records. With the output of {@link #mapSanitized}, that gives each emission of the block once.
+     * excluded records. With the output of {@link #beginSanitized}, that gives each emission of the block once.
      */
-    MapSummary completeSanitized(OriginalView original, BlockContext context, ByteString residue, EmissionBatch output)
-            throws UnusableResultException;
+    BlockPass<MapSummary, UnusableResultException> beginCompletion(
+            OriginalView original, BlockContext context, ByteString residue, EmissionBatch output);
 
-    MapSummary mapOriginal(OriginalView original, BlockContext context, EmissionBatch output);
+    BlockPass<MapSummary, RuntimeException> beginOriginal(
+            OriginalView original, BlockContext context, EmissionBatch output);
 
-    /** Indexes of the columns whose fields the last call read. */
+    default ByteString mapSanitized(BlockView sanitized, EmissionBatch output) {
+        return beginSanitized(sanitized, output).finish();
+    }
+
+    /** Indexes of the columns whose fields the last pass read. */
     BitSet getColumnsRead();
 
-    /** Number of rows that the last {@link #mapSanitized} deferred. */
+    /** Number of rows that the last sanitized pass deferred. */
     int getDeferredRowCount();
 
     /**

@@ -11,9 +11,9 @@ import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.symbolic.RowScope;
 import dev.cordon.runtime.vector.VectorMapper;
-import dev.cordon.text.BlockCache;
 import java.lang.reflect.InvocationTargetException;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,8 +38,8 @@ final class ColumnarMapper implements BlockMapper {
     private int deferredRowCount;
     private boolean rewriteFailed;
 
-    private interface Run<T> {
-        T execute(RowScope scope) throws Throwable;
+    private interface Step<A, T> {
+        T execute(A argument) throws Throwable;
     }
 
     ColumnarMapper(
@@ -58,66 +58,75 @@ final class ColumnarMapper implements BlockMapper {
     }
 
     @Override
-    public ByteString mapSanitized(BlockView sanitized, EmissionBatch output) {
-        SanitizedResult result = mapSanitized(withStandIns, sanitized, output);
-        return (result.needsContainers() ? mapSanitized(withContainers, sanitized, output) : result).residue();
-    }
-
-    private record SanitizedResult(ByteString residue, boolean needsContainers) {}
-
-    private SanitizedResult mapSanitized(MapperSource mappers, BlockView sanitized, EmissionBatch output) {
-        return execute(sanitized, true, output, scope -> {
-            SanitizedRun run = new SanitizedRun(scope, mappers, traits, output);
-            ByteString residue = Residues.encode(run.mapBlock());
-            deferredRowCount = run.getDeferredRowCount();
-            return new SanitizedResult(residue, run.isLimitedBySensitiveColumn());
-        });
-    }
-
-    @Override
-    public MapSummary completeSanitized(
-            OriginalView original, BlockContext context, ByteString residue, EmissionBatch output)
-            throws UnusableResultException {
-        try {
-            return execute(
-                    original,
-                    false,
-                    output,
-                    scope -> createRun(scope, context, output).complete(Residues.decode(residue)));
-        } catch (JobFailedException e) {
-            // Only the class of another failure is named, since its message may quote a field.
-            Throwable cause = e.getCause();
-            throw cause instanceof UnusableResultException unusable
-                    ? unusable
-                    : new UnusableResultException("The residue could not be completed: " + getClassName(cause));
-        }
-    }
-
-    @Override
-    public MapSummary mapOriginal(OriginalView original, BlockContext context, EmissionBatch output) {
-        String failure = "";
-        if (!rewriteFailed) {
-            try {
-                return execute(
-                        original,
-                        false,
-                        output,
-                        scope -> createRun(scope, context, output).mapAllRows());
-            } catch (JobFailedException e) {
-                failure = getClassName(e.getCause());
+    public BlockPass<ByteString, RuntimeException> beginSanitized(BlockView sanitized, EmissionBatch output) {
+        return new Pass<SanitizedRun.Result, ByteString, RuntimeException>(
+                sanitized, true, output, scope -> new SanitizedRun(scope, withStandIns, traits, output)) {
+            @Override
+            public ByteString finish() {
+                SanitizedRun.Result result = finishRun();
+                if (result.isLimitedBySensitiveColumn()) {
+                    result = rerun(scope -> new SanitizedRun(scope, withContainers, traits, output));
+                }
+                deferredRowCount = result.deferredRowCount();
+                return result.residue();
             }
-        }
-        MapSummary summary = execute(
+        };
+    }
+
+    @Override
+    public BlockPass<MapSummary, UnusableResultException> beginCompletion(
+            OriginalView original, BlockContext context, ByteString residue, EmissionBatch output) {
+        return new Pass<MapSummary, MapSummary, UnusableResultException>(
                 original,
                 false,
                 output,
-                scope -> new OriginalRun(scope, context, unmodified, runsSplitMethods, output).mapBytes());
-        columnsRead.set(0, original.getColumnCount());
-        if (!rewriteFailed) {
-            rewriteFailed = true;
-            LOG.info("A mapper runs unmodified, because its rewritten classes ended with {}", failure);
-        }
-        return summary;
+                scope -> createRun(scope, context, output).selectDeferredRows(Residues.decode(residue))) {
+            @Override
+            public MapSummary finish() throws UnusableResultException {
+                try {
+                    return finishRun();
+                } catch (JobFailedException e) {
+                    // Only the class of another failure is named, since its message may quote a field.
+                    Throwable cause = e.getCause();
+                    throw cause instanceof UnusableResultException unusable
+                            ? unusable
+                            : new UnusableResultException("The residue could not be completed: " + getClassName(cause));
+                }
+            }
+        };
+    }
+
+    @Override
+    public BlockPass<MapSummary, RuntimeException> beginOriginal(
+            OriginalView original, BlockContext context, EmissionBatch output) {
+        Step<RowScope, RowRun<MapSummary>> unmodifiedRun = scope -> {
+            columnsRead.set(0, original.getColumnCount());
+            return new OriginalRun(scope, context, unmodified, runsSplitMethods, output)::mapBytes;
+        };
+        return new Pass<MapSummary, MapSummary, RuntimeException>(
+                original,
+                false,
+                output,
+                rewriteFailed
+                        ? unmodifiedRun
+                        : scope -> createRun(scope, context, output).selectAllRows()) {
+            @Override
+            public MapSummary finish() {
+                try {
+                    return finishRun();
+                } catch (JobFailedException e) {
+                    if (rewriteFailed) {
+                        throw e;
+                    }
+                    MapSummary summary = rerun(unmodifiedRun);
+                    rewriteFailed = true;
+                    LOG.info(
+                            "A mapper runs unmodified, because its rewritten classes ended with {}",
+                            getClassName(e.getCause()));
+                    return summary;
+                }
+            }
+        };
     }
 
     @Override
@@ -137,35 +146,6 @@ final class ColumnarMapper implements BlockMapper {
         return new OriginalRun(scope, context, rewritten, runsSplitMethods, output).useVectorMapper(vectorMapper);
     }
 
-    private <T> T execute(BlockView view, boolean sanitized, EmissionBatch output, Run<T> run) {
-        output.clear();
-        ClassLoader contextLoader = Thread.currentThread().getContextClassLoader();
-        try (RowScope scope = RowScope.open(view, sanitized)) {
-            BlockCache.identifyJob(traits);
-            columnsRead = scope.getColumnsRead();
-            try {
-                return run.execute(scope);
-            } catch (Throwable e) {
-                discardReadyMappers();
-                output.clear();
-                JobExecution.checkCancellation();
-                scope.checkReads();
-                switch (e) {
-                    case OutOfMemoryError error -> throw error;
-                    case CorruptBlockException corruption -> throw corruption;
-                    case InvocationTargetException wrapper ->
-                        throw new JobFailedException("Map", wrapper.getTargetException());
-                    default -> throw new JobFailedException("Map", e);
-                }
-            }
-        } finally {
-            if (traits.getHasCache()) {
-                discardReadyMappers();
-            }
-            Thread.currentThread().setContextClassLoader(contextLoader);
-        }
-    }
-
     private void discardReadyMappers() {
         rewritten.discardReadyMapper();
         withStandIns.discardReadyMapper();
@@ -175,5 +155,116 @@ final class ColumnarMapper implements BlockMapper {
 
     private static String getClassName(@Nullable Throwable failure) {
         return failure == null ? "" : failure.getClass().getName();
+    }
+
+    /** A run that gives an {@code R}, in a scope that is open from the first row to the last. */
+    private abstract class Pass<R, T, X extends Exception> implements BlockPass<T, X> {
+        private final BlockView view;
+        private final boolean sanitized;
+        private final EmissionBatch output;
+        private Step<RowScope, RowRun<R>> runFactory;
+        private @Nullable RowScope scope;
+        private @Nullable RowRun<R> run;
+        private @Nullable ClassLoader jobLoader;
+        private @Nullable JobFailedException failure;
+        private int nextRowIndex;
+
+        Pass(BlockView view, boolean sanitized, EmissionBatch output, Step<RowScope, RowRun<R>> runFactory) {
+            this.view = view;
+            this.sanitized = sanitized;
+            this.output = output;
+            this.runFactory = runFactory;
+        }
+
+        @Override
+        public int mapUntil(int endRowIndex) {
+            try {
+                nextRowIndex = nextRowIndex == END ? END : execute(current -> current.mapUntil(endRowIndex));
+            } catch (JobFailedException e) {
+                failure = e;
+                nextRowIndex = END;
+            }
+            return nextRowIndex;
+        }
+
+        @Override
+        public long getOutputBytes() {
+            return output.getByteCount();
+        }
+
+        @Override
+        public void abort() {
+            if (scope != null) {
+                closeScope();
+                discardReadyMappers();
+            }
+        }
+
+        R finishRun() {
+            mapUntil(END);
+            if (failure != null) {
+                throw failure;
+            }
+            R result = execute(RowRun::finish);
+            closeScope();
+            if (traits.getHasCache()) {
+                discardReadyMappers();
+            }
+            return result;
+        }
+
+        /** Maps the whole block again, after the first run has ended. */
+        R rerun(Step<RowScope, RowRun<R>> newFactory) {
+            runFactory = newFactory;
+            failure = null;
+            nextRowIndex = 0;
+            return finishRun();
+        }
+
+        private <V> V execute(Step<RowRun<R>, V> step) {
+            Thread thread = Thread.currentThread();
+            ClassLoader contextLoader = thread.getContextClassLoader();
+            RowScope current = scope != null ? scope : RowScope.open(view, sanitized);
+            scope = current;
+            try {
+                if (run == null) {
+                    output.clear();
+                    columnsRead = current.getColumnsRead();
+                    run = runFactory.execute(current);
+                } else {
+                    current.resume();
+                    thread.setContextClassLoader(jobLoader);
+                }
+                return step.execute(run);
+            } catch (Throwable e) {
+                throw classifyFailure(e, current);
+            } finally {
+                jobLoader = thread.getContextClassLoader();
+                thread.setContextClassLoader(contextLoader);
+                RowScope.pause();
+            }
+        }
+
+        private JobFailedException classifyFailure(Throwable error, RowScope current) {
+            try {
+                output.clear();
+                JobExecution.checkCancellation();
+                current.checkReads();
+            } finally {
+                abort();
+            }
+            return switch (error) {
+                case OutOfMemoryError outOfMemory -> throw outOfMemory;
+                case CorruptBlockException corruption -> throw corruption;
+                case InvocationTargetException wrapper -> new JobFailedException("Map", wrapper.getTargetException());
+                default -> new JobFailedException("Map", error);
+            };
+        }
+
+        private void closeScope() {
+            Objects.requireNonNull(scope).close();
+            scope = null;
+            run = null;
+        }
     }
 }

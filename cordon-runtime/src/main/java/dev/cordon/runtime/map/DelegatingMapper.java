@@ -47,20 +47,20 @@ public final class DelegatingMapper implements BlockMapper {
     }
 
     @Override
-    public ByteString mapSanitized(BlockView sanitized, EmissionBatch output) {
-        return selectMapper(sanitized).mapSanitized(sanitized, output);
+    public BlockPass<ByteString, RuntimeException> beginSanitized(BlockView sanitized, EmissionBatch output) {
+        return selectMapper(sanitized).beginSanitized(sanitized, output);
     }
 
     @Override
-    public MapSummary completeSanitized(
-            OriginalView original, BlockContext context, ByteString residue, EmissionBatch output)
-            throws UnusableResultException {
-        return selectMapper(original).completeSanitized(original, context, residue, output);
+    public BlockPass<MapSummary, UnusableResultException> beginCompletion(
+            OriginalView original, BlockContext context, ByteString residue, EmissionBatch output) {
+        return selectMapper(original).beginCompletion(original, context, residue, output);
     }
 
     @Override
-    public MapSummary mapOriginal(OriginalView original, BlockContext context, EmissionBatch output) {
-        return selectMapper(original).mapOriginal(original, context, output);
+    public BlockPass<MapSummary, RuntimeException> beginOriginal(
+            OriginalView original, BlockContext context, EmissionBatch output) {
+        return selectMapper(original).beginOriginal(original, context, output);
     }
 
     @Override

@@ -21,7 +21,6 @@ import dev.cordon.runtime.symbolic.SymbolicRow;
 import dev.cordon.runtime.symbolic.SymbolicText;
 import dev.cordon.runtime.vector.VectorMapper;
 import dev.cordon.runtime.vector.VectorRun;
-import dev.cordon.text.BlockCache;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -32,7 +31,7 @@ import org.apache.hadoop.mapreduce.TaskCounter;
 import org.jspecify.annotations.Nullable;
 
 /** Maps one original block, or what the untrusted pool left of it, in the trusted pool. */
-final class OriginalRun {
+final class OriginalRun implements RowRun<MapSummary> {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
     private final RowScope scope;
@@ -63,6 +62,16 @@ final class OriginalRun {
     private @Nullable VectorRun vector;
     private int nextSplitIndex;
     private long recordCount;
+
+    /** Null for all rows. */
+    private @Nullable BitSet selectedRows;
+
+    private int nextRowIndex;
+    private int nextExcludedIndex;
+    /** The untrusted result that this run completes, and the number of rows that it deferred. */
+    private @Nullable Residue residue;
+
+    private int deferredCount;
 
     /** The next record is the first of its split, and the mapper treats that one differently. */
     private boolean awaitsFirstRecord;
@@ -109,15 +118,11 @@ final class OriginalRun {
             mapFragment(part, offsetInBlock);
             offsetInBlock += part.length;
         }
-        return finishRun(0, 0, 0);
+        return finish();
     }
 
-    MapSummary mapAllRows() throws Throwable {
-        if (view.getDelimiter() < 0) {
-            return mapBytes();
-        }
-        mapRecords(null);
-        return finishRun(0, 0, 0);
+    RowRun<MapSummary> selectAllRows() {
+        return view.getDelimiter() < 0 ? this::mapBytes : selectRows(null);
     }
 
     /** Maps the lines that the context's only split owns, all through {@code key} and {@code line}, as Hadoop does. */
@@ -139,97 +144,109 @@ final class OriginalRun {
         }
         BitSet rows = new BitSet();
         rows.set(fromIndex, findRow(lastOffset + 1));
-        mapRecords(rows);
-        return finishRun(0, 0, 0);
+        selectRows(rows).mapUntil(BlockPass.END);
+        return finish();
     }
 
-    MapSummary complete(Residue residue) throws Throwable {
-        int rowCount = view.getRowCount();
-        BitSet deferredRows = DeferredRows.readFrom(residue, view.getSanitizedView());
-        int deferredCount = deferredRows.cardinality();
-        boolean hasPartial = residue.getEmissionCount() != 0;
-        if (deferredCount == rowCount || view.getDelimiter() < 0 || !verifyAssumptions(residue, deferredRows)) {
-            if (hasPartial) {
+    RowRun<MapSummary> selectDeferredRows(Residue untrusted) throws Throwable {
+        BitSet deferredRows = DeferredRows.readFrom(untrusted, view.getSanitizedView());
+        deferredCount = deferredRows.cardinality();
+        if (deferredCount == view.getRowCount()
+                || view.getDelimiter() < 0
+                || !verifyAssumptions(untrusted, deferredRows)) {
+            if (untrusted.getEmissionCount() != 0) {
                 throw new UnusableResultException("Withheld fields break an assumption of the untrusted pool");
             }
             // Nothing else of the untrusted result is used, so every row counts as deferred.
-            MapSummary whole = mapAllRows();
-            return new MapSummary(0, whole.rowsMappedTrusted(), rowCount, whole.counters(), whole.splitStarts());
+            deferredCount = view.getRowCount();
+            return selectAllRows();
         }
-        for (ResidueCounter counter : residue.getCountersList()) {
+        residue = untrusted;
+        for (ResidueCounter counter : untrusted.getCountersList()) {
             totals.getCounter(counter.getGroup(), counter.getName()).increment(counter.getValue());
         }
-        late = residue.hasLateRows() || residue.hasLatePrograms() || residue.hasLateLiterals()
-                ? new LateResolver(residue, scope, context.offsetInFile(), deferredRows, emitter, output)
+        late = untrusted.hasLateRows() || untrusted.hasLatePrograms() || untrusted.hasLateLiterals()
+                ? new LateResolver(untrusted, scope, context.offsetInFile(), deferredRows, emitter, output)
                 : null;
         scope.markSparse();
-        BlockCache.expectRows(deferredCount);
-        mapRecords(deferredRows);
-        MapSummary summary = finishRun(rowCount - deferredCount, deferredCount, residue.getEmissionCount());
-        if (emitter.hasOverflowed() || residue.getEmissionCount() < 0) {
-            throw new UnusableResultException("A record has too many emissions for a block that is mapped in parts");
-        }
-        return summary;
+        return selectRows(deferredRows);
     }
 
-    private boolean verifyAssumptions(Residue residue, BitSet deferredRows) {
+    private boolean verifyAssumptions(Residue untrusted, BitSet deferredRows) {
         if (!deferredRows.get(0)
                 && isFirstRowAtFileStart()
-                && (residue.getAssumesNonzeroOffset() || hasByteOrderMark())) {
+                && (untrusted.getAssumesNonzeroOffset() || hasByteOrderMark())) {
             return false;
         }
-        return scope.getAssumptions().verify(residue, view, row == null);
+        return scope.getAssumptions().verify(untrusted, view, row == null);
     }
 
-    /** Maps the excluded records, and the selected rows or all of them, in offset order. */
-    private void mapRecords(@Nullable BitSet selectedRows) throws Throwable {
+    private OriginalRun selectRows(@Nullable BitSet rows) {
+        selectedRows = rows;
+        if (vectorMapper != null) {
+            vector = new VectorRun(vectorMapper, scope, context.offsetInFile(), selectPlainRows(), output, totals);
+        }
+        return this;
+    }
+
+    /** Maps the excluded records and the selected rows, in offset order. */
+    @Override
+    public int mapUntil(int endRowIndex) throws Throwable {
         List<ExcludedRecord> excluded = view.getExcludedRecords();
         int rowCount = view.getRowCount();
-        if (vectorMapper != null) {
-            vector = new VectorRun(
-                    vectorMapper, scope, context.offsetInFile(), selectPlainRows(selectedRows), output, totals);
-        }
-        int excludedIndex = 0;
-        int rowIndex = 0;
         while (true) {
             int gapIndex = Math.min(
                     findRow(getNextSplitOffset()),
-                    excludedIndex < excluded.size()
-                            ? excluded.get(excludedIndex).nextRowIndex()
+                    nextExcludedIndex < excluded.size()
+                            ? excluded.get(nextExcludedIndex).nextRowIndex()
                             : rowCount);
-            gapIndex = awaitsFirstRecord ? rowIndex : Math.max(gapIndex, rowIndex);
-            mapRows(selectedRows, rowIndex, gapIndex);
-            resolveLateRows(gapIndex);
-            emitter.beginGap(gapIndex);
-            scope.leaveRow();
-            for (; excludedIndex < excluded.size(); excludedIndex++) {
-                ExcludedRecord record = excluded.get(excludedIndex);
-                if (record.nextRowIndex() != gapIndex) {
-                    break;
-                }
-                mapFragment(record.bytes(), record.offset());
+            gapIndex = awaitsFirstRecord ? nextRowIndex : Math.max(gapIndex, nextRowIndex);
+            if (endRowIndex <= gapIndex) {
+                mapRows(nextRowIndex, endRowIndex);
+                nextRowIndex = Math.max(nextRowIndex, endRowIndex);
+                int selectedIndex = selectedRows == null ? nextRowIndex : selectedRows.nextSetBit(nextRowIndex);
+                return selectedIndex < 0 ? gapIndex : Math.min(gapIndex, selectedIndex);
             }
+            mapRows(nextRowIndex, gapIndex);
+            mapGap(gapIndex, excluded);
             if (gapIndex == rowCount) {
-                return;
+                return BlockPass.END;
             }
-            if (getNextSplitOffset() != Long.MAX_VALUE) {
-                beginSplits(context.offsetInFile() + view.getRowOffset(gapIndex));
-            }
-            // Also when the untrusted pool mapped the row, so that an overflow into its positions is seen.
-            emitter.beginRow(gapIndex);
-            if (!awaitsFirstRecord) {
-                mapRows(selectedRows, gapIndex, gapIndex + 1);
-            } else if (selectedRows == null || selectedRows.get(gapIndex)) {
-                mapRowAsLines(gapIndex);
-                emitter.beginGap(gapIndex + 1);
-            } else {
-                throw new UnusableResultException("The untrusted pool mapped the first record of a split");
-            }
-            rowIndex = gapIndex + 1;
+            mapRowAfterGap(gapIndex);
+            nextRowIndex = gapIndex + 1;
         }
     }
 
-    private void mapRows(@Nullable BitSet selectedRows, int fromIndex, int toIndex) throws Throwable {
+    private void mapGap(int gapIndex, List<ExcludedRecord> excluded) throws Throwable {
+        resolveLateRows(gapIndex);
+        emitter.beginGap(gapIndex);
+        scope.leaveRow();
+        for (; nextExcludedIndex < excluded.size(); nextExcludedIndex++) {
+            ExcludedRecord record = excluded.get(nextExcludedIndex);
+            if (record.nextRowIndex() != gapIndex) {
+                break;
+            }
+            mapFragment(record.bytes(), record.offset());
+        }
+    }
+
+    private void mapRowAfterGap(int rowIndex) throws Throwable {
+        if (getNextSplitOffset() != Long.MAX_VALUE) {
+            beginSplits(context.offsetInFile() + view.getRowOffset(rowIndex));
+        }
+        // Also when the untrusted pool mapped the row, so that an overflow into its positions is seen.
+        emitter.beginRow(rowIndex);
+        if (!awaitsFirstRecord) {
+            mapRows(rowIndex, rowIndex + 1);
+        } else if (selectedRows == null || selectedRows.get(rowIndex)) {
+            mapRowAsLines(rowIndex);
+            emitter.beginGap(rowIndex + 1);
+        } else {
+            throw new UnusableResultException("The untrusted pool mapped the first record of a split");
+        }
+    }
+
+    private void mapRows(int fromIndex, int toIndex) throws Throwable {
         boolean checksLineBreaks = row == null && scope.getShape().getLineBreakColumns().length > 0;
         for (int rowIndex = fromIndex; rowIndex < toIndex; rowIndex++) {
             if (selectedRows != null) {
@@ -252,7 +269,7 @@ final class OriginalRun {
     }
 
     /** The selected rows that are one physical line each, and do not start the file. */
-    private BitSet selectPlainRows(@Nullable BitSet selectedRows) {
+    private BitSet selectPlainRows() {
         BitSet rows = new BitSet();
         if (selectedRows == null) {
             rows.set(0, view.getRowCount());
@@ -401,8 +418,10 @@ final class OriginalRun {
         mappers.getReadyMapper();
     }
 
-    private MapSummary finishRun(long untrustedRowCount, long deferredCount, long untrustedEmissionCount)
-            throws Throwable {
+    @Override
+    public MapSummary finish() throws Throwable {
+        long untrustedRowCount = residue == null ? 0 : view.getRowCount() - deferredCount;
+        long untrustedEmissionCount = residue == null ? 0 : residue.getEmissionCount();
         long blockEnd = context.offsetInFile() + context.length();
         beginSplits(blockEnd);
         SplitRange last = context.splits().getLast();
@@ -417,6 +436,12 @@ final class OriginalRun {
         // Traced rows keep their own positions, which an overflowing record has also used.
         if (scope.isAbandoned() || (vector != null && emitter.hasOverflowed())) {
             throw RowScope.abandonRun();
+        }
+        if (residue != null && (emitter.hasOverflowed() || untrustedEmissionCount < 0)) {
+            throw new UnusableResultException("A record has too many emissions for a block that is mapped in parts");
+        }
+        if (vector != null) {
+            vector.releaseTile();
         }
         return new MapSummary(untrustedRowCount, recordCount, deferredCount, totals, splitStarts);
     }

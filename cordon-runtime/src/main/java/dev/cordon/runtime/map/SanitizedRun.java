@@ -1,5 +1,6 @@
 package dev.cordon.runtime.map;
 
+import com.google.protobuf.ByteString;
 import dev.cordon.format.BlockView;
 import dev.cordon.protocol.residue.Residue;
 import dev.cordon.protocol.residue.ResidueCounter;
@@ -11,10 +12,11 @@ import dev.cordon.runtime.symbolic.OffsetKey;
 import dev.cordon.runtime.symbolic.RowScope;
 import dev.cordon.runtime.symbolic.SymbolicRow;
 import dev.cordon.runtime.symbolic.SymbolicText;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Maps one sanitized block in the untrusted pool. */
-final class SanitizedRun {
+final class SanitizedRun implements RowRun<SanitizedRun.Result> {
     /** With mutable statics, each new mapper needs a new class loader, so the rest of the block is deferred instead. */
     private static final int MAX_CLASS_RELOADS = 4;
 
@@ -31,6 +33,15 @@ final class SanitizedRun {
     /** Null for a mapper of lines. */
     private @Nullable SymbolicRow row;
 
+    /** Set while a mapper is in use. */
+    private @Nullable MapperInstance mapper;
+
+    private @Nullable Emitter emitter;
+    private int nextRowIndex;
+    private int reloadCount;
+
+    record Result(ByteString residue, int deferredRowCount, boolean isLimitedBySensitiveColumn) {}
+
     SanitizedRun(RowScope scope, MapperSource mappers, MapperTraits traits, EmissionBatch output) {
         this.scope = scope;
         this.mappers = mappers;
@@ -39,70 +50,80 @@ final class SanitizedRun {
         view = scope.getView();
         deferredRows = new DeferredRows(view);
         late = new LateEmissions(scope);
-    }
-
-    Residue mapBlock() throws Throwable {
         if (view.getDelimiter() < 0) {
             deferredRows.addRemainingRows(0);
         }
-        int reloadCount = 0;
-        for (int rowIndex = deferredRows.findRowToMap(0); rowIndex < view.getRowCount(); ) {
-            scope.leaveRow();
-            MapperInstance mapper = mappers.getReadyMapper();
-            scope.getAssumptions().setLabelColumn(mapper.labelColumnIndex);
-            if (row == null && mapper.readsRows) {
-                row = RowSettings.createSanitizedRow(scope, mapper.configuration);
-            }
-            Emitter emitter = new Emitter(mapper, scope, output, late);
-            mapper.setEmitter(emitter);
-            rowIndex = mapRows(mapper, emitter, rowIndex);
+        nextRowIndex = deferredRows.findRowToMap(0);
+    }
 
-            mapper.setEmitter(null);
-            mapper.drainCounters(totals);
-            if (scope.isAbandoned() || emitter.hasOverflowed()) {
-                throw RowScope.abandonRun();
-            }
-            if (scope.isDeferred() && !traits.getSurvivesDeferral()) {
-                mappers.discardReadyMapper();
-                if (traits.getHasMutableStatics() && ++reloadCount == MAX_CLASS_RELOADS) {
-                    deferredRows.addRemainingRows(rowIndex);
-                    break;
-                }
+    @Override
+    public int mapUntil(int endRowIndex) throws Throwable {
+        int rowCount = view.getRowCount();
+        while (nextRowIndex < Math.min(endRowIndex, rowCount)) {
+            MapperInstance current = mapper != null ? mapper : openMapper();
+            Emitter currentEmitter = Objects.requireNonNull(emitter);
+            boolean mustReplaceMapper = mapRows(current, currentEmitter, Math.min(endRowIndex, rowCount));
+            if (mustReplaceMapper || nextRowIndex >= rowCount) {
+                closeMapper(current, currentEmitter);
             }
         }
-        return createResidue();
+        return nextRowIndex < rowCount ? nextRowIndex : BlockPass.END;
     }
 
-    boolean isLimitedBySensitiveColumn() {
-        return deferredRows.isCausedBySensitiveColumn();
+    @Override
+    public Result finish() {
+        ByteString residue = Residues.encode(createResidue());
+        return new Result(residue, deferredRows.getCount(), deferredRows.isCausedBySensitiveColumn());
     }
 
-    int getDeferredRowCount() {
-        return deferredRows.getCount();
+    private MapperInstance openMapper() throws Throwable {
+        scope.leaveRow();
+        MapperInstance ready = mappers.getReadyMapper();
+        scope.getAssumptions().setLabelColumn(ready.labelColumnIndex);
+        if (row == null && ready.readsRows) {
+            row = RowSettings.createSanitizedRow(scope, ready.configuration);
+        }
+        emitter = new Emitter(ready, scope, output, late);
+        ready.setEmitter(emitter);
+        mapper = ready;
+        return ready;
     }
 
-    /** Maps rows until the block ends or the mapper must be replaced; returns the next row to map. */
-    private int mapRows(MapperInstance mapper, Emitter emitter, int firstRowIndex) throws Throwable {
+    private void closeMapper(MapperInstance current, Emitter currentEmitter) {
+        mapper = null;
+        current.setEmitter(null);
+        current.drainCounters(totals);
+        if (scope.isAbandoned() || currentEmitter.hasOverflowed()) {
+            throw RowScope.abandonRun();
+        }
+        if (scope.isDeferred() && !traits.getSurvivesDeferral()) {
+            mappers.discardReadyMapper();
+            if (traits.getHasMutableStatics() && ++reloadCount == MAX_CLASS_RELOADS) {
+                deferredRows.addRemainingRows(nextRowIndex);
+                nextRowIndex = view.getRowCount();
+            }
+        }
+    }
+
+    /** Maps the rows before {@code endRowIndex}, and stops early with true when the mapper must be replaced. */
+    private boolean mapRows(MapperInstance current, Emitter currentEmitter, int endRowIndex) throws Throwable {
         boolean checksLineBreaks = row == null && scope.getShape().getLineBreakColumns().length > 0;
-        int rowCount = view.getRowCount();
-        int rowIndex = firstRowIndex;
-        while (rowIndex < rowCount) {
-            boolean mustReplaceMapper = false;
+        boolean mustReplaceMapper = false;
+        int rowIndex = nextRowIndex;
+        while (rowIndex < endRowIndex && !mustReplaceMapper) {
             if (checksLineBreaks && scope.getShape().mayHaveLineBreak(view, rowIndex)) {
                 deferredRows.addRow(rowIndex, -1);
-            } else if (!mapRow(mapper, emitter, rowIndex)) {
+            } else if (!mapRow(current, currentEmitter, rowIndex)) {
                 JobExecution.checkCancellation();
-                emitter.discardRow();
-                mapper.counters.rollBack();
+                currentEmitter.discardRow();
+                current.counters.rollBack();
                 deferredRows.addRow(rowIndex, scope.getDeferringColumnIndex());
                 mustReplaceMapper = !traits.getSurvivesDeferral();
             }
             rowIndex = deferredRows.findRowToMap(rowIndex + 1);
-            if (mustReplaceMapper) {
-                break;
-            }
         }
-        return rowIndex;
+        nextRowIndex = rowIndex;
+        return mustReplaceMapper;
     }
 
     /** Returns false if the row is deferred. */

@@ -11,7 +11,7 @@ final class Placeholders {
     /** Rare among real strings, so that words and codes fail the first test and are never hashed. */
     private static final int LENGTH = 251;
 
-    private static final int MAX_SLOTS = 1 << 19;
+    private static final int MAX_SLOTS = 1 << 20;
 
     private static final int HASH_RADIX = 31;
     private static final @Nullable Slot[] SLOTS = new Slot[MAX_SLOTS];
@@ -56,6 +56,10 @@ final class Placeholders {
             throw RowScope.abandonRun();
         }
         return slot;
+    }
+
+    static synchronized boolean hasSpareSlots() {
+        return nextIndex < MAX_SLOTS / 2;
     }
 
     private static synchronized String register(Slot slot) {

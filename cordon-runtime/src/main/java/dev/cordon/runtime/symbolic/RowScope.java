@@ -3,7 +3,6 @@ package dev.cordon.runtime.symbolic;
 import dev.cordon.format.BlockView;
 import dev.cordon.format.ColumnVector;
 import dev.cordon.runtime.hadoop.OutputBuffer;
-import dev.cordon.text.BlockCache;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
@@ -72,14 +71,26 @@ public final class RowScope implements AutoCloseable {
             scope.columns.get(index).bind(scope.shape.facts[index], sanitized);
         }
         CURRENT.set(scope);
-        BlockCache.enterBlock(view);
         return scope;
+    }
+
+    /** Whether scopes may stay open while others are opened, which needs more placeholders. */
+    public static boolean mayPause() {
+        return !IDLE.isEmpty() || Placeholders.hasSpareSlots();
+    }
+
+    /** Unbinds the calling thread's scope, between two rows. */
+    public static void pause() {
+        CURRENT.set(null);
+    }
+
+    public void resume() {
+        CURRENT.set(this);
     }
 
     @Override
     public void close() {
         CURRENT.set(null);
-        BlockCache.exitBlock();
         columnsInUse.forEach(Column::release);
         columnsInUse.clear();
         splitters.clear();

@@ -2,7 +2,6 @@ package dev.cordon.runtime.symbolic;
 
 import dev.cordon.text.SharedCalls;
 import dev.cordon.text.TextCalls;
-import dev.cordon.text.TokenSequence;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.StringTokenizer;
@@ -17,7 +16,7 @@ public final class SymbolicTokenizer extends StringTokenizer {
     private final String text;
     private final long rowSerial;
     /** The tokens of a real string, if they are shared or were cut at once. The superclass is then behind. */
-    private @Nullable TokenSequence tokens;
+    private String @Nullable [] tokens;
 
     /** Null when only the superclass can find the tokens. */
     private @Nullable String cutDelimiters;
@@ -50,7 +49,7 @@ public final class SymbolicTokenizer extends StringTokenizer {
     @Override
     public boolean hasMoreTokens() {
         if (tokens != null) {
-            return position < tokens.getCount();
+            return position < tokens.length;
         }
         return findPieces() instanceof SplitResult result ? result.hasLengthAbove(position) : super.hasMoreTokens();
     }
@@ -76,7 +75,7 @@ public final class SymbolicTokenizer extends StringTokenizer {
     @Override
     public int countTokens() {
         if (tokens != null) {
-            return tokens.getCount() - position;
+            return tokens.length - position;
         }
         return findPieces() instanceof SplitResult result ? result.getLength() - position : super.countTokens();
     }
@@ -101,10 +100,10 @@ public final class SymbolicTokenizer extends StringTokenizer {
             }
             return token;
         }
-        if (position == tokens.getCount()) {
+        if (position == tokens.length) {
             throw new NoSuchElementException();
         }
-        return tokens.getToken(position++);
+        return tokens[position++];
     }
 
     @Nullable

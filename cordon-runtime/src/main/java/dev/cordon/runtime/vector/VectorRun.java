@@ -4,7 +4,9 @@ import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.hadoop.TaskCounters;
 import dev.cordon.runtime.symbolic.RowScope;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 
 /** Evaluates a {@link VectorMapper} on some rows of one original block, a tile at a time, as the caller reaches them. */
@@ -12,19 +14,19 @@ public final class VectorRun {
     /** The emission count of a row that the job's own code must map. */
     static final int REJECTED = -1;
 
-    private static final ThreadLocal<Tile> TILES = ThreadLocal.withInitial(Tile::new);
+    private static final ThreadLocal<Deque<Tile>> IDLE_TILES = ThreadLocal.withInitial(ArrayDeque::new);
 
     private final VectorMapper mapper;
     private final BitSet rows;
     private final TaskCounters counters;
     private final Evaluator evaluator;
-    private final Tile tile = TILES.get();
+    private final Tile tile = IDLE_TILES.get().poll() instanceof Tile idle ? idle : new Tile();
     private final EmissionBatch output;
     private int nextLane;
     private int mappedRowCount;
 
     /**
-     * Creates a run that adds emissions to {@code output} and counts to {@code counters}. It ends the thread's previous run.
+     * Creates a run that adds emissions to {@code output} and counts to {@code counters}.
      *
      * @param rows each is one physical line that does not start its file
      */
@@ -73,6 +75,11 @@ public final class VectorRun {
         copyEntries(firstLane, endLane, emissionCount);
         nextLane = endLane;
         return endLane - firstLane;
+    }
+
+    /** Ends the run, and leaves its working arrays to the thread's next one. */
+    public void releaseTile() {
+        IDLE_TILES.get().push(tile);
     }
 
     private void copyEntries(int firstLane, int endLane, int emissionCount) {

@@ -2,19 +2,13 @@ package dev.cordon.runtime.symbolic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cordon.text.BlockCache;
+import dev.cordon.text.RoundCache;
 import java.util.Random;
 import java.util.StringTokenizer;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class SymbolicTokenizerTest {
-    @AfterEach
-    void exitBlock() {
-        BlockCache.exitBlock();
-    }
-
-    /** The first job of a block cuts a long text by itself, and later jobs share the tokens. */
+    /** A job that runs alone cuts a long text by itself, and the jobs of a round share the tokens. */
     @Test
     void equalsTheJdkOnRealText() {
         Random random = new Random(1);
@@ -23,10 +17,12 @@ class SymbolicTokenizerTest {
             StringBuilder builder = new StringBuilder();
             random.ints(random.nextInt(1500), 0, alphabet.length())
                     .forEach(index -> builder.append(alphabet.charAt(index)));
-            Object block = new Object();
-            for (int jobIndex = 0; jobIndex < 3; jobIndex++) {
-                BlockCache.enterBlock(block);
-                compareCalls(builder + "a", random);
+            compareCalls(builder + "a", random);
+            try (RoundCache cache = RoundCache.open()) {
+                for (int jobIndex = 0; jobIndex < 2; jobIndex++) {
+                    cache.beginTurn();
+                    compareCalls(builder + "a", random);
+                }
             }
         }
     }

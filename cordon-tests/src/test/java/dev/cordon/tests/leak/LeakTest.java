@@ -22,6 +22,7 @@ import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.protocol.untrusted.UntrustedTask;
 import dev.cordon.runtime.job.SanitizedJob;
+import dev.cordon.runtime.map.BlockPass;
 import dev.cordon.tests.CommandResult;
 import dev.cordon.tests.TestCluster;
 import dev.cordon.tests.TestJars;
@@ -278,8 +279,8 @@ class LeakTest {
         }
 
         @Override
-        public SanitizedMapResult mapBlock(BlockView block, int sliceIndex) {
-            return job.mapBlock(block, sliceIndex);
+        public BlockPass<SanitizedMapResult, RuntimeException> beginBlock(BlockView block, int sliceIndex) {
+            return job.beginBlock(block, sliceIndex);
         }
 
         @Override

@@ -9,6 +9,7 @@ import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.runtime.combine.HeldPartials;
 import dev.cordon.runtime.job.SanitizedJob;
+import dev.cordon.runtime.map.BlockPass;
 import dev.cordon.runtime.shuffle.SpillSpace;
 import dev.cordon.untrusted.member.MapJob;
 import java.io.IOException;
@@ -37,8 +38,8 @@ final class SpillingJob implements MapJob {
     }
 
     @Override
-    public SanitizedMapResult mapBlock(BlockView block, int sliceIndex) {
-        return job.mapBlock(block, sliceIndex);
+    public BlockPass<SanitizedMapResult, RuntimeException> beginBlock(BlockView block, int sliceIndex) {
+        return job.beginBlock(block, sliceIndex);
     }
 
     @Override

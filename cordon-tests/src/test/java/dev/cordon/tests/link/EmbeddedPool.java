@@ -33,6 +33,7 @@ import dev.cordon.protocol.transport.Transport;
 import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.provision.ClusterDirectory;
 import dev.cordon.provision.LoopbackLayout;
+import dev.cordon.runtime.map.BlockPass;
 import dev.cordon.untrusted.UntrustedWorker;
 import dev.cordon.untrusted.member.MapJob;
 import java.io.IOException;
@@ -233,7 +234,11 @@ final class EmbeddedPool implements PoolCatalog, UntrustedPool.Listener, AutoClo
 
     private static final class CopyingJob implements MapJob {
         @Override
-        public SanitizedMapResult mapBlock(BlockView block, int sliceIndex) {
+        public BlockPass<SanitizedMapResult, RuntimeException> beginBlock(BlockView block, int sliceIndex) {
+            return () -> mapBlock(block, sliceIndex);
+        }
+
+        private SanitizedMapResult mapBlock(BlockView block, int sliceIndex) {
             return SanitizedMapResult.newBuilder().setPartial(readField(block)).build();
         }
 

@@ -23,6 +23,7 @@ import dev.cordon.runtime.map.BlockMapper;
 import dev.cordon.runtime.map.BlockMapper.BlockContext;
 import dev.cordon.runtime.map.BlockMapper.MapSummary;
 import dev.cordon.runtime.map.BlockMapperFactory;
+import dev.cordon.runtime.map.BlockPass;
 import dev.cordon.runtime.map.RowSettings;
 import dev.cordon.runtime.symbolic.Assumptions;
 import dev.cordon.runtime.symbolic.RowScope;
@@ -34,9 +35,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
-import java.util.function.Function;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.jspecify.annotations.Nullable;
@@ -52,10 +53,11 @@ final class BlockRunner {
 
     int rejectedBlockCount;
 
+    private final Random pauses = new Random(1);
     private final EntryKind keyKind;
     private final EntryKind valueKind;
-    private final EmissionBatch partial = new EmissionBatch();
-    private final EmissionBatch remainder = new EmissionBatch();
+    final EmissionBatch partial = new EmissionBatch();
+    final EmissionBatch remainder = new EmissionBatch();
 
     BlockRunner(JobCode code, MapperCase mapper) {
         Map<String, String> settings = new HashMap<>(Map.of(
@@ -151,19 +153,6 @@ final class BlockRunner {
     }
 
     MapResult mapTable(TestTable table, boolean hybrid) {
-        return mapTable(
-                table,
-                hybrid,
-                block -> OriginalBlock.open(block.originalBytes()),
-                block -> SanitizedBlock.open(block.sanitizedBytes()));
-    }
-
-    /** Maps the views that the two functions return, which other jobs may have mapped before. */
-    MapResult mapTable(
-            TestTable table,
-            boolean hybrid,
-            Function<EncodedBlock, OriginalBlock> originals,
-            Function<EncodedBlock, BlockView> sanitizedViews) {
         MapResult result = MapResult.createEmpty();
         byte[] previousBytes = {};
         long offset = 0;
@@ -173,8 +162,8 @@ final class BlockRunner {
             previousBytes = OriginalBlock.open(block.originalBytes()).readBytes();
             offset += block.block().getLength();
             try {
-                BlockView sanitized = hybrid ? sanitizedViews.apply(block) : null;
-                addBlock(result, context, mapBlock(originals.apply(block), sanitized, context));
+                BlockView sanitized = hybrid ? SanitizedBlock.open(block.sanitizedBytes()) : null;
+                addBlock(result, context, mapBlock(OriginalBlock.open(block.originalBytes()), sanitized, context));
             } catch (JobFailedException e) {
                 return MapResult.createFailed(e.getCause());
             }
@@ -185,9 +174,9 @@ final class BlockRunner {
     private MapSummary mapBlock(OriginalBlock original, @Nullable BlockView sanitized, BlockContext context) {
         if (sanitized != null) {
             try {
-                ByteString residue = untrusted.mapSanitized(sanitized, partial);
+                ByteString residue = runPass(untrusted.beginSanitized(sanitized, partial));
 
-                MapSummary summary = trusted.completeSanitized(original, context, residue, remainder);
+                MapSummary summary = runPass(trusted.beginCompletion(original, context, residue, remainder));
                 rowsMappedUntrusted += summary.rowsMappedUntrusted();
                 return summary;
             } catch (JobFailedException | UnusableResultException e) {
@@ -195,10 +184,19 @@ final class BlockRunner {
             }
         }
         partial.clear();
-        return trusted.mapOriginal(original, context, remainder);
+        return runPass(trusted.beginOriginal(original, context, remainder));
     }
 
-    private void addBlock(MapResult result, BlockContext context, MapSummary summary) {
+    /** Pauses after random numbers of rows. */
+    private <T, X extends Exception> T runPass(BlockPass<T, X> pass) throws X {
+        int maxRowCount = 1 << pauses.nextInt(12);
+        for (int rowIndex = pass.mapUntil(0); rowIndex != BlockPass.END; ) {
+            rowIndex = pass.mapUntil(rowIndex + 1 + pauses.nextInt(maxRowCount));
+        }
+        return pass.finish();
+    }
+
+    void addBlock(MapResult result, BlockContext context, MapSummary summary) {
         TreeMap<Long, String> emissions = new TreeMap<>();
         for (EmissionBatch batch : new EmissionBatch[] {partial, remainder}) {
             for (int index = 0; index < batch.getSize(); index++) {

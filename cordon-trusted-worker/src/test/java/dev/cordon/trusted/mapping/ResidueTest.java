@@ -62,7 +62,7 @@ class ResidueTest {
     void malformedResiduesAreRejected() throws UnusableResultException {
         BlockRunner runner = new BlockRunner(CODE, BY_FACILITY);
         ByteString valid = frameResidue(createLateResidue(new byte[] {1}, new byte[] {2, 0, 2, 3}));
-        runner.trusted.completeSanitized(original, context, valid, output);
+        runner.trusted.beginCompletion(original, context, valid, output).finish();
         assertThat(output.getSize()).isEqualTo(2);
         List<ByteString> malformed = List.of(
                 ByteString.EMPTY,
@@ -81,7 +81,9 @@ class ResidueTest {
                 frameResidue(createLateResidue(new byte[] {1}, new byte[] {2, 0, 1})),
                 frameResidue(createLateResidue(new byte[] {1}, new byte[] {6, -1, -1, -1, 7})));
         for (ByteString residue : malformed) {
-            assertThatThrownBy(() -> runner.trusted.completeSanitized(original, context, residue, output))
+            assertThatThrownBy(() -> runner.trusted
+                            .beginCompletion(original, context, residue, output)
+                            .finish())
                     .isInstanceOf(UnusableResultException.class);
             assertThat(output.getSize()).isZero();
         }
@@ -98,11 +100,14 @@ class ResidueTest {
         Function<String, ByteString> createResidue = lastLiteral -> frameResidue(createLateResidue(rows, programs)
                 .setLateLiterals(PackedStream.newBuilder()
                         .setContent(ByteString.copyFromUtf8("\1a".repeat(count - 1) + lastLiteral))));
-        runner.trusted.completeSanitized(original, context, createResidue.apply("\1a"), output);
+        runner.trusted
+                .beginCompletion(original, context, createResidue.apply("\1a"), output)
+                .finish();
         assertThat(output.getSize()).isEqualTo(count + 1);
         for (String lastLiteral : List.of("", "\2a", "\1ab")) {
-            assertThatThrownBy(() -> runner.trusted.completeSanitized(
-                            original, context, createResidue.apply(lastLiteral), output))
+            assertThatThrownBy(() -> runner.trusted
+                            .beginCompletion(original, context, createResidue.apply(lastLiteral), output)
+                            .finish())
                     .isInstanceOf(UnusableResultException.class);
         }
     }
@@ -111,9 +116,11 @@ class ResidueTest {
     void ordinalOverflowMapsTheBlockWhole() {
         BlockRunner runner = new BlockRunner(CODE, FLOOD);
         ByteString residue = runner.untrusted.mapSanitized(original.getSanitizedView(), output);
-        assertThatThrownBy(() -> runner.trusted.completeSanitized(original, context, residue, output))
+        assertThatThrownBy(() -> runner.trusted
+                        .beginCompletion(original, context, residue, output)
+                        .finish())
                 .isInstanceOf(UnusableResultException.class);
-        runner.trusted.mapOriginal(original, context, output);
+        runner.trusted.beginOriginal(original, context, output).finish();
         assertThat(output.getSize()).isEqualTo((1 << 19) + 5 + original.getRowCount());
         assertThat(Arrays.copyOf(output.getPositions(), output.getSize())).isSorted();
     }

@@ -12,15 +12,22 @@ import dev.cordon.protocol.untrusted.UntrustedTaskResult;
 import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.combine.HeldPartials;
 import dev.cordon.runtime.combine.PartialReceipt;
+import dev.cordon.runtime.map.BlockPass;
+import dev.cordon.runtime.map.Interleaver;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +36,7 @@ import org.slf4j.LoggerFactory;
 /** Runs attempts on the map threads in order of arrival. What job code throws is never logged or returned. */
 final class TaskRunner implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(TaskRunner.class);
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final SanitizedMapResult FAILED =
             SanitizedMapResult.newBuilder().setFailed(true).build();
     /** A job that takes longer for one block fails all its blocks on this worker. */
@@ -127,11 +135,16 @@ final class TaskRunner implements AutoCloseable {
             BlockView block = SanitizedBlock.open(store.mapBlock(blockId, arena));
             long remainingBytes = LinkLimits.MAX_RESULT_BYTES;
             boolean mayBeCorrupt = false;
-            for (UntrustedJobSlice slice : execution.task.getJobsList()) {
-                if (execution.cancelled) {
-                    return null;
-                }
-                SanitizedMapResult mapped = mapSlice(execution, block, slice);
+            List<SliceRun> runs = execution.task.getJobsList().stream()
+                    .map(slice -> new SliceRun(execution, block, slice))
+                    .toList();
+            Interleaver.mapSlices(runs);
+            if (execution.cancelled) {
+                return null;
+            }
+            for (SliceRun run : runs) {
+                UntrustedJobSlice slice = run.slice;
+                SanitizedMapResult mapped = run.result;
                 if (mapped == null || getPayloadBytes(mapped) > remainingBytes) {
                     result.addResults(FAILED);
                 } else if (slice.getMaxResultBytes() > 0 && getPayloadBytes(mapped) > slice.getMaxResultBytes()) {
@@ -171,24 +184,82 @@ final class TaskRunner implements AutoCloseable {
                 : result.toBuilder().setPartial(receipt.encode()).build();
     }
 
-    /** Returns null when the job was released. */
-    private static @Nullable SanitizedMapResult mapSlice(
-            Execution execution, BlockView block, UntrustedJobSlice slice) {
-        JobHandle handle = execution.jobs.get(slice.getJobId());
-        if (handle == null) {
-            return null;
+    /** One job of a task. Its result stays null when the job was released or the attempt was cancelled. */
+    private static final class SliceRun implements Interleaver.Slice {
+        private final Execution execution;
+        private final BlockView block;
+        private final UntrustedJobSlice slice;
+        private @Nullable MapJob job;
+        private @Nullable BlockPass<SanitizedMapResult, RuntimeException> pass;
+        private @Nullable SanitizedMapResult result;
+        private long elapsedNanos;
+        private boolean hasEnded;
+
+        SliceRun(Execution execution, BlockView block, UntrustedJobSlice slice) {
+            this.execution = execution;
+            this.block = block;
+            this.slice = slice;
         }
-        execution.slice = new RunningSlice(handle, System.nanoTime());
-        try {
-            MapJob job = handle.load();
-            return job == null
-                    ? null
-                    : holdPartial(job, execution.task.getTaskId(), slice, job.mapBlock(block, slice.getSliceIndex()));
-        } catch (Throwable _) {
-            LOGGER.info("Job {} failed in task {}", slice.getJobId(), execution.task.getTaskId());
-            return FAILED;
-        } finally {
-            execution.slice = null;
+
+        @Override
+        public int mapUntil(int endRowIndex) {
+            return execute(open -> open.mapUntil(endRowIndex)) instanceof Integer next ? next : BlockPass.END;
         }
+
+        @Override
+        public long getOutputBytes() {
+            return pass == null ? 0 : pass.getOutputBytes();
+        }
+
+        @Override
+        public void finish(long cpuNanos) {
+            long startNanos = THREADS.getCurrentThreadCpuTime();
+            long taskId = execution.task.getTaskId();
+            if (execute(open -> holdPartial(Objects.requireNonNull(job), taskId, slice, open.finish()))
+                    instanceof SanitizedMapResult mapped) {
+                long totalNanos = cpuNanos + THREADS.getCurrentThreadCpuTime() - startNanos;
+                result = mapped.toBuilder()
+                        .setCpuMicros(TimeUnit.NANOSECONDS.toMicros(totalNanos))
+                        .build();
+            }
+            end();
+        }
+
+        private <T> @Nullable T execute(Step<T> step) {
+            JobHandle handle = execution.jobs.get(slice.getJobId());
+            if (hasEnded || handle == null || execution.cancelled) {
+                end();
+                return null;
+            }
+            long startNanos = System.nanoTime();
+            execution.slice = new RunningSlice(handle, startNanos - elapsedNanos);
+            try {
+                if (pass == null) {
+                    job = handle.load();
+                    pass = job == null ? null : job.beginBlock(block, slice.getSliceIndex());
+                }
+                return pass == null ? null : step.execute(pass);
+            } catch (Throwable _) {
+                LOGGER.info("Job {} failed in task {}", slice.getJobId(), execution.task.getTaskId());
+                result = FAILED;
+                end();
+                return null;
+            } finally {
+                execution.slice = null;
+                elapsedNanos += System.nanoTime() - startNanos;
+            }
+        }
+
+        private void end() {
+            hasEnded = true;
+            if (pass != null) {
+                pass.abort();
+                pass = null;
+            }
+        }
+    }
+
+    private interface Step<T> {
+        T execute(BlockPass<SanitizedMapResult, RuntimeException> pass) throws UnusableResultException;
     }
 }

@@ -12,6 +12,7 @@ import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.protocol.untrusted.UntrustedJobSlice;
 import dev.cordon.protocol.untrusted.UntrustedTask;
+import dev.cordon.runtime.map.BlockPass;
 import dev.cordon.untrusted.TestBlocks;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,7 +31,11 @@ class TaskRunnerTest {
 
     private record FunctionJob(Function<BlockView, ByteString> mapper) implements MapJob {
         @Override
-        public SanitizedMapResult mapBlock(BlockView block, int sliceIndex) {
+        public BlockPass<SanitizedMapResult, RuntimeException> beginBlock(BlockView block, int sliceIndex) {
+            return () -> mapBlock(block, sliceIndex);
+        }
+
+        private SanitizedMapResult mapBlock(BlockView block, int sliceIndex) {
             return SanitizedMapResult.newBuilder()
                     .setPartial(mapper.apply(block))
                     .build();
@@ -65,7 +70,11 @@ class TaskRunnerTest {
         SanitizedMapResult failed =
                 SanitizedMapResult.newBuilder().setFailed(true).build();
         assertThat(finished.getResult().getResultsList())
-                .containsExactly(failed, failed, COPY_FIELD.mapBlock(SanitizedBlock.open(BLOCK), 0));
+                .map(result -> result.toBuilder().clearCpuMicros().build())
+                .containsExactly(
+                        failed,
+                        failed,
+                        COPY_FIELD.beginBlock(SanitizedBlock.open(BLOCK), 0).finish());
     }
 
     @Test

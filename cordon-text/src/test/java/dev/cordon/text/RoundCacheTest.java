@@ -11,58 +11,50 @@ import java.util.StringTokenizer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-class BlockCacheTest {
+class RoundCacheTest {
     private static final String TEXT = "one two three ".repeat(10);
 
-    private final Object block = new Object();
+    private final RoundCache cache = RoundCache.open();
 
     @AfterEach
-    void exitBlock() {
-        BlockCache.exitBlock();
+    void closeCache() {
+        cache.close();
     }
 
     @Test
-    void sharesResultsWithinOneBlockOnly() {
-        enterAsSecondJob("function");
+    void sharesResultsWithinOneRoundOnly() {
         SharedCalls.addResult(7, "function", TEXT);
-        BlockCache.exitBlock();
-        assertThat(SharedCalls.findResult("function", TEXT)).isNull();
-        BlockCache.enterBlock(block);
+        cache.beginTurn();
         assertThat(SharedCalls.findResult("function", TEXT)).isEqualTo(7);
         assertThat(SharedCalls.findResult("other", TEXT)).isNull();
-        BlockCache.enterBlock(new Object());
+        assertThat(cache.endRound()).isGreaterThan(TEXT.length());
         assertThat(SharedCalls.findResult("function", TEXT)).isNull();
     }
 
     @Test
-    void storesForTheFirstJobOnlyAfterABlockWithSeveralJobs() {
-        enterAsSecondJob("repeated");
-        for (Integer expected : new Integer[] {7, null}) {
-            BlockCache.enterBlock(new Object());
-            SharedCalls.addResult(7, "repeated", TEXT);
-            assertThat(SharedCalls.findResult("repeated", TEXT)).isEqualTo(expected);
-        }
+    void reportsLongTextForEachTurn() {
+        SharedCalls.findResult("function", TEXT);
+        assertThat(cache.hasLongText()).isTrue();
+        cache.beginTurn();
+        SharedCalls.findResult("function", "short");
+        assertThat(cache.hasLongText()).isFalse();
     }
 
     @Test
-    void storesNothingForJobsThatReadDifferentRows() {
-        for (String text : List.of(TEXT + 1, TEXT + 2)) {
-            BlockCache.enterBlock(block);
-            SharedCalls.addResult(7, "disjoint", text);
-            assertThat(SharedCalls.findResult("disjoint", text)).isNull();
-        }
+    void stopsStoringResultsThatNoJobRepeats() {
+        IntStream.range(0, 2000).forEach(index -> SharedCalls.addResult(index, "disjoint", TEXT + index));
+        cache.endRound();
+        SharedCalls.addResult(7, "disjoint", TEXT);
+        assertThat(SharedCalls.findResult("disjoint", TEXT)).isNull();
     }
 
     @Test
-    void answersShortArgumentsInAnyOrder() {
+    void answersShortArgumentsThatRepeatInOrder() {
         List<String> words = List.of("one", "three", "seven", "one", "eleven");
         int hitCount = 0;
-        for (List<String> calls : List.of(words, words, words, words.reversed(), words.subList(1, 4), words)) {
-            BlockCache.enterBlock(block);
-            BlockCache.expectRows(1);
+        for (List<String> calls : List.of(words, words.reversed(), words.subList(1, 4), words)) {
+            cache.beginTurn();
             hitCount = 0;
             for (String word : calls) {
                 Object found = SharedCalls.findResult("short", word);
@@ -74,22 +66,26 @@ class BlockCacheTest {
         assertThat(hitCount).isEqualTo(words.size());
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 100_000})
-    void storesNoMutableElementAndReturnsCopies(int rowCount) {
-        enterAsSecondJob("builders", "words");
-        BlockCache.expectRows(rowCount);
+    @Test
+    void storesNoMutableElementAndReturnsCopies() {
         SharedCalls.addResult(new ArrayList<>(List.of(new StringBuilder())), "builders", TEXT);
         assertThat(SharedCalls.findResult("builders", TEXT)).isNull();
-        SharedCalls.addResult(new ArrayList<>(List.of(TEXT.substring(0, 1), "")), "words", TEXT);
+
+        List<String> words = new ArrayList<>(List.of(TEXT.substring(0, 1), ""));
+        SharedCalls.addResult(words, "words", TEXT);
+        words.clear();
         ((List<?>) Objects.requireNonNull(SharedCalls.findResult("words", TEXT))).clear();
         assertThat(SharedCalls.findResult("words", TEXT)).isEqualTo(List.of("o", ""));
+
+        String[] pieces = TextCalls.split(TEXT, " ", 0);
+        pieces[0] = "changed";
+        assertThat(TextCalls.split(TEXT, " ", 0)).isEqualTo(TEXT.split(" "));
     }
 
     @Test
     void sharesTheAsciiCheckOnlyOfAsciiText() {
         for (int jobIndex = 0; jobIndex < 3; jobIndex++) {
-            BlockCache.enterBlock(block);
+            cache.beginTurn();
             for (String first : List.of("a", "b", "\u0120", "é")) {
                 String text = first + TEXT.repeat(20);
                 assertThat(TextCalls.split(text, "[ b]", 0)).isEqualTo(text.split("[ b]"));
@@ -101,16 +97,14 @@ class BlockCacheTest {
 
     @Test
     void stopsStoringAtTheBudget() {
-        BlockCache.enterBlock(block, 10_000);
-        enterAsSecondJob("function");
-        IntStream.range(0, 1000).forEach(index -> SharedCalls.addResult(index, "function", TEXT + index));
-        assertThat(IntStream.range(0, 1000).filter(index -> SharedCalls.findResult("function", TEXT + index) != null))
-                .hasSizeBetween(1, 10_000 / TEXT.length());
+        String text = TEXT.repeat(1000);
+        IntStream.range(0, 100).forEach(index -> SharedCalls.addResult(index, "function", text + index));
+        assertThat(IntStream.range(0, 100).filter(index -> SharedCalls.findResult("function", text + index) != null))
+                .hasSizeBetween(1, (int) (RoundCache.BUDGET_BYTES / text.length()) + 1);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 100_000})
-    void cutsGeneratedTextAsTheJdkDoes(int rowCount) {
+    @Test
+    void cutsGeneratedTextAsTheJdkDoes() {
         Random random = new Random(1);
         List<String> regexes = List.of(" ", ",", "\\.", "\\t", "\\s+", "\\W", "[^a-c]+", "[ ,]", "a", "|", ", ?", "é");
         String[] pieces = {" ", " ", ",", ".", "\t", "a", "b", "c", "?", "\0", "\177", "bbbbbbbb", "cccccccc", "@"};
@@ -123,25 +117,19 @@ class BlockCacheTest {
             String wide = List.of("é", "\u0120", "\ud83d", "\ud83d\ude00").get(random.nextInt(4));
             String text = builder.insert(random.nextInt(builder.length() + 1), round % 5 == 0 ? wide : "")
                     .toString();
+            cache.endRound();
             for (int pass = 0; pass < 2; pass++) {
-                BlockCache.enterBlock(block);
-                BlockCache.expectRows(rowCount);
+                cache.beginTurn();
                 for (String regex : regexes) {
                     int limit = random.nextInt(4) - 1;
                     assertThat(TextCalls.split(text, regex, limit)).isEqualTo(text.split(regex, limit));
                 }
-                if (SharedCalls.findTokens(text, " ,é") instanceof TokenSequence tokens) {
-                    assertThat(tokens.toList()).isEqualTo(Collections.list(new StringTokenizer(text, " ,é")));
+                if (SharedCalls.findTokens(text, " ,é") instanceof String[] tokens) {
+                    assertThat(List.<Object>of((Object[]) tokens))
+                            .isEqualTo(Collections.list(new StringTokenizer(text, " ,é")));
                 }
             }
         }
         assertThat(SharedCalls.findTokens(TEXT, " ,é")).isNotNull();
-    }
-
-    private void enterAsSecondJob(String... functions) {
-        BlockCache.enterBlock(block);
-        List.of(functions).forEach(function -> SharedCalls.findResult(function, TEXT));
-        BlockCache.enterBlock(block);
-        List.of(functions).forEach(function -> SharedCalls.findResult(function, TEXT));
     }
 }
