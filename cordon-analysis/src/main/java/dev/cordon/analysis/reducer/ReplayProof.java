@@ -71,6 +71,8 @@ final class ReplayProof {
             if (TopN.isBoundedCollection(cell, updates.get(cell))
                     && ((hasOneInsertion && hasFixedBound) || CollectionCalls.isEmptyContent(initial))) {
                 boundedCells.add(cell);
+            }
+            if (TopN.removesElements(updates.get(cell))) {
                 shrinking.add(cell.findOwner());
             }
         }

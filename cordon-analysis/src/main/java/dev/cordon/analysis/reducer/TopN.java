@@ -14,6 +14,14 @@ import org.jspecify.annotations.Nullable;
 final class TopN {
     private TopN() {}
 
+    static boolean removesElements(Term update) {
+        return !update.findSubterms(TopN::isRemoval).isEmpty();
+    }
+
+    private static boolean isRemoval(Term term) {
+        return term.getDetail() == Operation.REMOVE_FIRST || term.getDetail() == Operation.REMOVE_LAST;
+    }
+
     static boolean isBoundedCollection(Cell content, Term update) {
         if (update.findSubterms(term -> term.getDetail() == Operation.SIZE).isEmpty() || content.findParent() != null) {
             return false;
@@ -49,9 +57,7 @@ final class TopN {
         if (!adds) {
             return null;
         }
-        boolean trims = size.getArgument(0) == added
-                && (whenFull.getDetail() == Operation.REMOVE_FIRST || whenFull.getDetail() == Operation.REMOVE_LAST)
-                && whenFull.getArgument(0) == added;
+        boolean trims = size.getArgument(0) == added && isRemoval(whenFull) && whenFull.getArgument(0) == added;
         return trims || (size.getArgument(0) == state && replacesHead(state, added, whenFull))
                 ? List.of(bound, tree.getArgument(0).getDetail(), whenFull.getDetail())
                 : null;
