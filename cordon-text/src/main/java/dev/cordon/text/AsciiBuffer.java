@@ -27,11 +27,23 @@ final class AsciiBuffer {
     private byte[] bytes = new byte[0];
     private int[] indexes = new int[0];
     private long[] marks = new long[0];
+    /** The text that {@link #bytes} holds. The jobs of a round search it one after another. */
+    private @Nullable String loadedText;
 
     /** Returns the thread's buffer with {@code text} in it; null if the text is not ASCII or is too long. */
+    @SuppressWarnings({"ReferenceEquality", "StringEquality"})
     static @Nullable AsciiBuffer loadText(String text) {
         AsciiBuffer buffer = BUFFERS.get();
-        return text.length() <= MAX_LENGTH && buffer.copyText(text) ? buffer : null;
+        ResultTable asciiTexts =
+                text.length() < MIN_SHARED_LENGTH ? null : RoundCache.findTable(AsciiBuffer.class, text);
+        if (text != buffer.loadedText) {
+            buffer.loadedText = null;
+            if (text.length() > MAX_LENGTH || !buffer.copyText(text, asciiTexts)) {
+                return null;
+            }
+            buffer.loadedText = text;
+        }
+        return buffer;
     }
 
     static long readWord(byte[] bytes, int offset) {
@@ -53,7 +65,7 @@ final class AsciiBuffer {
     }
 
     @SuppressWarnings("deprecation") // That getBytes drops each character's high byte, which is zero here.
-    private boolean copyText(String text) {
+    private boolean copyText(String text, @Nullable ResultTable asciiTexts) {
         int length = text.length();
         if (length >= characters.length) {
             characters = new char[length + length / 2 + 1];
@@ -61,7 +73,6 @@ final class AsciiBuffer {
             indexes = new int[characters.length];
             marks = new long[characters.length / Long.BYTES + 1];
         }
-        ResultTable asciiTexts = length < MIN_SHARED_LENGTH ? null : RoundCache.findTable(AsciiBuffer.class, text);
         if (asciiTexts != null && asciiTexts.findResult(text) != null) {
             text.getBytes(0, length, bytes, 0);
             return true;

@@ -13,13 +13,19 @@ final class KeyFilter {
     private static final int MIN_WORD_COUNT = 64;
     private static final int MAX_WORD_COUNT = 1 << 16;
 
+    private static final int MAX_SAMPLED_KEY_COUNT = 1024;
+
     private final long[] words;
+    /** Whether a few characters tell the keys apart. The loop of a new string's hash code ends unpredictably. */
+    private final boolean samplesCharacters;
 
     KeyFilter(Collection<?> keys) {
         words = new long[Math.clamp(2L * Integer.highestOneBit(keys.size()), MIN_WORD_COUNT, MAX_WORD_COUNT)];
+        samplesCharacters = keys.size() <= MAX_SAMPLED_KEY_COUNT
+                && 8 * countSamples(keys) >= 7L * keys.size();
         for (Object key : keys) {
             if (key instanceof String string) {
-                int hash = string.hashCode();
+                int hash = hashKey(string);
                 words[getWordIndex(hash)] |= 1L << hash;
             }
         }
@@ -33,10 +39,28 @@ final class KeyFilter {
     /** Whether {@code key} is surely not one of the keys. */
     boolean excludes(@Nullable Object key) {
         if (key instanceof String string) {
-            int hash = string.hashCode();
+            int hash = hashKey(string);
             return (words[getWordIndex(hash)] & 1L << hash) == 0;
         }
         return false;
+    }
+
+    private static long countSamples(Collection<?> keys) {
+        return keys.stream()
+                .mapToInt(key -> key instanceof String string ? sampleCharacters(string) : 0)
+                .distinct()
+                .count();
+    }
+
+    private int hashKey(String key) {
+        return samplesCharacters ? sampleCharacters(key) : key.hashCode();
+    }
+
+    private static int sampleCharacters(String key) {
+        int length = key.length();
+        return length == 0
+                ? 0
+                : ((length * 31 + key.charAt(0)) * 31 + key.charAt(length >> 1)) * 31 + key.charAt(length - 1);
     }
 
     private int getWordIndex(int hash) {

@@ -19,6 +19,14 @@ public final class TextCalls {
         return new FilteredMatcher(pattern, PatternProfile.getProfile(pattern), text);
     }
 
+    /** One predictable test rejects most unequal words, where the JDK's test of the lengths alone is unpredictable. */
+    public static boolean areEqual(String text, String other) {
+        int length = text.length();
+        int otherLength = other.length();
+        return (length == 0 || otherLength == 0 || ((length ^ otherLength) | (text.charAt(0) ^ other.charAt(0))) == 0)
+                && text.equals(other);
+    }
+
     public static boolean matches(String text, String regex) {
         PatternProfile profile = PatternProfile.compile(regex);
         return mayMatch(profile, text) && profile.pattern.matcher(text).matches();

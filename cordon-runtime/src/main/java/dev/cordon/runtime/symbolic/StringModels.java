@@ -16,7 +16,7 @@ public final class StringModels {
     @Model
     public static boolean equals(String string, @Nullable Object other) {
         if (Placeholders.findTerm(string) == null && Placeholders.findTerm(other) == null) {
-            return string.equals(other);
+            return other instanceof String otherString ? TextCalls.areEqual(string, otherString) : string.equals(other);
         }
         Objects.requireNonNull(string);
         return other instanceof String otherString && testSymmetrically(string, otherString, TextTest.EQUALS);
