@@ -21,8 +21,7 @@ final class KeyFilter {
 
     KeyFilter(Collection<?> keys) {
         words = new long[Math.clamp(2L * Integer.highestOneBit(keys.size()), MIN_WORD_COUNT, MAX_WORD_COUNT)];
-        samplesCharacters = keys.size() <= MAX_SAMPLED_KEY_COUNT
-                && 8 * countSamples(keys) >= 7L * keys.size();
+        samplesCharacters = keys.size() <= MAX_SAMPLED_KEY_COUNT && 8 * countSamples(keys) >= 7L * keys.size();
         for (Object key : keys) {
             if (key instanceof String string) {
                 int hash = hashKey(string);

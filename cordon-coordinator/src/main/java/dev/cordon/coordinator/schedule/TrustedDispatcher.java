@@ -1,6 +1,7 @@
 package dev.cordon.coordinator.schedule;
 
 import dev.cordon.coordinator.schedule.UntrustedDispatcher.ReadyResult;
+import dev.cordon.coordinator.schedule.VerificationSampler.Sample;
 import dev.cordon.protocol.TableReferences;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobSpec;
@@ -309,8 +310,10 @@ final class TrustedDispatcher {
             return;
         }
         untrusted.remove(task);
-        OffloadTask.Part verified = sampler.choosePart(result.reference().getUntrustedWorkerId(), parts);
+        Sample sample = sampler.chooseSample(result.reference().getUntrustedWorkerId(), parts);
+        OffloadTask.Part verified = sample == null ? null : sample.part();
         MapTaskBuilder builder = new MapTaskBuilder(session, task.scan, task.slice);
+        builder.message.setVerifiesWithRewrite(sample != null && sample.usesRewrite());
         // The compared job runs first, so that the worker can compare the next one if it fails earlier.
         for (OffloadTask.Part part : parts.stream()
                 .sorted(Comparator.comparing(candidate -> candidate != verified))

@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.schedule;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,8 +11,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the untrusted results that a trusted worker compares with the unmodified classes: one job of every result
- * until its worker has passed a comparison, and after that a random sample within a share of trusted CPU time.
+ * Chooses the untrusted results that a trusted worker computes again: one job of every result until its worker has
+ * passed a comparison, and after that a random sample. The unmodified classes are used within a share of trusted CPU time.
  */
 final class VerificationSampler {
     private static final double CPU_SHARE = 0.02;
@@ -31,16 +32,20 @@ final class VerificationSampler {
         this.random = random;
     }
 
-    OffloadTask.@Nullable Part choosePart(String untrustedWorkerId, List<OffloadTask.Part> parts) {
+    record Sample(OffloadTask.Part part, boolean usesRewrite) {}
+
+    @Nullable
+    Sample chooseSample(String untrustedWorkerId, List<OffloadTask.Part> parts) {
+        boolean hasCredit = creditNanos >= 0;
         if (!passedWorkerIds.contains(untrustedWorkerId)) {
             creditNanos -= RESERVED_NANOS;
-            return parts.stream()
-                    .min(Comparator.comparingDouble(part -> part.job.costs.getUntrustedNanos(1)))
-                    .orElse(null);
+            return new Sample(
+                    Collections.min(parts, Comparator.comparingDouble(part -> part.job.costs.getUntrustedNanos(1))),
+                    !hasCredit);
         }
-        if (creditNanos > 0 && random.nextBoolean()) {
+        if (hasCredit && random.nextBoolean()) {
             creditNanos -= RESERVED_NANOS;
-            return parts.get(random.nextInt(parts.size()));
+            return new Sample(parts.get(random.nextInt(parts.size())), false);
         }
         return null;
     }
@@ -50,8 +55,9 @@ final class VerificationSampler {
     }
 
     void recordPass(String untrustedWorkerId, long verificationCpuNanos) {
-        // A worker's first comparison is not part of the random sample's share.
-        creditNanos += RESERVED_NANOS - (passedWorkerIds.add(untrustedWorkerId) ? 0 : verificationCpuNanos);
+        // The first comparison of all is not part of the random sample's share.
+        creditNanos += RESERVED_NANOS - (passedWorkerIds.isEmpty() ? 0 : verificationCpuNanos);
+        passedWorkerIds.add(untrustedWorkerId);
     }
 
     /** Every range that a worker merges is compared until one has passed. */

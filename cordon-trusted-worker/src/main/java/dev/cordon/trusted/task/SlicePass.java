@@ -78,7 +78,7 @@ final class SlicePass {
         return pass.getOutputBytes();
     }
 
-    /** With {@code verifies}, first compares an untrusted result with that of the unmodified classes. */
+    /** With {@code verifies}, first compares an untrusted result with this worker's own. */
     MapSummary finish(boolean verifies) throws Exception {
         JobRuntime runtime = job.getRuntime();
         Shuffle.Partial partial = untrusted == null || held != null
@@ -126,16 +126,24 @@ final class SlicePass {
         return job.mapUnmodified(block.bytes().get(), block.view()::getColumnNames, location, output);
     }
 
+    private MapSummary mapRewritten(EmissionBatch output) {
+        BlockMapper rewritten = job.getRuntime().acquireMapper();
+        MapSummary summary =
+                rewritten.beginOriginal(block.view(), location, output).finish();
+        job.getRuntime().releaseMapper(rewritten);
+        return summary;
+    }
+
     private void verifyResult(Shuffle.@Nullable Partial partial, MapSummary summary) throws Exception {
         EmissionBatch expected = new EmissionBatch();
-        MapSummary expectedSummary = mapUnmodified(expected);
+        MapSummary expectedSummary = task.getVerifiesWithRewrite() ? mapRewritten(expected) : mapUnmodified(expected);
         wasCompared = true;
         if (partial == null
                 || !expectedSummary.counters().hasSameValues(summary.counters())
                 || !job.getRuntime().getShuffle().matches(sliceIndex, partial, batch, expected)) {
             throw new TaskException(
                     FailureKind.FAILURE_KIND_MISMATCH,
-                    "The untrusted result of slice " + sliceIndex + " differs from that of the unmodified classes");
+                    "The untrusted result of slice " + sliceIndex + " differs from that of the trusted pool");
         }
     }
 }

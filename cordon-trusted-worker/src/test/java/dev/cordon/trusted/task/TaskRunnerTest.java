@@ -268,20 +268,23 @@ class TaskRunnerTest {
 
     @ParameterizedTest
     @CsvSource({
-        "FAILED, WRONG, FAILURE_KIND_MISMATCH, false",
-        "MALFORMED, WRONG, FAILURE_KIND_MISMATCH, false",
-        "FAILED, RIGHT, , true",
-        "RIGHT, RIGHT, , false"
+        "FAILED, WRONG, FAILURE_KIND_MISMATCH, false, false",
+        "FAILED, WRONG, FAILURE_KIND_MISMATCH, false, true",
+        "MALFORMED, WRONG, FAILURE_KIND_MISMATCH, false, false",
+        "FAILED, RIGHT, , true, false",
+        "FAILED, RIGHT, , true, true",
+        "RIGHT, RIGHT, , false, false"
     })
     void comparisonMovesToNextJobWhenChosenJobFails(
             ScriptedResults.Kind chosen,
             ScriptedResults.Kind next,
             FailureKind expectedFailure,
             boolean passesComparison,
+            boolean usesRewrite,
             @TempDir Path directory)
             throws Exception {
         JobDefinition.Builder definition = results.prepareResults(directory, List.of(chosen, next));
-        MapTask.Builder task = results.createTask(files);
+        MapTask.Builder task = results.createTask(files).setVerifiesWithRewrite(usesRewrite);
         for (int index = 0; index < 2; index++) {
             workers[0].send(WorkerCommand.newBuilder().setDefineJob(definition.setJobId(++jobId)));
             task.addJobs(JobSlice.newBuilder()
