@@ -1,5 +1,6 @@
 package dev.cordon.tests.nightly;
 
+import dev.cordon.protocol.files.Block;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -41,8 +42,11 @@ class WeekTest {
         PURGE
     }
 
-    /** Bytes on disk, and live bytes of heap. */
+    /** Stored bytes of the current files and of the dictionary, bytes on disk, and live bytes of heap. */
     private record Sizes(
+            long currentFiles,
+            long dictionary,
+            long trustedBlobs,
             long trustedDisk,
             long untrustedDisk,
             long raftDisk,
@@ -304,7 +308,11 @@ class WeekTest {
     }
 
     private Sizes measureSizes() throws IOException {
+        long dictionaryBytes = measureStoredBytes("/.cordon/dictionary");
         return new Sizes(
+                measureStoredBytes("/") - dictionaryBytes,
+                dictionaryBytes,
+                disks.measureDisk(Role.TRUSTED_WORKER, "blobs"),
                 disks.measureDisk(Role.TRUSTED_WORKER, ""),
                 disks.measureDisk(Role.UNTRUSTED_WORKER, ""),
                 disks.measureDisk(Role.COORDINATOR, "catalog"),
@@ -313,11 +321,21 @@ class WeekTest {
                 disks.measureHeap("untrusted-1"));
     }
 
+    private long measureStoredBytes(String path) throws IOException {
+        try (Transport transport = Transport.open(cordon.getCluster().getDirectory())) {
+            return StorageClient.create(transport).catalog().listFiles(path).stream()
+                    .flatMap(file -> file.getBlocksList().stream())
+                    .mapToLong(Block::getStoredBytes)
+                    .sum();
+        }
+    }
+
     /** Real nights are a day apart, so each starts after the grace period of the last one's old versions. */
     private void checkSizesLevelOff(Sizes firstWeek) throws Exception {
         long startNanos = System.nanoTime();
         long timeoutNanos = Duration.ofMillis(2 * Lease.GRACE_MILLIS).toNanos();
-        while (disks.measureDisk(Role.TRUSTED_WORKER, "") > firstWeek.trustedDisk()
+        long maxBlobBytes = Math.round(1.1 * measureStoredBytes("/"));
+        while (disks.measureDisk(Role.TRUSTED_WORKER, "blobs") > maxBlobBytes
                 && System.nanoTime() - startNanos < timeoutNanos) {
             Thread.sleep(Duration.ofSeconds(10));
         }
@@ -325,6 +343,8 @@ class WeekTest {
         System.out.printf(
                 "%d s later: %s%n",
                 Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(), last);
+        assertThat(last.trustedBlobs()).as("no old version remains").isLessThanOrEqualTo(maxBlobBytes);
+        assertThat((double) last.currentFiles()).isLessThan(1.1 * firstWeek.currentFiles());
         assertThat(last.trustedDisk()).isLessThanOrEqualTo(firstWeek.trustedDisk());
         assertThat(List.<ToLongFunction<Sizes>>of(
                         Sizes::untrustedDisk,
