@@ -7,11 +7,13 @@ import dev.cordon.client.batch.Manifest;
 import dev.cordon.client.driver.DriverResult;
 import dev.cordon.client.driver.DriverRunner;
 import dev.cordon.client.submit.ClusterRunner;
+import dev.cordon.client.submit.RunDirectory;
 import dev.cordon.client.submit.RunOptions;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.transport.Failures;
 import dev.cordon.protocol.transport.Transport;
+import dev.cordon.storage.CatalogClient;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -81,10 +83,18 @@ final class BatchCommand implements Callable<Integer> {
                         batch, DriverRunner.REFERENCE, Runtime.getRuntime().availableProcessors(), bar);
             }
             try (Transport transport = cluster.openTransport()) {
-                RunOptions runOptions = startRun(transport);
+                RunOptions runOptions = createRunOptions();
+                RunDirectory run = new RunDirectory(new CatalogClient(transport.getCoordinator()), runOptions.runId());
+                // This also reports an outage once, and before any driver starts.
+                run.markIncomplete();
                 System.out.println(runOptions.runId());
                 JobProgress progress = new JobProgress(bar, manifest.entries().size());
-                return runBatch(batch, new ClusterRunner(transport, runOptions, progress), Integer.MAX_VALUE, bar);
+                int exitStatus =
+                        runBatch(batch, new ClusterRunner(transport, runOptions, progress), Integer.MAX_VALUE, bar);
+                if (exitStatus == 0) {
+                    run.markComplete();
+                }
+                return exitStatus;
             }
         }
     }
@@ -102,10 +112,13 @@ final class BatchCommand implements Callable<Integer> {
             JobClient jobs = new JobClient(transport.getCoordinator());
             String runId = requestedRunId != null ? requestedRunId : findLatestRunId(jobs);
             List<JobReport> reports = listRun(jobs, runId);
-            RunSummary run = new RunSummary(reports, Instant.now());
+            boolean isIncomplete =
+                    new RunDirectory(new CatalogClient(transport.getCoordinator()), runId).isIncomplete();
+            RunSummary run = new RunSummary(reports, isIncomplete, Instant.now());
             if (isJson) {
                 ObjectNode json = Json.createObject()
                         .put("run_id", runId)
+                        .put("complete", !isIncomplete)
                         .put("running", countJobs(reports, JobState.JOB_STATE_RUNNING))
                         .put("succeeded", countJobs(reports, JobState.JOB_STATE_SUCCEEDED))
                         .put("failed", countJobs(reports, JobState.JOB_STATE_FAILED))
@@ -123,15 +136,12 @@ final class BatchCommand implements Callable<Integer> {
         }
     }
 
-    /** Asks the cluster once, so that an outage is reported once and before any driver starts. */
-    private RunOptions startRun(Transport transport) throws IOException {
-        JobClient jobs = new JobClient(transport.getCoordinator());
-        if (resumedRunId != null) {
-            RunOptions.checkRunId(resumedRunId);
+    private RunOptions createRunOptions() {
+        if (resumedRunId == null) {
+            return options.createRunOptions(RunOptions.Mode.RUN, RunOptions.createRunId());
         }
-        String runId = Objects.requireNonNullElseGet(resumedRunId, RunOptions::createRunId);
-        jobs.listJobs(runId);
-        return options.createRunOptions(resumedRunId == null ? RunOptions.Mode.RUN : RunOptions.Mode.RESUME, runId);
+        RunOptions.checkRunId(resumedRunId);
+        return options.createRunOptions(RunOptions.Mode.RESUME, resumedRunId);
     }
 
     private int runBatch(Batch batch, DriverRunner runner, int defaultConcurrency, ProgressBar bar)
@@ -159,11 +169,11 @@ final class BatchCommand implements Callable<Integer> {
     }
 
     private static String findLatestRunId(JobClient jobs) throws IOException {
-        return jobs.listJobs("").reversed().stream()
-                .map(JobReport::getRunId)
-                .filter(runId -> !runId.isEmpty())
-                .findFirst()
-                .orElseThrow(() -> new IOException("The cluster has run no batch"));
+        String runId = ClusterSnapshot.findLatestRunId(jobs.listJobs(""));
+        if (runId.isEmpty()) {
+            throw new IOException("The cluster has run no batch");
+        }
+        return runId;
     }
 
     private static List<JobReport> listRun(JobClient jobs, String runId) throws IOException {

@@ -1,6 +1,7 @@
 package dev.cordon.cli;
 
 import dev.cordon.client.JobClient;
+import dev.cordon.client.submit.RunDirectory;
 import dev.cordon.local.ClusterHealth;
 import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.job.ClusterLoad;
@@ -9,6 +10,7 @@ import dev.cordon.protocol.job.JobReports;
 import dev.cordon.protocol.pool.LinkBytes;
 import dev.cordon.protocol.pool.PoolStatus;
 import dev.cordon.protocol.transport.Transport;
+import dev.cordon.storage.CatalogClient;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -27,6 +29,7 @@ record ClusterSnapshot(
         boolean hasLeader,
         Map<String, Boolean> upByNode,
         List<JobReport> jobs,
+        boolean isLatestRunIncomplete,
         ClusterLoad load,
         long linkBytesToUntrusted,
         long linkBytesToTrusted,
@@ -45,11 +48,20 @@ record ClusterSnapshot(
                 health.leaderId() != null,
                 upByNode,
                 reports,
+                new RunDirectory(
+                                new CatalogClient(transport.getCoordinator()),
+                                findLatestRunId(reports.getReportsList()))
+                        .isIncomplete(),
                 Objects.requireNonNullElse(health.poolStatus(), PoolStatus.getDefaultInstance()));
     }
 
     static ClusterSnapshot of(
-            Instant time, boolean hasLeader, Map<String, Boolean> upByNode, JobReports reports, PoolStatus pool) {
+            Instant time,
+            boolean hasLeader,
+            Map<String, Boolean> upByNode,
+            JobReports reports,
+            boolean isLatestRunIncomplete,
+            PoolStatus pool) {
         LinkBytes link = ClusterHealth.sumLinkBytes(pool);
         return new ClusterSnapshot(
                 time,
@@ -62,6 +74,7 @@ record ClusterSnapshot(
                                 .clearCounters()
                                 .build())
                         .toList(),
+                isLatestRunIncomplete,
                 reports.getLoad(),
                 link.getToUntrusted(),
                 link.getToTrusted(),
@@ -70,12 +83,17 @@ record ClusterSnapshot(
 
     /** The latest batch run; or the jobs outside any batch, when there is none. */
     RunSummary getLatestRun() {
-        String runId = jobs.reversed().stream()
+        String runId = findLatestRunId(jobs);
+        return new RunSummary(
+                jobs.stream().filter(job -> job.getRunId().equals(runId)).toList(), isLatestRunIncomplete, time);
+    }
+
+    /** Empty when no job belongs to a run. */
+    static String findLatestRunId(List<JobReport> jobs) {
+        return jobs.reversed().stream()
                 .map(JobReport::getRunId)
                 .filter(id -> !id.isEmpty())
                 .findFirst()
                 .orElse("");
-        return new RunSummary(
-                jobs.stream().filter(job -> job.getRunId().equals(runId)).toList(), time);
     }
 }

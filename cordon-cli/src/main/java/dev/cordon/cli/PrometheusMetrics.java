@@ -56,6 +56,7 @@ final class PrometheusMetrics {
                 .ifPresent(deadline ->
                         metrics.addGauge("cordon_run_deadline_timestamp_seconds", deadline.getEpochSecond()));
         metrics.addGauge("cordon_run_late", run.isLate() ? 1 : 0);
+        metrics.addGauge("cordon_run_stalled", run.isStalled() ? 1 : 0);
         return metrics.text.toString();
     }
 

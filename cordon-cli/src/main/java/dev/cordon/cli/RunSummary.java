@@ -10,8 +10,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 
-/** Totals and the projected finish of some jobs, at the time {@code now}. */
-record RunSummary(List<JobReport> jobs, Instant now) {
+/**
+ * Totals and the projected finish of some jobs, at the time {@code now}.
+ *
+ * @param isIncomplete the jobs belong to a run in which not every driver has succeeded yet
+ */
+record RunSummary(List<JobReport> jobs, boolean isIncomplete, Instant now) {
     private static final int COSTLIEST_JOB_COUNT = 5;
 
     static long getEndMillis(JobReport job) {
@@ -53,8 +57,13 @@ record RunSummary(List<JobReport> jobs, Instant now) {
                 .findFirst();
     }
 
+    /** Also true for a moment between two jobs of a healthy run. */
+    boolean isStalled() {
+        return isIncomplete && findProjectedFinish().isEmpty();
+    }
+
     boolean isLate() {
-        Instant finish = findProjectedFinish().orElse(Instant.ofEpochMilli(getLastMillis()));
+        Instant finish = findProjectedFinish().orElse(isIncomplete ? now : Instant.ofEpochMilli(getLastMillis()));
         return findDeadline().filter(finish::isAfter).isPresent();
     }
 
@@ -79,15 +88,16 @@ record RunSummary(List<JobReport> jobs, Instant now) {
                         sum(JobReport::getLinkBytesToTrusted) / 1e6);
     }
 
-    /** Empty when there is neither a projection nor a deadline. */
+    /** Empty for a complete run without a deadline. */
     String describeFinish() {
-        return (findProjectedFinish()
-                                .map(finish -> "Projected finish " + finish + ". ")
-                                .orElse("")
-                        + findDeadline()
-                                .map(deadline -> "Deadline " + deadline + (isLate() ? ": LATE." : ": on time."))
-                                .orElse(""))
-                .strip();
+        List<String> sentences = new ArrayList<>();
+        findProjectedFinish().ifPresent(finish -> sentences.add("Projected finish " + finish + "."));
+        if (isStalled()) {
+            sentences.add("INCOMPLETE, and no job runs: if the batch command has ended, run it again with --resume.");
+        }
+        String verdict = isLate() ? ": LATE." : isStalled() ? "." : ": on time.";
+        findDeadline().ifPresent(deadline -> sentences.add("Deadline " + deadline + verdict));
+        return String.join(" ", sentences);
     }
 
     List<String> describe() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cordon.protocol.job.CounterValue;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobReports;
+import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.pool.PoolStatus;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -45,6 +46,7 @@ class WebServerTest {
                         true,
                         Map.of("trusted-1", false),
                         JobReports.newBuilder().addReports(job).build(),
+                        true,
                         PoolStatus.getDefaultInstance()));
     }
 
@@ -71,7 +73,24 @@ class WebServerTest {
                 .contains(
                         "cordon_run_projected_finish_timestamp_seconds 1100",
                         "cordon_run_deadline_timestamp_seconds 1050",
-                        "cordon_run_late 1");
+                        "cordon_run_late 1",
+                        "cordon_run_stalled 0");
+    }
+
+    @Test
+    void incompleteRunIsStalledAndBecomesLate() {
+        List<JobReport> jobs = List.of(JobReport.newBuilder()
+                .setState(JobState.JOB_STATE_SUCCEEDED)
+                .setDeadlineMillis(1_000)
+                .build());
+        assertThat(new RunSummary(jobs, true, Instant.ofEpochMilli(500)).describeFinish())
+                .contains("INCOMPLETE")
+                .doesNotContain("on time", "LATE");
+        assertThat(new RunSummary(jobs, true, Instant.ofEpochMilli(2_000)).describeFinish())
+                .contains("LATE");
+        assertThat(new RunSummary(jobs, false, Instant.ofEpochMilli(2_000)).describeFinish())
+                .endsWith("on time.")
+                .doesNotContain("INCOMPLETE");
     }
 
     @Test

@@ -24,7 +24,6 @@ import org.apache.hadoop.fs.Path;
 
 /** Runs drivers against a cluster. They share its connections and uploaded jars. */
 public final class ClusterRunner implements DriverRunner {
-    private static final String RUNS_DIRECTORY = "/.cordon/runs/";
     private static final int MIN_POLL_WAIT_MILLIS = 2_000;
     /** A longer wait would delay the switch from a leader that has stalled. */
     private static final int MAX_POLL_WAIT_MILLIS = 8_000;
@@ -127,6 +126,8 @@ public final class ClusterRunner implements DriverRunner {
         hasher.putString(uploader.uploadLocalJar(driver.jar().getPath()), StandardCharsets.UTF_8);
         hasher.putUnencodedChars(driver.name() + '\0' + driver.className());
         driver.arguments().forEach(argument -> hasher.putUnencodedChars('\0' + argument));
-        return new Path(RUNS_DIRECTORY + options.runId(), hasher.hash().toString());
+        return new Path(
+                new RunDirectory(storage.catalog(), options.runId()).getPath(),
+                hasher.hash().toString());
     }
 }

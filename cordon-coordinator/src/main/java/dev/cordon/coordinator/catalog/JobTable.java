@@ -19,6 +19,7 @@ import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -286,6 +287,10 @@ final class JobTable {
     List<DerivedOutput> redactReports(Set<String> paths) {
         NavigableSet<String> taintedPaths = new TreeSet<>(paths);
         List<DerivedOutput> outputs = new ArrayList<>();
+        NavigableMap<Long, FileVersion> renamedFiles = new TreeMap<>();
+        namespace.listVersions(CatalogPaths.ROOT).stream()
+                .filter(file -> file.getMetadata().getFormerPathsCount() > 0)
+                .forEach(file -> renamedFiles.put(file.getVersion(), file));
         for (var entry : jobs.entrySet()) {
             JobReport report = entry.getValue().getReport();
             if (isRunning(entry.getKey())
@@ -305,14 +310,36 @@ final class JobTable {
                     .build());
             if (report.getState() == JobState.JOB_STATE_SUCCEEDED
                     && !report.getOutputPath().isEmpty()) {
-                taintedPaths.add(report.getOutputPath());
-                outputs.add(DerivedOutput.newBuilder()
-                        .setJobId(report.getId())
-                        .setOutputPath(report.getOutputPath())
-                        .build());
+                long firstVersion = entry.getValue().getFirstOutputVersion();
+                Map<Long, FileVersion> movedFiles = renamedFiles.subMap(
+                        firstVersion, firstVersion + entry.getValue().getOutputFileCount());
+                movedFiles
+                        .values()
+                        .forEach(file -> taintedPaths.addAll(file.getMetadata().getFormerPathsList()));
+                for (String path : listOutputPaths(report.getOutputPath(), movedFiles)) {
+                    taintedPaths.add(path);
+                    outputs.add(DerivedOutput.newBuilder()
+                            .setJobId(report.getId())
+                            .setOutputPath(path)
+                            .build());
+                }
             }
         }
         return outputs;
+    }
+
+    /** The output path, then each directory that holds only {@code movedFiles}, and each of them in another directory. */
+    private Set<String> listOutputPaths(String outputPath, Map<Long, FileVersion> movedFiles) {
+        Set<String> paths = new LinkedHashSet<>(List.of(outputPath));
+        for (FileVersion file : movedFiles.values()) {
+            String parent = CatalogPaths.getParent(file.getPath());
+            if (!paths.contains(parent)) {
+                boolean holdsOnlyOutput = namespace.listVersions(parent).stream()
+                        .allMatch(other -> movedFiles.containsKey(other.getVersion()));
+                paths.add(holdsOnlyOutput ? parent : file.getPath());
+            }
+        }
+        return paths;
     }
 
     StoredJob getJob(long jobId) {

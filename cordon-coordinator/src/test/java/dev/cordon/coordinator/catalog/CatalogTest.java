@@ -16,6 +16,7 @@ import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.CommitDictionaryMerge;
 import dev.cordon.protocol.catalog.DeclareIngest;
 import dev.cordon.protocol.catalog.Delete;
+import dev.cordon.protocol.catalog.DerivedOutput;
 import dev.cordon.protocol.catalog.ListStatusRequest;
 import dev.cordon.protocol.catalog.MakeDirectory;
 import dev.cordon.protocol.cataloglog.JobLinkBytes;
@@ -216,6 +217,26 @@ class CatalogTest {
 
     private JobSpec.Builder createStage(String name, String key) {
         return driver.createJob("/out").setRunId("run").setStageName(name).setStageKey(key);
+    }
+
+    @Test
+    void purgeFollowsRenamedOutputs() {
+        driver.replaceFiles(driver.createFile("/in", ""), driver.createFile("/shared/other", ""));
+        runJob("/temporary", "/in");
+        driver.renamePath("/temporary", "/published", false);
+        runJob("/second", "/published/part");
+        driver.renamePath("/second/part", "/shared/report", false);
+
+        assertThat(driver.purgePath("/in").getChangeResult().getDerivedOutputsList())
+                .extracting(DerivedOutput::getOutputPath)
+                .containsExactly("/temporary", "/published", "/second", "/shared/report");
+    }
+
+    private void runJob(String outputPath, String inputPath) {
+        long jobId = driver.submitJob(driver.createJob(outputPath, inputPath))
+                .getJobReport()
+                .getId();
+        driver.endJob(jobId, JOB_STATE_SUCCEEDED, driver.createFile("part", ""), driver.createFile("_SUCCESS", ""));
     }
 
     @Test

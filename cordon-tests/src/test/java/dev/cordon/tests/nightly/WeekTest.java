@@ -1,12 +1,12 @@
 package dev.cordon.tests.nightly;
 
-import dev.cordon.protocol.files.Block;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.cordon.local.LocalCluster;
+import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.Lease;
@@ -211,10 +211,16 @@ class WeekTest {
             batch.process().destroyForcibly();
             String runId = batch.result().join().output().strip();
             gate.open();
+            assertThat(cordon.run("batch", "status", "--json", runId)
+                            .parseJson()
+                            .get("complete")
+                            .asText())
+                    .isEqualTo("false");
             command.add("--resume=" + runId);
             cordon.run(command.toArray()).assertSuccess();
-            JsonNode jobs =
-                    cordon.run("batch", "status", "--json", runId).parseJson().get("jobs");
+            JsonNode status = cordon.run("batch", "status", "--json", runId).parseJson();
+            assertThat(status.get("complete").asText()).isEqualTo("true");
+            JsonNode jobs = status.get("jobs");
             assertThat(jobs).as("no stage ran twice").hasSize(5);
             assertThat(jobs.findValues("rows_mapped_untrusted")).anyMatch(rowCount -> rowCount.asLong() > 0);
         } else {
