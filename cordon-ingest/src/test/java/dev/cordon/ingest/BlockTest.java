@@ -236,6 +236,20 @@ class BlockTest {
     }
 
     @Test
+    void noDeletionChangesMoreThanAFewBlocks() throws IOException {
+        List<String> rows = generateRows(4_000, _ -> "SECRET1");
+        Set<String> before = Set.copyOf(Blocks.listSanitizedIds(ingest(rows, 15_000)));
+
+        for (int start = 0; start < 3_000; start += 20) {
+            List<String> edited = new ArrayList<>(rows);
+            edited.subList(start, start + 40).clear();
+            assertThat(Blocks.listSanitizedIds(ingest(edited, 15_000)))
+                    .filteredOn(id -> !before.contains(id))
+                    .hasSizeBetween(1, 4);
+        }
+    }
+
+    @Test
     void aRunOfInsertedRowsChangesFewBlocks() throws IOException {
         List<String> rows = generateRows(30_000, row -> "SECRET" + row);
         Set<String> before = Set.copyOf(Blocks.listSanitizedIds(ingest(rows, 50_000)));

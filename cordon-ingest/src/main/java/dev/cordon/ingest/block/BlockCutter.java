@@ -1,5 +1,6 @@
 package dev.cordon.ingest.block;
 
+import com.google.common.collect.Iterables;
 import dev.cordon.format.BlockLimits;
 import dev.cordon.ingest.label.WithholdingReason;
 import dev.cordon.ingest.table.Schema;
@@ -10,13 +11,19 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * Groups a file's records into blocks, by their labels alone. A block ends after the row with the largest hash among
- * those that would give it 1/2 to 3/2 of the target weight. Weights and hashes come only from fields that are not
- * withheld, so boundaries reveal nothing else, and an edit to a file moves few of them.
+ * Groups a file's records into blocks, by their labels alone. A block ends after a local maximum: a row whose hash is
+ * the largest within a radius of weight on both sides. That does not depend on earlier boundaries, so an edit moves
+ * none beyond the next local maximum. Weights and hashes come only from fields that are not withheld, so boundaries
+ * reveal nothing else.
  *
  * <p>A block is the labels of its parts. It has several when it withholds too much for one blob.
  */
 public final class BlockCutter {
+    /** With these shares of the target weight, the mean block has about that weight. The radius is also the minimum. */
+    private static final double RADIUS_RATIO = 0.55;
+
+    private static final double MAX_WEIGHT_RATIO = 1.75;
+
     /** A part holds at most this many times the target weight in bytes, or else one entry. */
     private static final int PART_SIZE_RATIO = 3;
     /** The weight of a row with a withheld text, until the file has shown a row without one. */
@@ -27,6 +34,8 @@ public final class BlockCutter {
 
     private final Schema schema;
     private final int targetWeight;
+    private final long radius;
+    private final long maxWeight;
     private final Deque<Entry> pending = new ArrayDeque<>();
     private long pendingWeight;
 
@@ -39,9 +48,14 @@ public final class BlockCutter {
     @SuppressWarnings("ArrayRecordComponent")
     private record Entry(int length, int recordCount, int weight, int hash, int[] withheldFields) {}
 
+    /** The end of a pending row: the entries and the weight up to and including it. */
+    private record Boundary(int entryCount, long weight, int hash) {}
+
     public BlockCutter(Schema schema, int targetWeight) {
         this.schema = schema;
         this.targetWeight = targetWeight;
+        radius = (long) (RADIUS_RATIO * targetWeight);
+        maxWeight = (long) (MAX_WEIGHT_RATIO * targetWeight);
     }
 
     /** Returns the blocks that the next batch's {@code labels} complete. */
@@ -62,16 +76,20 @@ public final class BlockCutter {
             rollingHash = (rollingHash << 1) + labels.getHashes(record);
             pending.add(new Entry(labels.getLengths(record), 1, weight, rollingHash, withheldFields));
             pendingWeight += weight;
-            while (pendingWeight > getUpperWeight()) {
+            while (pendingWeight > maxWeight + radius) {
                 blocks.add(takeBlock(chooseEntryCount()));
             }
         }
         return blocks;
     }
 
-    /** Returns the file's last block, if records remain. */
+    /** Returns the file's remaining blocks. */
     public List<List<RecordLabels>> finishFile() {
-        return pending.isEmpty() ? List.of() : List.of(takeBlock(pending.size()));
+        List<List<RecordLabels>> blocks = new ArrayList<>();
+        while (!pending.isEmpty()) {
+            blocks.add(takeBlock(pendingWeight > maxWeight ? chooseEntryCount() : pending.size()));
+        }
+        return blocks;
     }
 
     private void addExcludedRecord(int length) {
@@ -98,27 +116,49 @@ public final class BlockCutter {
         return weight;
     }
 
-    private long getUpperWeight() {
-        return targetWeight + targetWeight / 2L;
+    private int chooseEntryCount() {
+        List<Boundary> boundaries = listBoundaries();
+        int first = Iterables.indexOf(boundaries, boundary -> boundary.weight() > radius);
+        for (int index = first;
+                index < boundaries.size() && boundaries.get(index).weight() <= maxWeight; ) {
+            Boundary candidate = boundaries.get(index);
+            int next = index + 1;
+            while (next < boundaries.size()
+                    && boundaries.get(next).weight() <= candidate.weight() + radius
+                    && boundaries.get(next).hash() <= candidate.hash()) {
+                next++;
+            }
+            boolean isLargestAhead =
+                    next == boundaries.size() || boundaries.get(next).weight() > candidate.weight() + radius;
+            if (isLargestAhead
+                    && boundaries.subList(0, index).stream()
+                            .noneMatch(earlier -> earlier.weight() >= candidate.weight() - radius
+                                    && earlier.hash() >= candidate.hash())) {
+                return candidate.entryCount();
+            }
+            index = next;
+        }
+        // No local maximum is in reach. This cut leaves the radius before the next one, which can then end a block.
+        return boundaries.stream()
+                .skip(first)
+                .takeWhile(boundary -> boundary.weight() <= maxWeight - radius)
+                .reduce((best, later) -> later.hash() > best.hash() ? later : best)
+                .orElse(boundaries.get(first))
+                .entryCount();
     }
 
-    private int chooseEntryCount() {
+    private List<Boundary> listBoundaries() {
+        List<Boundary> boundaries = new ArrayList<>();
         long weight = 0;
-        long bestHash = Long.MIN_VALUE;
-        int bestCount = 0;
-        int count = 0;
+        int entryCount = 0;
         for (Entry entry : pending) {
-            count++;
+            entryCount++;
             weight += entry.weight();
-            if (weight > getUpperWeight()) {
-                break;
-            }
-            if (entry.weight() > 0 && weight >= targetWeight - targetWeight / 2 && entry.hash() > bestHash) {
-                bestHash = entry.hash();
-                bestCount = count;
+            if (entry.weight() > 0) {
+                boundaries.add(new Boundary(entryCount, weight, entry.hash()));
             }
         }
-        return bestCount > 0 ? bestCount : count;
+        return boundaries;
     }
 
     private List<RecordLabels> takeBlock(int entryCount) {
