@@ -17,6 +17,7 @@ import java.util.Set;
  * @param settingNames the settings that it reads, each with the position of a read
  * @param settingPrefixes it may read any setting whose name starts with one of these
  * @param datePatternSettings the settings that it uses as patterns of date formats
+ * @param comparesValueIdentity whether it may compare two strings or boxed numbers with {@code ==}
  */
 public record MapperAnalysis(
         MapperTraits traits,
@@ -25,7 +26,8 @@ public record MapperAnalysis(
         Map<String, PlacementReason> settingNames,
         Map<String, PlacementReason> settingPrefixes,
         Set<String> datePatternSettings,
-        Set<Comparison> comparisons) {
+        Set<Comparison> comparisons,
+        boolean comparesValueIdentity) {
     /** A test of the field in {@code column}, which is an index or a name, against {@code operand}. */
     public record Comparison(Referent column, Referent operand, PlacementReason position) {}
 
@@ -46,7 +48,8 @@ public record MapperAnalysis(
                 new LinkedHashMap<>(),
                 new LinkedHashMap<>(),
                 new HashSet<>(),
-                new HashSet<>());
+                new HashSet<>(),
+ mappers.stream().anyMatch(MapperAnalysis::comparesValueIdentity));
         for (MapperAnalysis mapper : mappers) {
             merged.reasons.addAll(mapper.reasons);
             merged.reachedMethods.addAll(mapper.reachedMethods);

@@ -183,7 +183,8 @@ public final class MapperAnalyzer {
                     findings.settingNames,
                     findings.settingPrefixes,
                     findings.datePatternSettings,
-                    findings.comparisons);
+                    findings.comparisons,
+ findings.comparesValueIdentity);
         }
 
         /** Adds a reason for each value that flows between records, and returns whether no record relies on a reset. */

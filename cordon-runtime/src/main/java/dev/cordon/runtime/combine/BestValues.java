@@ -97,14 +97,21 @@ final class BestValues {
                 rank -> ranks[rank] == Rank.GREATEST_NUMBER
                         ? null
                         : PackedStrings.packObjects(evaluation.objects[rankColumns[rank]]));
+        long[] firstStrings = ranks.length > 0 ? packedRanks[0] : null;
+        int sign = firstStrings != null && ranks[0] == Rank.GREATEST_OBJECT ? 1 : -1;
         for (int row = 0; row < rows.count(); row++) {
             if (row % GROUP_SIZE == 0) {
                 prefetchStates(keyIds, row, Math.min(rows.count(), row + GROUP_SIZE));
             }
             int index = indexes[row];
             int offset = keyIds[row] * stateWidth;
-            boolean loses = firstRanks != null && firstRanks[index] < states[offset + 2] && states[offset] != ABSENT;
-            if (!loses && guards[index] != 0) {
+            boolean loses = firstRanks != null
+                    ? firstRanks[index] < states[offset + 2]
+                    : firstStrings != null
+                            && PackedStrings.isPacked(firstStrings, 2 * index)
+                            && PackedStrings.isPacked(states, offset + 2)
+                            && sign * PackedStrings.compareStrings(firstStrings, 2 * index, states, offset + 2) < 0;
+            if ((!loses || states[offset] == ABSENT) && guards[index] != 0) {
                 offer(rows, row, evaluation, packedRanks);
             }
         }

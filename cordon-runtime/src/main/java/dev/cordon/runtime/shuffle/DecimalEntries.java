@@ -9,24 +9,34 @@ final class DecimalEntries {
 
     private DecimalEntries() {}
 
-    /** Returns a scale at which each of the first {@code count} entries is restored bit for bit. */
-    static int findScale(long[] entries, int count) {
+    /** Replaces the first {@code count} entries with their scaled forms, and returns the scale. */
+    static int scaleEntries(long[] entries, int count) {
         int scale = 0;
-        for (int index = 0; index < count; index++) {
-            if (restoreEntry(scaleEntry(entries[index], scale), scale) != entries[index]) {
+        for (int index = 0; index < count && scale != RAW_SCALE; index++) {
+            long scaled = scaleEntry(entries[index], scale);
+            if (restoreEntry(scaled, scale) == entries[index]) {
+                entries[index] = scaled;
+            } else {
                 // A large number may be exact only at a lower scale, so all entries are checked again.
-                scale++;
+                restoreEntries(entries, index, scale++);
                 index = -1;
             }
         }
         return scale;
     }
 
-    static long scaleEntry(long entry, int scale) {
-        return scale == RAW_SCALE ? entry : Math.round(Double.longBitsToDouble(entry) * FACTORS[scale]);
+    /** Undoes {@link #scaleEntries} bit for bit. */
+    static void restoreEntries(long[] entries, int count, int scale) {
+        for (int index = 0; index < count && scale != RAW_SCALE; index++) {
+            entries[index] = restoreEntry(entries[index], scale);
+        }
     }
 
-    static long restoreEntry(long scaled, int scale) {
-        return scale == RAW_SCALE ? scaled : Double.doubleToRawLongBits(scaled / FACTORS[scale]);
+    private static long scaleEntry(long entry, int scale) {
+        return (long) Math.rint(Double.longBitsToDouble(entry) * FACTORS[scale]);
+    }
+
+    private static long restoreEntry(long scaled, int scale) {
+        return Double.doubleToRawLongBits(scaled / FACTORS[scale]);
     }
 }

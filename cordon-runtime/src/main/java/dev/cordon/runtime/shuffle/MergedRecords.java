@@ -80,6 +80,16 @@ public final class MergedRecords implements Closeable {
     }
 
     public boolean next() throws IOException {
+        // After one repeat that stays in its group, the grouping comparator has nothing more to say about the key.
+        return (repeatsKey && !startsGroup && heap[0].readBlockValue()) || mergeNext();
+    }
+
+    /** Whether the key has the same content as that of the previous record. */
+    boolean repeatsKey() {
+        return repeatsKey;
+    }
+
+    private boolean mergeNext() throws IOException {
         if (!advance()) {
             checkRangeEnd();
             return false;

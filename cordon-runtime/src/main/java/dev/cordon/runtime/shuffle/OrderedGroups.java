@@ -1,5 +1,8 @@
 package dev.cordon.runtime.shuffle;
 
+import dev.cordon.runtime.hadoop.EntryKind;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
 import dev.cordon.runtime.hadoop.EmissionCodec;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.Reducers;
@@ -82,6 +85,7 @@ abstract sealed class OrderedGroups implements Shuffle.ReduceInput, Iterator<Obj
     private static final class NewApi extends OrderedGroups implements ReduceContext.ValueIterator<Object> {
         private @Nullable MarkedValues markedValues;
         private boolean hasUnreadFirstValue;
+        private boolean skipsRepeatedKeys;
 
         NewApi(JobConf configuration, MergedRecords records) throws IOException {
             super(configuration, records);
@@ -96,12 +100,30 @@ abstract sealed class OrderedGroups implements Shuffle.ReduceInput, Iterator<Obj
         }
 
         @Override
+        public void assumeUnchangedKey() {
+            skipsRepeatedKeys = keyCodec.getKind() != EntryKind.SERIALIZED || hasOnlyValueFields(keyCodec.getType());
+        }
+
+        /** The identity of any other object that readFields creates would show how often it ran. */
+        private static boolean hasOnlyValueFields(@Nullable Class<?> type) {
+            return type == null
+                    || (Arrays.stream(type.getDeclaredFields())
+                                    .allMatch(field -> Modifier.isStatic(field.getModifiers())
+                                            || (Modifier.isFinal(field.getModifiers()) && EntryKind.forClass(field.getType()) != EntryKind.SERIALIZED)
+                                            || field.getType().isPrimitive()
+                                            || field.getType() == String.class)
+                            && hasOnlyValueFields(type.getSuperclass()));
+        }
+
+        @Override
         public boolean nextRecord() throws IOException {
             if (!hasRecord) {
                 return false;
             }
             hasUnreadFirstValue = !recordIsInGroup;
-            key = keyCodec.decode(records.getKey(), key);
+            if (!skipsRepeatedKeys || !records.repeatsKey()) {
+                key = keyCodec.decode(records.getKey(), key);
+            }
             value = valueCodec.decode(records.getValue(), value);
             recordCount++;
             hasRecord = records.next();

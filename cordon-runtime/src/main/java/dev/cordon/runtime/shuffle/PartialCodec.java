@@ -92,7 +92,7 @@ public record PartialCodec(EntryKind keyKind, EntryKind valueKind) {
             check(payload.readVarint() == sliceIndex, "slice index");
             int count = readCount(payload, Math.min(MAX_EMISSION_COUNT, payload.available()));
             batch.resize(count);
-            readPositions(payload, batch.getPositions(), count);
+            readPositions(payload, batch.getPositions(), batch.getKeys().getEntries(), count);
             readColumn(keyKind, payload, batch.getKeys(), count);
             readColumn(valueKind, payload, batch.getValues(), count);
             check(payload.available() == 0, "payload length");
@@ -105,13 +105,12 @@ public record PartialCodec(EntryKind keyKind, EntryKind valueKind) {
     /** Appends the first {@code count} entries of {@code column} in the column format. */
     public static void writeColumn(EntryKind kind, EmissionColumn column, int count, OutputBuffer output) {
         if (!kind.hasSymbols()) {
-            int scale = DecimalEntries.RAW_SCALE;
+            long[] entries = Arrays.copyOf(column.getEntries(), count);
             if (kind == EntryKind.DOUBLE) {
-                scale = DecimalEntries.findScale(column.getEntries(), count);
-                output.writeVarint(scale);
+                output.writeVarint(DecimalEntries.scaleEntries(entries, count));
             }
             for (int index = 0; kind != EntryKind.NULL && index < count; index++) {
-                output.writeSignedVarint(DecimalEntries.scaleEntry(column.getEntries()[index], scale));
+                output.writeSignedVarint(entries[index]);
             }
             return;
         }
@@ -145,10 +144,8 @@ public record PartialCodec(EntryKind keyKind, EntryKind valueKind) {
             int scale =
                     kind == EntryKind.DOUBLE ? readCount(input, DecimalEntries.RAW_SCALE) : DecimalEntries.RAW_SCALE;
             input.readVarints(entries, count);
-            for (int index = 0; index < count; index++) {
-                entries[index] = DecimalEntries.restoreEntry(InputBuffer.decodeZigzag(entries[index]), scale);
-                check(kind.isValidEntry(entries[index]), "entry");
-            }
+            check(kind.decodeEntries(entries, count), "entry");
+            DecimalEntries.restoreEntries(entries, count, scale);
             return;
         }
         long[] lengths = new long[readCount(input, count)];
@@ -196,32 +193,31 @@ public record PartialCodec(EntryKind keyKind, EntryKind valueKind) {
             previousRow = row;
         }
         for (int index = 0; index < count; index++) {
-            output.writeSignedVarint(positions[index] - predictPosition(positions, index));
+            long previous = index == 0 ? -1 : positions[index - 1];
+            output.writeSignedVarint(positions[index] - predictPosition(previous, positions[index] & ~ORDINAL_MASK));
         }
     }
 
-    private static void readPositions(InputBuffer input, long[] positions, int count) throws IOException {
-        long row = 0;
+    /** Overwrites {@code ordinalDeltas}. */
+    private static void readPositions(InputBuffer input, long[] positions, long[] ordinalDeltas, int count)
+            throws IOException {
         input.readVarints(positions, count);
+        input.readVarints(ordinalDeltas, count);
+        long row = 0;
+        long previous = -1;
         for (int index = 0; index < count; index++) {
             check(positions[index] >= 0 && positions[index] <= MAX_ROW - row, "row index");
             row += positions[index];
-            positions[index] = row << EmissionBatch.ORDINAL_BITS;
-        }
-        for (int index = 0; index < count; index++) {
-            long position = predictPosition(positions, index) + input.readSignedVarint();
-            check((position & ~ORDINAL_MASK) == positions[index], "ordinal");
-            check(index == 0 || position > positions[index - 1], "position order");
+            long rowStart = row << EmissionBatch.ORDINAL_BITS;
+            long position = predictPosition(previous, rowStart) + InputBuffer.decodeZigzag(ordinalDeltas[index]);
+            check((position & ~ORDINAL_MASK) == rowStart && position > previous, "ordinal");
             positions[index] = position;
+            previous = position;
         }
     }
 
-    /** Reads only the row of {@code positions[index]}. */
-    private static long predictPosition(long[] positions, int index) {
-        long rowStart = positions[index] & ~ORDINAL_MASK;
-        return index > 0 && positions[index - 1] >= rowStart
-                ? positions[index - 1]
-                : rowStart + EmissionBatch.FIRST_ROW_ORDINAL;
+    private static long predictPosition(long previous, long rowStart) {
+        return previous >= rowStart ? previous : rowStart + EmissionBatch.FIRST_ROW_ORDINAL;
     }
 
     public static int readCount(InputBuffer input, int maximum) throws IOException {

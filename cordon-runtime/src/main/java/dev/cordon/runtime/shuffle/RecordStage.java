@@ -165,6 +165,8 @@ final class RecordStage {
         /** Two elements for each record, so that it fills one cache line: {@code segment << 32 | id}, and the value. */
         private final long[] records = new long[2 * recordCount];
 
+        private final long[] blockEntries = new long[Math.min(recordCount, ValueBlock.MAX_COUNT)];
+
         private SortedRecords(int[] keyIds, int[] partitions) {
             this.keyIds = keyIds;
             this.partitions = partitions;
@@ -193,9 +195,29 @@ final class RecordStage {
                 }
                 writer.appendRecord(key, id == previousId, segmentPositions[(int) (records[index] >>> 32)], value);
                 previousId = id;
+                index += 2 * appendRepeats(index, writer);
             }
             Arrays.fill(offsets, partition + 1, offsets.length, writer.finishFrame());
             return offsets;
+        }
+
+        /** Appends a block of the records that share the key and position of the one at {@code index}; returns their count. */
+        private int appendRepeats(int index, RunWriter writer) throws IOException {
+            int maxCount = Math.min(ValueBlock.MAX_COUNT, (records.length - index) / 2 - 1);
+            if (maxCount < ValueBlock.MIN_COUNT
+                    || records[index + 2 * ValueBlock.MIN_COUNT] != records[index]
+                    || !writer.acceptsValues()) {
+                return 0;
+            }
+            int count = 0;
+            while (count < maxCount && records[index + 2 * count + 2] == records[index]) {
+                blockEntries[count] = records[index + 2 * count + 3];
+                count++;
+            }
+            if (count > 0) {
+                writer.appendValues(blockEntries, count);
+            }
+            return count;
         }
 
         private void distribute(int[] buckets) {

@@ -1,5 +1,6 @@
 package dev.cordon.runtime.shuffle;
 
+import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.StorageException;
 import dev.cordon.runtime.hadoop.EntryKind;
@@ -27,6 +28,9 @@ final class RunReader {
     private byte[] frame = new byte[RunWriter.FRAME_HEADER_BYTES];
     private long offset;
     private int payloadLength;
+    private long[] blockEntries = new long[0];
+    private int blockSize;
+    private int blockIndex;
 
     RunReader(ByteLog.Range run, KeyOrder order, EntryKind valueKind) {
         log = run.log();
@@ -52,7 +56,14 @@ final class RunReader {
 
     /** Returns the next record's tag, or {@link #END}. */
     int readRecord() throws IOException {
+        if (readBlockValue()) {
+            return RunWriter.SAME_POSITION;
+        }
         int tag = records.read();
+        if (tag == RunWriter.VALUE_BLOCK) {
+            readBlock();
+            return RunWriter.SAME_POSITION;
+        }
         if (tag == END) {
             if (offset == endOffset) {
                 return END;
@@ -69,6 +80,25 @@ final class RunReader {
         }
         readEntry(value, valueHasSymbols);
         return tag;
+    }
+
+    /** Reads the next record if it is in the current block, and so has the same key and position. */
+    boolean readBlockValue() {
+        if (blockIndex == blockSize) {
+            return false;
+        }
+        value.value = blockEntries[blockIndex++];
+        return true;
+    }
+
+    private void readBlock() throws IOException {
+        JobExecution.reportProgress();
+        if (blockEntries.length == 0) {
+            blockEntries = new long[ValueBlock.MAX_COUNT];
+        }
+        blockSize = ValueBlock.readEntries(records, blockEntries);
+        blockIndex = 0;
+        readBlockValue();
     }
 
     private void readEntry(EntryRef entry, boolean hasSymbols) throws IOException {

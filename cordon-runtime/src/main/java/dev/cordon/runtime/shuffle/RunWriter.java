@@ -16,19 +16,22 @@ import java.util.zip.CRC32C;
  * run      = frame*
  * frame    = 'R' version:byte payloadLength:int32 crc32c:int32 record*
  * record   = 0 value | 1 position value | 2 key position value      a field that is left out repeats; a frame starts with 2
+ *          | 3 block                                                a {@link ValueBlock} of records with tag 0
  * position = sliceIndex:varint positionInSlice:varint
  * key, value = zigzag varint for a fixed-width kind | length:varint bytes
  * </pre>
  */
 final class RunWriter {
-    static final short FRAME_MAGIC = 'R' << 8 | 1;
+    static final short FRAME_MAGIC = 'R' << 8 | 2;
     static final int FRAME_HEADER_BYTES = 10;
     static final int FRAME_TARGET_BYTES = 32 << 10;
     static final int SAME_POSITION = 0;
     static final int NEW_POSITION = 1;
     static final int NEW_KEY = 2;
+    static final int VALUE_BLOCK = 3;
 
     private final boolean keyHasSymbols;
+    private final EntryKind valueKind;
     private final boolean valueHasSymbols;
     private final OutputStream output;
     private final OutputBuffer payload = new OutputBuffer();
@@ -38,6 +41,7 @@ final class RunWriter {
     RunWriter(EntryKind keyKind, EntryKind valueKind, OutputStream output) {
         keyHasSymbols = keyKind.hasSymbols();
         valueHasSymbols = valueKind.hasSymbols();
+        this.valueKind = valueKind;
         this.output = output;
     }
 
@@ -48,6 +52,20 @@ final class RunWriter {
                 : position == previousPosition ? SAME_POSITION : NEW_POSITION;
         encodeRecord(tag, key, position, value, payload);
         previousPosition = position;
+        if (payload.getLength() >= FRAME_TARGET_BYTES) {
+            finishFrame();
+        }
+    }
+
+    /** Whether {@link #appendValues} may be called: the values have a fixed width, and the frame has a key. */
+    boolean acceptsValues() {
+        return !valueHasSymbols && payload.getLength() > 0;
+    }
+
+    /** Appends records with the previous one's key and position. Overwrites {@code entries}. */
+    void appendValues(long[] entries, int count) throws IOException {
+        payload.write(VALUE_BLOCK);
+        ValueBlock.writeEntries(valueKind, entries, count, payload);
         if (payload.getLength() >= FRAME_TARGET_BYTES) {
             finishFrame();
         }

@@ -68,6 +68,9 @@ public interface Shuffle {
         /** Creates the job's reducer of either API, with fresh statics; rewritten when it is given combined states. */
         Object createReducer();
 
+        /** Says that the reducer does not change its key, and cannot tell equal strings apart. */
+        default void assumeUnchangedKey() {}
+
         boolean nextGroup() throws IOException;
 
         Object getKey();

@@ -1,5 +1,8 @@
 package dev.cordon.runtime.shuffle;
 
+import org.apache.hadoop.io.IntWritable;
+import org.apache.hadoop.io.NullWritable;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,7 +61,7 @@ class OrderedShuffleTest {
     @TempDir
     Path directory;
 
-    private record Emission(Object key, Text value) {}
+    private record Emission(Object key, Object value) {}
 
     public static final class IgnoreCaseComparator extends WritableComparator {
         public IgnoreCaseComparator() {
@@ -284,6 +287,42 @@ class OrderedShuffleTest {
         }
     }
 
+    /** Long sequences of one key are packed in blocks, also across frames and beside keys that sort as equal. */
+    @ParameterizedTest
+    @EnumSource(names = {"FEW_TEXT_KEYS", "DISTINCT_KEYS_COMPARE_EQUAL", "GROUPING_COMPARATOR"})
+    void deliversFixedWidthValuesBitForBit(Scenario scenario) throws Exception {
+        List<Function<Random, Object>> valueSources = List.of(
+                _ -> NullWritable.get(),
+                random -> new IntWritable(random.nextInt(300) - 100),
+                random -> new LongWritable(random.nextLong() >> random.nextInt(64)),
+                random -> new DoubleWritable(random.nextInt(9000) / 100.0),
+                random -> new DoubleWritable(random.nextInt(900) == 0 ? -0.0 : random.nextInt(99) / Math.pow(10, random.nextInt(5))));
+        for (Function<Random, Object> values : valueSources) {
+            Random random = new Random(1);
+            LoadedJob job = createJob(scenario);
+            job.configuration().setMapOutputValueClass(values.apply(random).getClass());
+            Shuffle shuffle = new OrderedShuffle(job);
+            SpillSpace space = new SpillSpace(directory, 64 << 20);
+            List<List<Emission>> slices = Stream.generate(() -> Stream.generate(() ->
+                                    new Emission(scenario.keys.apply(random), values.apply(random)))
+                            .limit(random.nextInt(12_000))
+                            .toList())
+                    .limit(4)
+                    .toList();
+            try (Shuffle.MapOutputBuffer buffer = shuffle.createBuffer(space)) {
+                for (int slice : new int[] {2, 0, 3, 1}) {
+                    EmissionBatch batch = new EmissionBatch();
+                    encode(job, slices.get(slice), _ -> batch);
+                    buffer.addBatch(slice, batch);
+                }
+                for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+                    assertThat(readGroups(shuffle, partition, writePartition(List.of(buffer), partition), space))
+                            .isEqualTo(computeGroups(job.configuration(), slices, partition));
+                }
+            }
+        }
+    }
+
     @Test
     void detectsDifferentEmissions() throws Exception {
         LoadedJob job = createJob(Scenario.FEW_TEXT_KEYS);
@@ -397,6 +436,9 @@ class OrderedShuffleTest {
             Shuffle shuffle, int partition, List<ByteLog.Range> streams, SpillSpace space) throws IOException {
         List<String> lines = new ArrayList<>();
         try (Shuffle.ReduceInput input = shuffle.openPartition(partition, streams, space)) {
+            if (partition == 1) {
+                input.assumeUnchangedKey();
+            }
             while (input.nextGroup()) {
                 lines.add("group");
                 Object key = input.getKey();

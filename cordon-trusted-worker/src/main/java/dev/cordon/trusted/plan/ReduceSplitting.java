@@ -29,8 +29,7 @@ final class ReduceSplitting {
                 .startsWith(WRITABLES)) {
             return Reasons.create("another serialization precedes that of Writables", "ask for several reducers");
         }
-        MapperAnalysis reducer = analyzer.analyzeReducer(
-                new MapperAnalyzer.Subject(wiring.getReducer(), wiring.getKeyClass(), wiring.getValueClass(), true));
+        MapperAnalysis reducer = analyzeReducer(wiring, analyzer);
         PlacementReason position =
                 PlacementReason.newBuilder().setClassName(wiring.getReducer()).build();
         if (!reducer.traits().getIndependent()) {
@@ -47,5 +46,11 @@ final class ReduceSplitting {
                     "ask for several reducers");
         }
         return Optional.empty();
+    }
+
+    /** The analyzer keeps the result. */
+    static MapperAnalysis analyzeReducer(JobWiring wiring, MapperAnalyzer analyzer) {
+        return analyzer.analyzeReducer(
+                new MapperAnalyzer.Subject(wiring.getReducer(), wiring.getKeyClass(), wiring.getValueClass(), true));
     }
 }

@@ -198,6 +198,9 @@ final class Reduction extends Task {
         try (Shuffle.ReduceInput input =
                 openInput(attempt.getResources().getRuntime().getShuffle(), data, partition)) {
             HadoopTask task = new HadoopTask(attempt, input.getConfiguration(), TaskType.REDUCE, partition);
+            if (getJob().getPlan().getKeepsReduceKey()) {
+                input.assumeUnchangedKey();
+            }
             // A reducer that may be split is proven to do no I/O.
             RecordSink committed = getJob().getPlan().getSplitsReduce()
                     ? task.tryOpenCommittedOutput(TaskCounter.REDUCE_OUTPUT_RECORDS, output, commitsJob)

@@ -1,5 +1,7 @@
 package dev.cordon.trusted.task;
 
+import org.apache.hadoop.io.IntWritable;
+import org.apache.hadoop.io.LongWritable;
 import dev.cordon.runtime.hadoop.OutputBuffer;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -19,6 +21,7 @@ final class TextLineWriter extends RecordWriter<Object, Object> {
     private static final int FLUSH_BYTES = 32 << 10;
 
     private final OutputBuffer lines = new OutputBuffer();
+    private final byte[] digits = new byte[Long.toString(Long.MIN_VALUE).length()];
     private final byte[] separator;
     private final OutputStream output;
     private boolean closed;
@@ -71,10 +74,27 @@ final class TextLineWriter extends RecordWriter<Object, Object> {
     private void appendObject(Object object) {
         if (object instanceof Text text) {
             lines.write(text.getBytes(), 0, text.getLength());
+        } else if (object.getClass() == LongWritable.class) {
+            appendNumber(((LongWritable) object).get());
+        } else if (object.getClass() == IntWritable.class) {
+            appendNumber(((IntWritable) object).get());
         } else {
             byte[] bytes = object.toString().getBytes(StandardCharsets.UTF_8);
             lines.write(bytes, 0, bytes.length);
         }
+    }
+
+    private void appendNumber(long number) {
+        int start = digits.length;
+        long remaining = number;
+        do {
+            digits[--start] = (byte) ('0' + Math.abs(remaining % 10));
+            remaining /= 10;
+        } while (remaining != 0);
+        if (number < 0) {
+            digits[--start] = '-';
+        }
+        lines.write(digits, start, digits.length - start);
     }
 
     private void flushLines() throws IOException {
