@@ -54,6 +54,11 @@ final class CombinerTable {
         return recordCount;
     }
 
+    /** A column for each sum, by key ID. */
+    long[][] getSums() {
+        return sums;
+    }
+
     long getSum(int column, int keyId) {
         return sums[column][keyId];
     }

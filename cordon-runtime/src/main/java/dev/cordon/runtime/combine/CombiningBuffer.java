@@ -1,5 +1,6 @@
 package dev.cordon.runtime.combine;
 
+import dev.cordon.runtime.hadoop.IdSorter;
 import dev.cordon.protocol.shuffle.PartitionLayout;
 import dev.cordon.protocol.shuffle.PartitionQuery;
 import dev.cordon.runtime.EmissionBatch;
@@ -43,6 +44,7 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
     /** Keeps each array of a table well within the range of an int. */
     private static final long MAX_TABLE_BYTES = 1L << 30;
 
+    private static final int MIN_KEYS_PER_RUN = 1024;
     private static final int RECORDS_PER_BATCH = 8192;
 
     /** Pending rows for each byte of the budget: enough to fill the reserve with keys that occur a few times each. */
@@ -79,6 +81,9 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
     public void addPartial(int sliceIndex, Shuffle.Partial partial, EmissionBatch remainder) throws IOException {
         lock.readLock().lock();
         try {
+            if (remainder.getSize() == 0 && tryAddAsRuns((Summary) partial)) {
+                return;
+            }
             if (postponesAdds) {
                 combinePending(postponeAdd(sliceIndex, (Summary) partial, remainder));
             } else {
@@ -87,6 +92,22 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
         } finally {
             lock.readLock().unlock();
         }
+    }
+
+    /** A large merged key range shares few keys with anything else in the buffer, so a table would not shrink it. */
+    private boolean tryAddAsRuns(Summary partial) throws IOException {
+        if (partial.coverage().sliceIndexes().size() < 2
+                || partial.keyCount() < MIN_KEYS_PER_RUN
+                || !sorted.acceptsGroupedRecords()) {
+            return false;
+        }
+        SummaryRecords records = new SummaryRecords(program, partial);
+        if (!records.isOrdered()) {
+            return false;
+        }
+        sorted.addGroupedRecords(records);
+        flushedRecordCount.addAndGet(partial.recordCount());
+        return true;
     }
 
     private void combineAdd(int sliceIndex, Summary partial, EmissionBatch remainder) throws IOException {
@@ -161,7 +182,7 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
     private void flush(CombinerTable table) throws IOException {
         RecordWriter writer = new RecordWriter(table);
         if (sorted.acceptsGroupedRecords() && !table.keepsDistinctValues()) {
-            sorted.addGroupedRecords(table.keys, writer);
+            sorted.addGroupedRecords(writer);
         } else {
             writer.addPositionedRecords();
         }
@@ -199,10 +220,8 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
     private final class RecordWriter implements Rows.Consumer, GroupedRecords.Source {
         private final CombinerTable table;
         private final EmissionBatch batch = new EmissionBatch();
-        private final OutputBuffer record = new OutputBuffer();
+        private final StateEncoder encoder = new StateEncoder(program);
         private final EntryRef key = new EntryRef();
-        private final EntryRef encoded = new EntryRef();
-        private final int sumCount = program.layout.getSumCount();
         private final BitSet keysWithRows = new BitSet();
 
         RecordWriter(CombinerTable table) {
@@ -210,13 +229,25 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
         }
 
         @Override
+        public int[] sortKeyIds() {
+            int[] keyIds = table.listKeyIds();
+            IdSorter.sortNaturally(table.keys, program.keyKind, keyIds);
+            return keyIds;
+        }
+
+        @Override
+        public EntryRef getKey(int keyId, EntryRef target) {
+            return table.keys.getEntry(keyId, target);
+        }
+
+        @Override
         public void writeRecords(int keyId, GroupedRecords target) {
             int count = table.loadBestValues(keyId);
-            if (needsSumRecord(count > 0)) {
-                target.addRecord(0, encodeSums(keyId));
+            if (encoder.needsSumRecord(count > 0)) {
+                target.addRecord(0, encoder.encodeSums(table.getSums(), keyId));
             }
             for (int index = 0; index < count; index++) {
-                target.addRecord(table.bestPositions[index] + 1, encodeValue(table.bestValues[index], 1));
+                target.addRecord(table.bestPositions[index] + 1, encoder.encodeValue(table.bestValues[index], 1));
             }
         }
 
@@ -225,8 +256,8 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
             try {
                 table.forEachRow(keyIds, this);
                 for (int keyId : keyIds) {
-                    if (needsSumRecord(keysWithRows.get(keyId))) {
-                        addRecord(keyId, 0, encodeSums(keyId));
+                    if (encoder.needsSumRecord(keysWithRows.get(keyId))) {
+                        addRecord(keyId, 0, encoder.encodeSums(table.getSums(), keyId));
                     }
                 }
                 flushBatch();
@@ -238,32 +269,7 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
         @Override
         public void accept(int keyId, EntryRef value, long position, long repeatCount) {
             keysWithRows.set(keyId);
-            addRecord(keyId, position + 1, encodeValue(value, repeatCount));
-        }
-
-        /** The record also stands for a key that has neither sums nor values. */
-        private boolean needsSumRecord(boolean hasValues) {
-            return sumCount > 0 || !hasValues;
-        }
-
-        private EntryRef encodeValue(EntryRef value, long repeatCount) {
-            record.reset();
-            record.writeVarint(repeatCount);
-            if (program.valueKind.hasSymbols()) {
-                record.write(value.bytes, value.offset, value.length);
-            } else {
-                record.writeSignedVarint(value.value);
-            }
-            return encoded.setBytes(record.getBytes(), 0, record.getLength());
-        }
-
-        private EntryRef encodeSums(int keyId) {
-            record.reset();
-            record.write(0);
-            for (int column = 0; column < sumCount; column++) {
-                record.writeSignedVarint(table.getSum(column, keyId));
-            }
-            return encoded.setBytes(record.getBytes(), 0, record.getLength());
+            addRecord(keyId, position + 1, encoder.encodeValue(value, repeatCount));
         }
 
         private void addRecord(int keyId, long position, EntryRef value) {

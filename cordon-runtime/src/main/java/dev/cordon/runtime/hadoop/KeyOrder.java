@@ -116,7 +116,7 @@ public final class KeyOrder {
         return ranks;
     }
 
-    static int compareBytes(EntryRef first, EntryRef second) {
+    public static int compareBytes(EntryRef first, EntryRef second) {
         return Arrays.compareUnsigned(
                 first.bytes,
                 first.offset,

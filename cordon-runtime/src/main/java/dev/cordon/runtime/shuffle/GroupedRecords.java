@@ -30,22 +30,25 @@ public final class GroupedRecords implements RunSource {
 
     /** The records of each key. */
     public interface Source {
-        /** Calls {@link #addRecord} on {@code target} for each record of the key, in position order. */
+        /** Returns the IDs of all keys, which count from zero, in key order. */
+        int[] sortKeyIds();
+
+        EntryRef getKey(int keyId, EntryRef target);
+
+        /** Calls {@link #addRecord} on {@code target} for each record of the key, in position order. IDs ascend. */
         void writeRecords(int keyId, GroupedRecords target);
     }
 
-    GroupedRecords(EntryTable keys, EntryKind keyKind, EntryKind valueKind, Source source, KeyPartitioner partitioner)
+    GroupedRecords(EntryKind keyKind, EntryKind valueKind, Source source, KeyPartitioner partitioner)
             throws IOException {
         encoder = new RunWriter(keyKind, valueKind, OutputStream.nullOutputStream());
-        int keyCount = keys.getSize();
-        int[] ids = new int[keyCount];
-        Arrays.setAll(ids, id -> id);
-        IdSorter.sortNaturally(keys, keyKind, ids);
+        int[] ids = source.sortKeyIds();
+        int keyCount = ids.length;
         // For each ID, the partition and the offset in the high and low halves; a last element ends the last range.
         long[] locations = new long[keyCount + 1];
         int[] nextIndexes = new int[partitioner.getPartitionCount() + 1];
         for (int id = 0; id < keyCount; id++) {
-            int partition = partitioner.getPartition(keys.getEntry(id, key), null);
+            int partition = partitioner.getPartition(source.getKey(id, key), null);
             nextIndexes[partition + 1]++;
             locations[id] = (long) partition << 32 | encoded.getLength();
             nextTag = RunWriter.NEW_KEY;

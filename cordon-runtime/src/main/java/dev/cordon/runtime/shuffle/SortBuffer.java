@@ -112,9 +112,9 @@ public final class SortBuffer implements Closeable {
         return hasNaturalOrder && !partitionsEachRecord;
     }
 
-    /** Turns the records of {@code keys} into runs at once, without hashing the keys again or sorting records. */
-    public void addGroupedRecords(EntryTable keys, GroupedRecords.Source source) throws IOException {
-        appendRuns(functions -> new GroupedRecords(keys, keyKind, valueKind, source, functions.partitioner()));
+    /** Turns the records of {@code source} into runs at once, without hashing the keys again or sorting records. */
+    public void addGroupedRecords(GroupedRecords.Source source) throws IOException {
+        appendRuns(functions -> new GroupedRecords(keyKind, valueKind, source, functions.partitioner()));
     }
 
     /** Makes every later read fail, because {@code error} lost records: as the job's failure, unless it is the worker's. */

@@ -1,5 +1,6 @@
 package dev.cordon.runtime.combine;
 
+import dev.cordon.runtime.hadoop.EntryKind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -214,6 +215,33 @@ class CombiningShuffleTest {
             }
         }
         assertThat(outputs.getFirst()).isNotEmpty().isEqualTo(outputs.getLast());
+    }
+
+    /** An ordered one becomes runs at once, and any other goes through a table. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ArraySums", "FirstAndLast", "ArgmaxFirst", "LatestText", "IgnoresValues"})
+    void addsLargeMergedPartialsInAnyKeyOrder(String name) throws Exception {
+        LoadedJob job = createJob(name);
+        var analysis = (ReducerAnalysis.Decomposed) ReducerAnalyzer.analyze(code, job.configuration());
+        CombinerProgram program =
+                new CombinerProgram(analysis.classFile().getBytecode(), EntryKind.TEXT, EntryKind.TEXT);
+        CombiningShuffle shuffle = CombiningShuffle.create(job);
+        SpillSpace spillSpace = new SpillSpace(directory.resolve("large"), 1 << 28);
+        try (Shuffle.MapOutputBuffer buffer = shuffle.createBuffer(spillSpace)) {
+            buffer.addBatch(2, generateSlice(job, 2, 1500, 3000));
+            for (List<Integer> slices : List.of(List.of(0, 4, 7), List.of(1, 5), List.of(3, 6))) {
+                CombinerTable table = new CombinerTable(program);
+                for (int slice : slices) {
+                    table.addBatch(slice, generateSlice(job, slice, 1500, 3000));
+                }
+                Coverage coverage = new Coverage(slices, 0, 1);
+                int[] keyIds = slices.contains(1) ? table.listKeyIds() : shuffle.sortKeys(table);
+                ByteString encoded = new SummaryCodec(program).encode(table, keyIds, coverage, table.getRecordCount());
+                buffer.addPartial(0, shuffle.decodePartial(coverage, encoded), new EmissionBatch());
+            }
+            assertThat(ShuffleDriver.reduce(job, shuffle, List.of(buffer), spillSpace))
+                    .isEqualTo(reduceInOrder(job, 1500, 3000));
+        }
     }
 
     @ParameterizedTest
