@@ -1,5 +1,9 @@
 package dev.cordon.runtime.combine;
 
+import dev.cordon.runtime.shuffle.KeyDictionaries;
+import dev.cordon.runtime.shuffle.KeyDictionary;
+import dev.cordon.runtime.SharedSymbols;
+import java.util.Map;
 import dev.cordon.runtime.hadoop.IdSorter;
 import dev.cordon.protocol.shuffle.PartitionLayout;
 import dev.cordon.protocol.shuffle.PartitionQuery;
@@ -34,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * <p>When the tables of many jobs compete for the budget, each would be flushed before its keys repeat. The buffer then
  * keeps its adds as {@link PendingAdds} instead, and the jobs take turns to combine them in one large table.
  *
+ * <p>Jobs that group by the same column share a {@link KeyDictionary}, which makes their tables several times smaller.
+ *
  * <pre>
  * partition = recordCount:int64 sortedRuns      the whole buffer's count in partition 0, and zero in any other
  * record    = 0 zigzag(sum)*                    at position 0, so that it precedes the key's values
@@ -65,10 +71,15 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
     private @Nullable PendingAdds pending;
 
     private boolean closed;
+    /** These two change under the write lock. A buffer uses one dictionary at most, for all of its tables. */
+    private volatile @Nullable KeyDictionary dictionary;
+
+    private volatile boolean mayAcquireDictionary;
 
     CombiningBuffer(LoadedJob job, CombinerProgram program, SpillSpace spillSpace) {
         this.program = program;
         this.spillSpace = spillSpace;
+        mayAcquireDictionary = program.keyKind == EntryKind.TEXT;
         sorted = new SortBuffer(job, EntryKind.SERIALIZED, true, spillSpace);
     }
 
@@ -79,6 +90,7 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
 
     @Override
     public void addPartial(int sliceIndex, Shuffle.Partial partial, EmissionBatch remainder) throws IOException {
+        updateDictionary(remainder);
         lock.readLock().lock();
         try {
             if (remainder.getSize() == 0 && tryAddAsRuns((Summary) partial)) {
@@ -91,6 +103,51 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
             }
         } finally {
             lock.readLock().unlock();
+        }
+    }
+
+    /** Starts to use a dictionary once the job shares its keys with others, and stops when that no longer fits. */
+    private void updateDictionary(EmissionBatch batch) throws IOException {
+        KeyDictionaries dictionaries = spillSpace.getKeyDictionaries();
+        KeyDictionary current = dictionary;
+        if (current != null && (current.isFull() || postponesAdds)) {
+            replaceDictionary(null);
+        } else if (mayAcquireDictionary
+                && !postponesAdds
+                && batch.getKeys().findSharedSymbols() instanceof Map.Entry<SharedSymbols, Integer> shared
+                && dictionaries.tryAcquireDictionary(shared.getKey()) instanceof KeyDictionary acquired) {
+            replaceDictionary(acquired);
+        }
+    }
+
+    private void replaceDictionary(@Nullable KeyDictionary acquired) throws IOException {
+        lock.writeLock().lock();
+        KeyDictionary unused = acquired;
+        try {
+            if (acquired == null || mayAcquireDictionary) {
+                mayAcquireDictionary = false;
+                flushIdleTables();
+                unused = swapDictionary(acquired);
+            }
+        } finally {
+            lock.writeLock().unlock();
+            releaseDictionary(unused);
+        }
+    }
+
+    /** Returns the dictionary that is no longer used. */
+    private synchronized @Nullable KeyDictionary swapDictionary(@Nullable KeyDictionary acquired) {
+        KeyDictionary previous = dictionary;
+        if (closed && acquired != null) {
+            return acquired;
+        }
+        dictionary = acquired;
+        return previous;
+    }
+
+    private void releaseDictionary(@Nullable KeyDictionary unused) {
+        if (unused != null) {
+            spillSpace.getKeyDictionaries().releaseDictionary(unused);
         }
     }
 
@@ -112,7 +169,7 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
 
     private void combineAdd(int sliceIndex, Summary partial, EmissionBatch remainder) throws IOException {
         CombinerTable idle = idleTables.pollFirst();
-        CombinerTable table = idle != null ? idle : new CombinerTable(program);
+        CombinerTable table = idle != null ? idle : new CombinerTable(program, dictionary);
         long oldBytes = idle != null ? idle.getRetainedBytes() : 0;
         table.addSummary(partial);
         table.addBatch(sliceIndex, remainder);
@@ -210,6 +267,7 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
         synchronized (this) {
             closed = true;
         }
+        releaseDictionary(swapDictionary(null));
         idleTables.clear();
         spillSpace.addUsedBytes(-tableBytes.getAndSet(0));
         try (PendingAdds _ = takePending()) {
@@ -219,6 +277,7 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
 
     private final class RecordWriter implements Rows.Consumer, GroupedRecords.Source {
         private final CombinerTable table;
+        private final int[] keyIds;
         private final EmissionBatch batch = new EmissionBatch();
         private final StateEncoder encoder = new StateEncoder(program);
         private final EntryRef key = new EntryRef();
@@ -226,33 +285,32 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
 
         RecordWriter(CombinerTable table) {
             this.table = table;
+            keyIds = table.listKeyIds();
         }
 
         @Override
         public int[] sortKeyIds() {
-            int[] keyIds = table.listKeyIds();
-            IdSorter.sortNaturally(table.keys, program.keyKind, keyIds);
-            return keyIds;
+            return table.sortKeyIndexes(keyIds);
         }
 
         @Override
-        public EntryRef getKey(int keyId, EntryRef target) {
-            return table.keys.getEntry(keyId, target);
+        public EntryRef getKey(int index, EntryRef target) {
+            return table.getKey(keyIds[index], target);
         }
 
         @Override
-        public void writeRecords(int keyId, GroupedRecords target) {
+        public void writeRecords(int index, GroupedRecords target) {
+            int keyId = keyIds[index];
             int count = table.loadBestValues(keyId);
             if (encoder.needsSumRecord(count > 0)) {
                 target.addRecord(0, encoder.encodeSums(table.getSums(), keyId));
             }
-            for (int index = 0; index < count; index++) {
-                target.addRecord(table.bestPositions[index] + 1, encoder.encodeValue(table.bestValues[index], 1));
+            for (int best = 0; best < count; best++) {
+                target.addRecord(table.bestPositions[best] + 1, encoder.encodeValue(table.bestValues[best], 1));
             }
         }
 
         void addPositionedRecords() throws IOException {
-            int[] keyIds = table.listKeyIds();
             try {
                 table.forEachRow(keyIds, this);
                 for (int keyId : keyIds) {
@@ -273,7 +331,7 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
         }
 
         private void addRecord(int keyId, long position, EntryRef value) {
-            table.keys.getEntry(keyId, key);
+            table.getKey(keyId, key);
             batch.add(
                     position,
                     program.keyKind.hasSymbols()

@@ -81,7 +81,11 @@ public final class EntryTable {
 
     /** Stores the IDs of the column's first {@code count} entries from {@code ids[offset]} on; hashes a symbol once. */
     public void internColumn(EmissionColumn column, int count, int[] ids, int offset) {
-        long[] entries = column.getEntries();
+        internEntries(column, column.getEntries(), count, ids, offset);
+    }
+
+    /** As {@link #internColumn}, with {@code entries} in place of the column's own. */
+    public void internEntries(EmissionColumn column, long[] entries, int count, int[] ids, int offset) {
         if (!hasSymbols) {
             internValues(entries, count, ids, offset);
             return;

@@ -6,7 +6,7 @@ import dev.cordon.runtime.EmissionColumn;
 import dev.cordon.runtime.hadoop.EntryRef;
 import dev.cordon.runtime.hadoop.InputBuffer;
 import dev.cordon.runtime.symbolic.Column;
-import dev.cordon.runtime.symbolic.FieldSymbols;
+import dev.cordon.runtime.SharedSymbols;
 import dev.cordon.runtime.symbolic.RowScope;
 import java.io.IOException;
 import java.util.IdentityHashMap;
@@ -25,10 +25,8 @@ final class LateLoop {
     private final EmissionColumn output;
     private final boolean isKey;
     private final EntryRef literal = new EntryRef();
-    /** The index in {@code output} of the first symbol of each column that was copied there. */
-    private final Map<FieldSymbols, Integer> firstSymbols = new IdentityHashMap<>();
     /** Null for a literal. */
-    private final @Nullable FieldSymbols[] parts = new FieldSymbols[MAX_PART_COUNT];
+    private final @Nullable SharedSymbols[] parts = new SharedSymbols[MAX_PART_COUNT];
 
     private @Nullable Column column;
     private int operation;
@@ -95,7 +93,7 @@ final class LateLoop {
 
     private void addFields(Column source, int[] rowIndexes, int count, long[] entries) throws IOException {
         // A combiner evaluates every symbol of the values, so those get no unused ones.
-        FieldSymbols fields = isKey ? source.findSymbols() : null;
+        SharedSymbols fields = isKey ? source.findSymbols() : null;
         if (fields == null) {
             for (int index = 0; index < count; index++) {
                 entries[index] = encoder.addField(source, rowIndexes[index]);
@@ -103,9 +101,9 @@ final class LateLoop {
             }
             return;
         }
-        int firstSymbol = firstSymbols.computeIfAbsent(fields, _ -> output.addSymbols(fields.symbols()));
+        int firstSymbol = output.addSharedSymbols(fields);
         checkSize();
-        int[] symbolsByRow = fields.symbolsByRow();
+        int[] symbolsByRow = fields.getSymbolsByRow();
         for (int index = 0; index < count; index++) {
             entries[index] = firstSymbol + symbolsByRow[rowIndexes[index]];
         }
@@ -116,8 +114,8 @@ final class LateLoop {
         for (int index = 0; index < count; index++) {
             int end = output.getSymbolByteCount();
             for (int part = 0; part < partCount; part++) {
-                if (parts[part] instanceof FieldSymbols fields) {
-                    end = output.copySymbol(end, fields.symbols(), fields.symbolsByRow()[rowIndexes[index]]);
+                if (parts[part] instanceof SharedSymbols fields) {
+                    end = output.copySymbol(end, fields.getSymbols(), fields.getSymbolsByRow()[rowIndexes[index]]);
                 } else {
                     literals.readBytes(literals.readVarint(), literal);
                     end = output.writeSymbolBytes(end, literal.bytes, literal.offset, literal.length);

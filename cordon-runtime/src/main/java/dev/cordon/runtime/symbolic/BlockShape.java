@@ -1,5 +1,6 @@
 package dev.cordon.runtime.symbolic;
 
+import dev.cordon.runtime.SharedSymbols;
 import dev.cordon.format.BlockView;
 import dev.cordon.format.ColumnFacts;
 import dev.cordon.format.FieldBytes;
@@ -31,7 +32,7 @@ public final class BlockShape {
     /** By column index, test and text: whether the test is false for every visible field. */
     final Map<List<Object>, Boolean> falseTests = new HashMap<>();
 
-    final Map<Integer, Optional<FieldSymbols>> fieldSymbols = new HashMap<>();
+    final Map<Integer, Optional<SharedSymbols>> fieldSymbols = new HashMap<>();
 
     private final int rowCount;
     private final int[] lineBreakColumns;

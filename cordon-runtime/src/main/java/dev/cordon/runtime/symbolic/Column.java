@@ -1,5 +1,6 @@
 package dev.cordon.runtime.symbolic;
 
+import dev.cordon.runtime.SharedSymbols;
 import dev.cordon.format.ColumnFacts;
 import dev.cordon.format.ColumnVector;
 import dev.cordon.format.FieldBytes;
@@ -103,7 +104,7 @@ public final class Column {
     }
 
     /** For an original block. Returns null unless every field is short and ASCII. */
-    public @Nullable FieldSymbols findSymbols() {
+    public @Nullable SharedSymbols findSymbols() {
         getVector();
         return scope.shape
                 .fieldSymbols

@@ -1,19 +1,19 @@
 package dev.cordon.runtime.symbolic;
 
+import dev.cordon.runtime.SharedSymbols;
 import dev.cordon.format.ColumnVector;
 import dev.cordon.format.FieldBytes;
 import dev.cordon.runtime.EmissionColumn;
 import java.util.Optional;
 
-/**
- * The short ASCII fields of an original column as symbols, which the jobs of a block share. Callers must not modify it.
- *
- * @param symbolsByRow each row's index in {@code symbols}
- */
-public record FieldSymbols(EmissionColumn symbols, int[] symbolsByRow) {
+/** Copies the fields of an original column into symbols, one for each dictionary code where it has codes. */
+final class FieldSymbols {
     private static final int MAX_FIELD_BYTES = 64;
 
-    static Optional<FieldSymbols> collectFields(Column column, int rowCount) {
+    private FieldSymbols() {}
+
+    /** Returns empty unless every field is short and ASCII. */
+    static Optional<SharedSymbols> collectFields(Column column, int rowCount) {
         if (!column.getFacts().ascii()) {
             return Optional.empty();
         }
@@ -38,6 +38,6 @@ public record FieldSymbols(EmissionColumn symbols, int[] symbolsByRow) {
             }
             symbolsByRow[rowIndex] = successor - 1;
         }
-        return Optional.of(new FieldSymbols(symbols, symbolsByRow));
+        return Optional.of(new SharedSymbols(column.getIndex(), symbols, symbolsByRow));
     }
 }

@@ -1,5 +1,6 @@
 package dev.cordon.runtime.vector;
 
+import dev.cordon.runtime.SharedSymbols;
 import dev.cordon.format.ColumnVector;
 import dev.cordon.format.OriginalView;
 import dev.cordon.runtime.EmissionBatch;
@@ -95,6 +96,7 @@ final class Evaluator {
                 check.test().test(layout) ? selection.tile.takeArray() : selection.rejectAllRows();
             case Arithmetic arithmetic -> applyOperation(arithmetic, selection);
             case Call call -> evaluateCall(call, selection);
+            case Symbol symbol when findSharedKeys(symbol) instanceof SharedSymbols keys -> readKeys(keys, selection);
             case Concatenation _, Symbol _ -> evaluateMemoized(expression, selection);
         };
     }
@@ -117,6 +119,25 @@ final class Evaluator {
     private long addObject(@Nullable Object object) {
         objects.add(object);
         return objects.size() - 1;
+    }
+
+    /** Returns the symbols of the column whose field is the whole key, when most rows are mapped. */
+    private @Nullable SharedSymbols findSharedKeys(Symbol symbol) {
+        return symbol.isKey()
+                        && selectedRowCount > scope.getView().getRowCount() / 2
+                        && SymbolWriter.findWholeField(symbol, this) instanceof Column column
+                ? column.findSymbols()
+                : null;
+    }
+
+    private long[] readKeys(SharedSymbols keys, Selection selection) {
+        int firstSymbol = output.getKeys().addSharedSymbols(keys);
+        int[] symbolsByRow = keys.getSymbolsByRow();
+        long[] entries = selection.tile.takeArray();
+        for (int index = 0; index < selection.size; index++) {
+            entries[index] = firstSymbol + symbolsByRow[selection.rows[index]];
+        }
+        return entries;
     }
 
     private long[] evaluateCall(Call call, Selection selection) {

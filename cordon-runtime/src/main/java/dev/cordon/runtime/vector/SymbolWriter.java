@@ -1,5 +1,6 @@
 package dev.cordon.runtime.vector;
 
+import org.jspecify.annotations.Nullable;
 import dev.cordon.format.FieldBytes;
 import dev.cordon.runtime.EmissionColumn;
 import dev.cordon.runtime.hadoop.OutputBuffer;
@@ -39,11 +40,18 @@ final class SymbolWriter {
     private final OutputBuffer scratch = new OutputBuffer();
     private final DataOutputStream scratchStream = new DataOutputStream(scratch);
 
+    /** Returns the ASCII column whose field is all of the symbol's bytes, if there is one. */
+    static @Nullable Column findWholeField(Symbol symbol, Evaluator evaluator) {
+        return symbol.formats().equals(List.of(new StringFormat(Encoding.UTF8)))
+                        && evaluator.findColumn(symbol.operands().getFirst()) instanceof Column column
+                        && column.getFacts().ascii()
+                ? column
+                : null;
+    }
+
     long[] addSymbols(Symbol symbol, Selection selection, Evaluator evaluator, EmissionColumn output) {
         long[] entries = selection.tile.takeArray();
-        if (symbol.formats().equals(List.of(new StringFormat(Encoding.UTF8)))
-                && evaluator.findColumn(symbol.operands().getFirst()) instanceof Column column
-                && column.getFacts().ascii()) {
+        if (findWholeField(symbol, evaluator) instanceof Column column) {
             for (int index = 0; index < selection.size; index++) {
                 FieldBytes field = column.readField(selection.rows[index]);
                 entries[index] = output.addSymbol(field.array, field.offset, field.length);

@@ -1,5 +1,8 @@
 package dev.cordon.runtime.combine;
 
+import dev.cordon.runtime.shuffle.KeyDictionary;
+import dev.cordon.runtime.SharedSymbols;
+import java.util.Optional;
 import dev.cordon.runtime.hadoop.EntryKind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -215,6 +218,52 @@ class CombiningShuffleTest {
             }
         }
         assertThat(outputs.getFirst()).isNotEmpty().isEqualTo(outputs.getLast());
+    }
+
+    /** The smaller budget fills the dictionary halfway through, and each job has keys that the others lack. */
+    @ParameterizedTest
+    @ValueSource(ints = {1 << 28, 1 << 20})
+    void jobsShareAKeyDictionary(int limitBytes) throws Exception {
+        SpillSpace spillSpace = new SpillSpace(directory.resolve("shared"), limitBytes);
+        List<LoadedJob> jobs = Stream.of("ArraySums", "LatestText", "Tokenizer", "IgnoresValues")
+                .map(CombiningShuffleTest::createJob)
+                .toList();
+        List<List<Shuffle>> shuffles = jobs.stream()
+                .map(job -> List.of(CombiningShuffle.create(job), new OrderedShuffle(job)))
+                .toList();
+        List<List<Shuffle.MapOutputBuffer>> buffers = shuffles.stream()
+                .map(pair -> pair.stream().map(shuffle -> shuffle.createBuffer(spillSpace)).toList())
+                .toList();
+        SharedSymbols shared = null;
+        for (int slice = 0; slice < SLICE_COUNT; slice++) {
+            shared = new SharedSymbols(0, generateSlice(jobs.getFirst(), slice, 700, 5000).getKeys(), new int[0]);
+            for (int index = 0; index < jobs.size(); index++) {
+                int period = index + 2;
+                EmissionBatch batch = ShuffleDriver.encodeBatch(
+                        jobs.get(index), generateEmissions(slice + 100, 700, 6000), row -> row % period != 0);
+                int firstSymbol = batch.getKeys().addSharedSymbols(shared);
+                for (int row = index; row < batch.getSize(); row += period) {
+                    batch.getKeys().getEntries()[row] = firstSymbol + row;
+                }
+                for (Shuffle.MapOutputBuffer buffer : buffers.get(index)) {
+                    buffer.addBatch(slice, batch);
+                }
+            }
+        }
+        SharedSymbols unused = new SharedSymbols(0, shared.getSymbols(), new int[0]);
+        KeyDictionary dictionary = spillSpace.getKeyDictionaries().tryAcquireDictionary(unused);
+        assertThat(dictionary != null).isEqualTo(limitBytes == 1 << 28);
+        Optional.ofNullable(dictionary).ifPresent(spillSpace.getKeyDictionaries()::releaseDictionary);
+        for (int index = 0; index < jobs.size(); index++) {
+            List<List<String>> outputs = new ArrayList<>();
+            for (int kind = 0; kind < 2; kind++) {
+                try (Shuffle.MapOutputBuffer buffer = buffers.get(index).get(kind)) {
+                    outputs.add(ShuffleDriver.reduce(jobs.get(index), shuffles.get(index).get(kind), List.of(buffer), spillSpace));
+                }
+            }
+            assertThat(outputs.getFirst()).isNotEmpty().isEqualTo(outputs.getLast());
+        }
+        assertThat(spillSpace.getKeyDictionaries().tryAcquireDictionary(unused)).isNull();
     }
 
     /** An ordered one becomes runs at once, and any other goes through a table. */
