@@ -1,13 +1,13 @@
 package dev.cordon.runtime;
 
-import org.jspecify.annotations.Nullable;
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys or the values of an {@link EmissionBatch}, one {@code long} each.

@@ -49,7 +49,7 @@ public record MapperAnalysis(
                 new LinkedHashMap<>(),
                 new HashSet<>(),
                 new HashSet<>(),
- mappers.stream().anyMatch(MapperAnalysis::comparesValueIdentity));
+                mappers.stream().anyMatch(MapperAnalysis::comparesValueIdentity));
         for (MapperAnalysis mapper : mappers) {
             merged.reasons.addAll(mapper.reasons);
             merged.reachedMethods.addAll(mapper.reachedMethods);

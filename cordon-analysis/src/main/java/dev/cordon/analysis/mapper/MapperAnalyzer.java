@@ -184,7 +184,7 @@ public final class MapperAnalyzer {
                     findings.settingPrefixes,
                     findings.datePatternSettings,
                     findings.comparisons,
- findings.comparesValueIdentity);
+                    findings.comparesValueIdentity);
         }
 
         /** Adds a reason for each value that flows between records, and returns whether no record relies on a reset. */

@@ -1,13 +1,13 @@
 package dev.cordon.runtime.combine;
 
-import dev.cordon.runtime.hadoop.IdSorter;
-import dev.cordon.runtime.EmissionColumn;
-import dev.cordon.runtime.shuffle.KeyDictionary;
 import dev.cordon.analysis.reducer.CombinerLayout;
 import dev.cordon.runtime.EmissionBatch;
+import dev.cordon.runtime.EmissionColumn;
 import dev.cordon.runtime.hadoop.EntryKind;
 import dev.cordon.runtime.hadoop.EntryRef;
 import dev.cordon.runtime.hadoop.EntryTable;
+import dev.cordon.runtime.hadoop.IdSorter;
+import dev.cordon.runtime.shuffle.KeyDictionary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -75,7 +75,8 @@ final class CombinerTable {
     }
 
     long getRetainedBytes() {
-        long bytes = (sharedKeys == null ? keys.getRetainedBytes() : sharedKeys.getRetainedBytes()) + (long) Long.BYTES * sums.length * keyCapacity;
+        long bytes = (sharedKeys == null ? keys.getRetainedBytes() : sharedKeys.getRetainedBytes())
+                + (long) Long.BYTES * sums.length * keyCapacity;
         for (BestValues best : selections) {
             bytes += best.getRetainedBytes();
         }

@@ -27,14 +27,17 @@ final class SummaryRecords implements GroupedRecords.Source {
         for (int keyId = 1; keyId < summary.keyCount(); keyId++) {
             getKey(keyId - 1, previous);
             getKey(keyId, key);
-            if (program.keyKind.hasSymbols() ? KeyOrder.compareBytes(previous, key) >= 0 : previous.value >= key.value) {
+            if (program.keyKind.hasSymbols()
+                    ? KeyOrder.compareBytes(previous, key) >= 0
+                    : previous.value >= key.value) {
                 return false;
             }
         }
         long[] keyIds = summary.rows().getKeys().getEntries();
         long[] positions = summary.rows().getPositions();
         for (int row = 1; row < summary.rows().getSize(); row++) {
-            if (keyIds[row] < keyIds[row - 1] || (keyIds[row] == keyIds[row - 1] && positions[row] < positions[row - 1])) {
+            if (keyIds[row] < keyIds[row - 1]
+                    || (keyIds[row] == keyIds[row - 1] && positions[row] < positions[row - 1])) {
                 return false;
             }
         }
@@ -59,7 +62,8 @@ final class SummaryRecords implements GroupedRecords.Source {
         }
         for (; hasValue(keyId); nextRow++) {
             value.set(program.valueKind, rows.getValues().getEntries()[nextRow], rows.getValues());
-            target.addRecord(rows.getPositions()[nextRow] + 1, encoder.encodeValue(value, summary.repeatCounts()[nextRow]));
+            target.addRecord(
+                    rows.getPositions()[nextRow] + 1, encoder.encodeValue(value, summary.repeatCounts()[nextRow]));
         }
     }
 

@@ -2,15 +2,16 @@ package dev.cordon.runtime.map;
 
 import static dev.cordon.runtime.map.LateResolver.check;
 
+import com.google.protobuf.ByteString;
 import dev.cordon.runtime.EmissionColumn;
+import dev.cordon.runtime.SharedSymbols;
 import dev.cordon.runtime.hadoop.EntryRef;
 import dev.cordon.runtime.hadoop.InputBuffer;
 import dev.cordon.runtime.symbolic.Column;
-import dev.cordon.runtime.SharedSymbols;
 import dev.cordon.runtime.symbolic.RowScope;
 import java.io.IOException;
-import java.util.IdentityHashMap;
-import java.util.Map;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,10 @@ final class LateLoop {
     /** Null for a literal. */
     private final @Nullable SharedSymbols[] parts = new SharedSymbols[MAX_PART_COUNT];
 
+    /** The parts and literals for which {@code successorSymbols} holds each combination's symbol plus one. */
+    private @Nullable List<Object> memoProgram;
+
+    private int[] successorSymbols = new int[0];
     private @Nullable Column column;
     private int operation;
     private int partCount;
@@ -111,19 +116,73 @@ final class LateLoop {
 
     private void concatenateParts(int[] rowIndexes, int count, InputBuffer literals, long[] entries)
             throws IOException {
-        for (int index = 0; index < count; index++) {
-            int end = output.getSymbolByteCount();
-            for (int part = 0; part < partCount; part++) {
-                if (parts[part] instanceof SharedSymbols fields) {
-                    end = output.copySymbol(end, fields.getSymbols(), fields.getSymbolsByRow()[rowIndexes[index]]);
-                } else {
-                    literals.readBytes(literals.readVarint(), literal);
-                    end = output.writeSymbolBytes(end, literal.bytes, literal.offset, literal.length);
+        int availableBytes = literals.available();
+        entries[0] = concatenateRow(rowIndexes[0], literals);
+        int literalLength = availableBytes - literals.available();
+        int[] memo = literalLength == 0 || literals.countRepeats(literalLength, count - 1) == count - 1
+                ? findMemo(ByteString.readFrom(literals.rereadBytes(literalLength)))
+                : null;
+        if (memo == null) {
+            for (int index = 1; index < count; index++) {
+                entries[index] = concatenateRow(rowIndexes[index], literals);
+            }
+            return;
+        }
+        combineSymbols(rowIndexes, count, entries);
+        for (int index = 1; index < count; index++) {
+            int combination = (int) entries[index];
+            if (memo[combination] == 0) {
+                memo[combination] = concatenateRow(rowIndexes[index], literals) + 1;
+            } else {
+                literals.skip(literalLength);
+            }
+            entries[index] = memo[combination] - 1;
+        }
+    }
+
+    /** Returns a table for the combinations of the parts' symbols, unless most of them would occur only once. */
+    private int @Nullable [] findMemo(ByteString literalBytes) {
+        long combinationCount = 1;
+        for (int part = 0; part < partCount && combinationCount <= Integer.MAX_VALUE; part++) {
+            combinationCount *= parts[part] instanceof SharedSymbols fields
+                    ? fields.getSymbols().getSymbolCount()
+                    : 1;
+        }
+        List<Object> program = List.of(Arrays.asList(Arrays.copyOf(parts, partCount)), literalBytes);
+        // One table at most, since a hostile residue could change its program with every tile.
+        if (memoProgram == null && combinationCount <= scope.getView().getRowCount()) {
+            memoProgram = program;
+            successorSymbols = new int[(int) combinationCount];
+        }
+        return program.equals(memoProgram) ? successorSymbols : null;
+    }
+
+    /** Stores each row's index in the memo in {@code entries}, from index 1 on. */
+    private void combineSymbols(int[] rowIndexes, int count, long[] entries) {
+        Arrays.fill(entries, 1, count, 0);
+        for (int part = 0; part < partCount; part++) {
+            if (parts[part] instanceof SharedSymbols fields) {
+                int[] symbolsByRow = fields.getSymbolsByRow();
+                int radix = fields.getSymbols().getSymbolCount();
+                for (int index = 1; index < count; index++) {
+                    entries[index] = entries[index] * radix + symbolsByRow[rowIndexes[index]];
                 }
             }
-            entries[index] = output.finishSymbol(end);
-            checkSize();
         }
+    }
+
+    private int concatenateRow(int rowIndex, InputBuffer literals) throws IOException {
+        int end = output.getSymbolByteCount();
+        for (int part = 0; part < partCount; part++) {
+            if (parts[part] instanceof SharedSymbols fields) {
+                end = output.copySymbol(end, fields.getSymbols(), fields.getSymbolsByRow()[rowIndex]);
+            } else {
+                literals.readBytes(literals.readVarint(), literal);
+                end = output.writeSymbolBytes(end, literal.bytes, literal.offset, literal.length);
+            }
+        }
+        checkSize();
+        return output.finishSymbol(end);
     }
 
     private void checkSize() throws IOException {

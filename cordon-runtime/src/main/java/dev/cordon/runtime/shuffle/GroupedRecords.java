@@ -2,13 +2,10 @@ package dev.cordon.runtime.shuffle;
 
 import dev.cordon.runtime.hadoop.EntryKind;
 import dev.cordon.runtime.hadoop.EntryRef;
-import dev.cordon.runtime.hadoop.EntryTable;
-import dev.cordon.runtime.hadoop.IdSorter;
 import dev.cordon.runtime.hadoop.KeyPartitioner;
 import dev.cordon.runtime.hadoop.OutputBuffer;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.Arrays;
 
 /**
  * Records that are already grouped by naturally ordered keys. They are encoded in ID order, which reads their source

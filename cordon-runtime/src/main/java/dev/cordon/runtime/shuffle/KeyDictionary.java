@@ -1,8 +1,8 @@
 package dev.cordon.runtime.shuffle;
 
-import dev.cordon.runtime.StorageException;
 import dev.cordon.runtime.EmissionColumn;
 import dev.cordon.runtime.SharedSymbols;
+import dev.cordon.runtime.StorageException;
 import dev.cordon.runtime.hadoop.EntryKind;
 import dev.cordon.runtime.hadoop.EntryRef;
 import dev.cordon.runtime.hadoop.EntryTable;
@@ -104,7 +104,8 @@ public final class KeyDictionary {
     }
 
     private int[] internSymbols(EmissionColumn column) {
-        return internEntries(column, LongStream.range(0, column.getSymbolCount()).toArray());
+        return internEntries(
+                column, LongStream.range(0, column.getSymbolCount()).toArray());
     }
 
     private synchronized int[] internEntries(EmissionColumn column, long[] entries) {

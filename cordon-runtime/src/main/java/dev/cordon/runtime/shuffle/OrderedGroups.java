@@ -1,13 +1,13 @@
 package dev.cordon.runtime.shuffle;
 
-import dev.cordon.runtime.hadoop.EntryKind;
-import java.lang.reflect.Modifier;
-import java.util.Arrays;
 import dev.cordon.runtime.hadoop.EmissionCodec;
+import dev.cordon.runtime.hadoop.EntryKind;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.Reducers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
@@ -109,7 +109,8 @@ abstract sealed class OrderedGroups implements Shuffle.ReduceInput, Iterator<Obj
             return type == null
                     || (Arrays.stream(type.getDeclaredFields())
                                     .allMatch(field -> Modifier.isStatic(field.getModifiers())
-                                            || (Modifier.isFinal(field.getModifiers()) && EntryKind.forClass(field.getType()) != EntryKind.SERIALIZED)
+                                            || (Modifier.isFinal(field.getModifiers())
+                                                    && EntryKind.forClass(field.getType()) != EntryKind.SERIALIZED)
                                             || field.getType().isPrimitive()
                                             || field.getType() == String.class)
                             && hasOnlyValueFields(type.getSuperclass()));

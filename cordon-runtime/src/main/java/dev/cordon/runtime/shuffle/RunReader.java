@@ -1,11 +1,11 @@
 package dev.cordon.runtime.shuffle;
 
-import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.StorageException;
 import dev.cordon.runtime.hadoop.EntryKind;
 import dev.cordon.runtime.hadoop.EntryRef;
 import dev.cordon.runtime.hadoop.InputBuffer;
+import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.hadoop.KeyOrder;
 import java.io.IOException;
 import java.nio.ByteBuffer;

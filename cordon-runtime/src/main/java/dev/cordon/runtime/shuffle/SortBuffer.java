@@ -8,7 +8,6 @@ import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.StorageException;
 import dev.cordon.runtime.hadoop.EntryKind;
 import dev.cordon.runtime.hadoop.EntryRef;
-import dev.cordon.runtime.hadoop.EntryTable;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.KeyOrder;
 import dev.cordon.runtime.hadoop.KeyPartitioner;

@@ -1,10 +1,10 @@
 package dev.cordon.runtime.symbolic;
 
-import dev.cordon.runtime.SharedSymbols;
 import dev.cordon.format.BlockView;
 import dev.cordon.format.ColumnFacts;
 import dev.cordon.format.FieldBytes;
 import dev.cordon.protocol.residue.Assumption;
+import dev.cordon.runtime.SharedSymbols;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;

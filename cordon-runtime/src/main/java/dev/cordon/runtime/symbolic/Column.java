@@ -1,9 +1,9 @@
 package dev.cordon.runtime.symbolic;
 
-import dev.cordon.runtime.SharedSymbols;
 import dev.cordon.format.ColumnFacts;
 import dev.cordon.format.ColumnVector;
 import dev.cordon.format.FieldBytes;
+import dev.cordon.runtime.SharedSymbols;
 import dev.cordon.runtime.hadoop.OutputBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

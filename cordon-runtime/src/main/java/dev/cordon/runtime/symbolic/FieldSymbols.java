@@ -1,9 +1,9 @@
 package dev.cordon.runtime.symbolic;
 
-import dev.cordon.runtime.SharedSymbols;
 import dev.cordon.format.ColumnVector;
 import dev.cordon.format.FieldBytes;
 import dev.cordon.runtime.EmissionColumn;
+import dev.cordon.runtime.SharedSymbols;
 import java.util.Optional;
 
 /** Copies the fields of an original column into symbols, one for each dictionary code where it has codes. */

@@ -1,9 +1,9 @@
 package dev.cordon.runtime.vector;
 
-import dev.cordon.runtime.SharedSymbols;
 import dev.cordon.format.ColumnVector;
 import dev.cordon.format.OriginalView;
 import dev.cordon.runtime.EmissionBatch;
+import dev.cordon.runtime.SharedSymbols;
 import dev.cordon.runtime.symbolic.Column;
 import dev.cordon.runtime.symbolic.RowScope;
 import dev.cordon.runtime.vector.Expression.Arithmetic;

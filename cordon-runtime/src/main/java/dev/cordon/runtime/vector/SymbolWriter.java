@@ -1,6 +1,5 @@
 package dev.cordon.runtime.vector;
 
-import org.jspecify.annotations.Nullable;
 import dev.cordon.format.FieldBytes;
 import dev.cordon.runtime.EmissionColumn;
 import dev.cordon.runtime.hadoop.OutputBuffer;
@@ -20,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.apache.hadoop.io.WritableUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serializes keys or values one part at a time, for all selected rows, each into its own slot. It rejects a row whose

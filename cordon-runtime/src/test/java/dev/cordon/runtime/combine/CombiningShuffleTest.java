@@ -1,9 +1,5 @@
 package dev.cordon.runtime.combine;
 
-import dev.cordon.runtime.shuffle.KeyDictionary;
-import dev.cordon.runtime.SharedSymbols;
-import java.util.Optional;
-import dev.cordon.runtime.hadoop.EntryKind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,11 +11,14 @@ import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.runtime.CombinerRejectedException;
 import dev.cordon.runtime.EmissionBatch;
+import dev.cordon.runtime.SharedSymbols;
 import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.combine.ShuffleDriver.Emission;
+import dev.cordon.runtime.hadoop.EntryKind;
 import dev.cordon.runtime.hadoop.InputBuffer;
 import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.hadoop.OutputBuffer;
+import dev.cordon.runtime.shuffle.KeyDictionary;
 import dev.cordon.runtime.shuffle.OrderedShuffle;
 import dev.cordon.runtime.shuffle.PartialCodec;
 import dev.cordon.runtime.shuffle.Shuffle;
@@ -31,6 +30,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -232,11 +232,14 @@ class CombiningShuffleTest {
                 .map(job -> List.of(CombiningShuffle.create(job), new OrderedShuffle(job)))
                 .toList();
         List<List<Shuffle.MapOutputBuffer>> buffers = shuffles.stream()
-                .map(pair -> pair.stream().map(shuffle -> shuffle.createBuffer(spillSpace)).toList())
+                .map(pair -> pair.stream()
+                        .map(shuffle -> shuffle.createBuffer(spillSpace))
+                        .toList())
                 .toList();
         SharedSymbols shared = null;
         for (int slice = 0; slice < SLICE_COUNT; slice++) {
-            shared = new SharedSymbols(0, generateSlice(jobs.getFirst(), slice, 700, 5000).getKeys(), new int[0]);
+            shared = new SharedSymbols(
+                    0, generateSlice(jobs.getFirst(), slice, 700, 5000).getKeys(), new int[0]);
             for (int index = 0; index < jobs.size(); index++) {
                 int period = index + 2;
                 EmissionBatch batch = ShuffleDriver.encodeBatch(
@@ -258,7 +261,8 @@ class CombiningShuffleTest {
             List<List<String>> outputs = new ArrayList<>();
             for (int kind = 0; kind < 2; kind++) {
                 try (Shuffle.MapOutputBuffer buffer = buffers.get(index).get(kind)) {
-                    outputs.add(ShuffleDriver.reduce(jobs.get(index), shuffles.get(index).get(kind), List.of(buffer), spillSpace));
+                    outputs.add(ShuffleDriver.reduce(
+                            jobs.get(index), shuffles.get(index).get(kind), List.of(buffer), spillSpace));
                 }
             }
             assertThat(outputs.getFirst()).isNotEmpty().isEqualTo(outputs.getLast());

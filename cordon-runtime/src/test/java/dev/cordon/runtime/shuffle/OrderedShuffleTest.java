@@ -1,8 +1,5 @@
 package dev.cordon.runtime.shuffle;
 
-import org.apache.hadoop.io.IntWritable;
-import org.apache.hadoop.io.NullWritable;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,10 +35,12 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.hadoop.io.BytesWritable;
 import org.apache.hadoop.io.DoubleWritable;
 import org.apache.hadoop.io.IntWritable;
 import org.apache.hadoop.io.LongWritable;
+import org.apache.hadoop.io.NullWritable;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.io.WritableComparable;
 import org.apache.hadoop.io.WritableComparator;
@@ -296,17 +295,18 @@ class OrderedShuffleTest {
                 random -> new IntWritable(random.nextInt(300) - 100),
                 random -> new LongWritable(random.nextLong() >> random.nextInt(64)),
                 random -> new DoubleWritable(random.nextInt(9000) / 100.0),
-                random -> new DoubleWritable(random.nextInt(900) == 0 ? -0.0 : random.nextInt(99) / Math.pow(10, random.nextInt(5))));
+                random -> new DoubleWritable(
+                        random.nextInt(900) == 0 ? -0.0 : random.nextInt(99) / Math.pow(10, random.nextInt(5))));
         for (Function<Random, Object> values : valueSources) {
             Random random = new Random(1);
             LoadedJob job = createJob(scenario);
             job.configuration().setMapOutputValueClass(values.apply(random).getClass());
             Shuffle shuffle = new OrderedShuffle(job);
             SpillSpace space = new SpillSpace(directory, 64 << 20);
-            List<List<Emission>> slices = Stream.generate(() -> Stream.generate(() ->
-                                    new Emission(scenario.keys.apply(random), values.apply(random)))
-                            .limit(random.nextInt(12_000))
-                            .toList())
+            List<List<Emission>> slices = Stream.generate(
+                            () -> Stream.generate(() -> new Emission(scenario.keys.apply(random), values.apply(random)))
+                                    .limit(random.nextInt(12_000))
+                                    .toList())
                     .limit(4)
                     .toList();
             try (Shuffle.MapOutputBuffer buffer = shuffle.createBuffer(space)) {

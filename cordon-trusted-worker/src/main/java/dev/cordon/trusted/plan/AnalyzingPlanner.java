@@ -200,7 +200,9 @@ public final class AnalyzingPlanner implements JobPlanner {
                 ReduceSplitting.findObstacle(wiring, analyses.analyzer(), plan.getHasOwnCommitter())
                         .ifPresent(explanation::setReduceSplitObstacle);
                 plan.setSplitsReduce(!explanation.hasReduceSplitObstacle());
-                plan.setKeepsReduceKey(plan.getSplitsReduce() && !ReduceSplitting.analyzeReducer(wiring, analyses.analyzer()).comparesValueIdentity());
+                plan.setKeepsReduceKey(plan.getSplitsReduce()
+                        && !ReduceSplitting.analyzeReducer(wiring, analyses.analyzer())
+                                .comparesValueIdentity());
                 explanation.setSplitsReduce(plan.getSplitsReduce());
             }
             return plan.setSliceKind(mapsBlocks ? SliceKind.SLICE_KIND_BLOCK : SliceKind.SLICE_KIND_SPLIT)
