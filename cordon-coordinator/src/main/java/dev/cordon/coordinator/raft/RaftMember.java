@@ -39,6 +39,7 @@ import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpcWithProxy;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.function.CheckedSupplier;
@@ -50,6 +51,7 @@ public final class RaftMember {
     private static final Logger LOGGER = LoggerFactory.getLogger(RaftMember.class);
     private static final long POLL_PERIOD_MILLIS = 50;
     private static final long PROBE_PERIOD_MILLIS = 100;
+    private static final long CONNECTION_CHECK_PERIOD_MILLIS = 1_000;
     private static final long SNAPSHOT_PERIOD_MILLIS = 500;
     private static final long SNAPSHOT_TIMEOUT_MILLIS = 600_000;
     private static final long STEP_DOWN_TIMEOUT_MILLIS = 5_000;
@@ -57,8 +59,8 @@ public final class RaftMember {
     /** Ratis names a closed segment by its first and last index. */
     private static final Pattern CLOSED_SEGMENT_NAME = Pattern.compile("log_\\d+-(\\d+)");
 
-    private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(
-            4, Thread.ofPlatform().daemon().name("raft-member-", 0).factory());
+    private final ScheduledExecutorService executor;
+    private final List<ConnectionMonitor> connectionMonitors;
     private final CatalogStateMachine stateMachine = new CatalogStateMachine();
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong callCount = new AtomicLong();
@@ -83,6 +85,13 @@ public final class RaftMember {
         server = RaftServers.createServer(transport, directory.openRaftDirectory(), stateMachine, guard);
         server.start();
         division = server.getDivision(RaftServers.GROUP_ID);
+        connectionMonitors = coordinatorIds.stream()
+                .filter(id -> !id.equals(transport.getConfig().id()))
+                .map(id -> new ConnectionMonitor(id, PeerProber.create(transport), this::resetConnections))
+                .toList();
+        executor = Executors.newScheduledThreadPool(
+                4 + connectionMonitors.size(),
+                Thread.ofPlatform().daemon().name("raft-member-", 0).factory());
         if (directory.consumeForcedRecovery()) {
             LOGGER.warn("Forced recovery: this coordinator votes without hearing from the others");
             guard.trustOwnDisk();
@@ -106,6 +115,11 @@ public final class RaftMember {
         schedule(PROBE_PERIOD_MILLIS, onFailure, () -> guard.refreshFloor(this::getRaftState));
         schedule(PROBE_PERIOD_MILLIS, onFailure, guard::resolveFences);
         schedule(SNAPSHOT_PERIOD_MILLIS, onFailure, this::takeDueSnapshot);
+        connectionMonitors.forEach(monitor -> schedule(CONNECTION_CHECK_PERIOD_MILLIS, onFailure, monitor::checkPeer));
+    }
+
+    private void resetConnections(String peerId) {
+        ((RaftServerRpcWithProxy<?, ?>) server.getServerRpc()).getProxies().resetProxy(RaftPeerId.valueOf(peerId));
     }
 
     private void schedule(long periodMillis, Runnable onFailure, Runnable action) {

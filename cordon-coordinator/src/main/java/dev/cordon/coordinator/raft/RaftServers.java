@@ -37,6 +37,9 @@ final class RaftServers {
 
     private static final int RECORD_OVERHEAD_BYTES = 1 << 16;
 
+    /** Frees the connections that a peer gave up during a partition. */
+    private static final int KEEPALIVE_SECONDS = 30;
+
     private RaftServers() {}
 
     static RaftServer createServer(
@@ -56,7 +59,9 @@ final class RaftServers {
                         .setProtocols("TLSv1.3")
                         .build());
         GrpcConfigKeys.Server.setServicesCustomizer(
-                parameters, (builder, _) -> builder.intercept(new RaftMessageFilter(guard)));
+                parameters,
+                (builder, _) ->
+                        builder.intercept(new RaftMessageFilter(guard)).keepAliveTime(KEEPALIVE_SECONDS, SECONDS));
         Member self = transport.getConfig().getSelf();
         return RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(self.id()))

@@ -228,18 +228,24 @@ final class SimulatedWorker {
             double seconds = getSeconds(command);
             running.put(getTaskId(command), command);
             simulation.trustedCpuSeconds += seconds;
-            runInSession(session.connection, seconds + Math.max(0, blockedUntilSeconds - clock.getSeconds()), () -> {
+            double blockedSeconds = Math.max(0, blockedUntilSeconds - clock.getSeconds());
+            runInSession(session.connection, seconds + blockedSeconds, () -> {
                 if (running.remove(getTaskId(command)) == null) {
                     return;
                 }
                 WorkerEvent.Builder event = WorkerEvent.newBuilder();
-                send(
-                        switch (command.getCommandCase()) {
-                            case PLAN -> event.setPlanFinished(plan(command));
-                            case MAP -> event.setMapFinished(map(command.getMap()));
-                            case PIECE -> event.setMapFinished(addPiece(command.getPiece()));
-                            default -> event.setReduceFinished(reduce(command.getReduce()));
-                        });
+                switch (command.getCommandCase()) {
+                    case PLAN -> event.setPlanFinished(plan(command));
+                    case MAP -> event.setMapFinished(map(command.getMap()));
+                    case PIECE -> event.setMapFinished(addPiece(command.getPiece()));
+                    default -> event.setReduceFinished(reduce(command.getReduce()));
+                }
+                if (blockedSeconds > 0) {
+                    // The task blocks again after it has changed its store.
+                    runInSession(session.connection, MAX_CANCELLATION_SECONDS, () -> send(event));
+                } else {
+                    send(event);
+                }
                 startTasks();
             });
         }

@@ -176,6 +176,8 @@ public final class Transport implements AutoCloseable {
                 .disableRetry()
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(getMaxMessageBytes(member))
+                // A connection whose calls timed out would otherwise stay in TCP's backoff until the next call.
+                .keepAliveWithoutCalls(member.pool() == Pool.TRUSTED)
                 .keepAliveTime(KEEPALIVE_SECONDS, SECONDS)
                 .keepAliveTimeout(KEEPALIVE_SECONDS, SECONDS);
     }
