@@ -39,7 +39,7 @@ final class Derivation {
         return children.getLast();
     }
 
-    /** Whether the test gives its usual answer for the row; false when a transform fails. */
+    /** Whether the test gives its usual answer for the row; false when a transform fails or exceeds its read limit. */
     boolean hasUsualAnswer(int rowIndex, TextTest test, String text, int bound) {
         if (transforms.isEmpty()) {
             return column.evaluate(rowIndex, test, text, bound) == test.usualAnswer;
@@ -49,7 +49,7 @@ final class Derivation {
             for (Transform transform : transforms) {
                 value = transform.apply(value);
             }
-        } catch (IndexOutOfBoundsException e) {
+        } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
             return false;
         }
         return test.evaluate(value, text, bound) == test.usualAnswer;
