@@ -57,7 +57,43 @@ The check of tags costs a deferral for 0.2% of the hash codes that a scanning me
 Wrong guesses: that a first-record flag which also guards lazy initialization would skip the initialization, that a search
 from beyond the line's end would throw, and that a loop over a wrapped context would be converted. Tests refuted all three.
 
+## Second review
+
+Another reader took the parts that the first had not read, and the libraries' sources. Each finding was a failing test first.
+
+| Finding | Test | Fix |
+|---|---|---|
+| **Leak.** The records that an unclosed quote swallowed never reached the dictionary, so copies of their values left. | `LabelingTest` | Their values are collected too. |
+| **Leak.** In concatenated exports, a repeated header with reordered columns made sensitive fields public. One with a byte-order mark left as a row. | `LabelingTest` | An error; the mark is skipped. |
+| **Leak.** A gzip or unmarked UTF-16 file passed as `format: text`, where no value can match. | `FileFormatTest` | A NUL in the first 4 KiB is refused. |
+| **Leak.** A setting that the driver withheld left under its deprecated name. | `AnalyzingPlannerTest` | Both names are withheld. |
+| **Wrong answers** of derived combiners: `compareTo(max) == 1` taken for a first-value flag, different contents on a win and a tie, a seeded `>=`, an unsorted list read through a view, a presorted array, set keys with identity equality, a top-N bound that changes, and membership in a set that evicts. | `reducers.txt` | Such reducers get ordered values. No benchmark reducer's analysis changed. |
+| **Wrong answer.** The read limit of a withheld field's `replaceAll` threw into the mapper, which could catch it. | `containers.txt` | The row is deferred. |
+| **Hadoop.** `LineRecordReader` gives the line after a bare byte-order mark the key 0, not 3. | `FileFormatTest` | As Hadoop. |
+| **Hadoop.** A `WritableComparator` deserializes into its own key class, which need not be the job's. | `OrderedShuffleTest` | As Hadoop. |
+| **Ratis.** A linearizable read of 3.3.1 skips the heartbeat once a commit index was confirmed (`ReadIndexHeartbeats`), so a cut-off leader answered stale reads. | `CoordinatorGroupTest` | `LeadershipCheck`: one batched probe round for each read. Its cost was not measured. |
+
+A throwaway generator of loop bodies ran 33,000 reducers after the first fixes. About 11,850 were decomposed, and each of those
+ran on nine data sets against the ordered shuffle. One differed: the set that evicts.
+
+Read without a further finding:
+
+- The sanitizer and labeler, the reducer analysis, the shuffle, the pool merge, column loops, placeholders and the rewrite.
+- Every outward path of the gateway. The table above still holds.
+- Hadoop 3.5.0: `Text`, `LineRecordReader`, `ReduceContextImpl`, `WritableComparator`, both `TextOutputFormat`s, and
+  deprecation in `Configuration`. Splits come from the driver's own input format.
+- gRPC 1.85.1: `cancel` sends only a code, request headers are constants, and the keepalive of 10 s is exactly its minimum.
+
+Wrong guess: the first test of an unclosed quote passed, because a fragment of the value entered the dictionary by accident.
+
 ## Open
 
-- Not read: the sanitizer, the derivation of combiners, most of the
-  shuffle, Hadoop's source and gRPC's source.
+These come from reading, and have no test:
+
+- A block that was sanitized before a later ingest labeled one of its values is still uploaded as it is, until `relabel`.
+- Parquet strings without a string annotation become hexadecimal, where matching cannot see them.
+- A stray quote that encloses a short malformed line can look like a well-formed record.
+- A repeated header that is both renamed and reordered is not recognized.
+- In block mode, a custom partitioner gets a deserialized key, so it cannot see a field that the key does not write.
+
+Not read: the reducer analysis's stream models, and Netty's and the JDK's sources.
