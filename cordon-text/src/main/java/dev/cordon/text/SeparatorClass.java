@@ -1,7 +1,6 @@
 package dev.cordon.text;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -49,38 +48,32 @@ final class SeparatorClass {
         return new SeparatorClass(set, EmptyPieces.NONE);
     }
 
-    /** Returns the text between the separators; null if {@code text} is not ASCII. */
-    @Nullable
-    List<String> cutPieces(String text) {
+    /** As {@link String#split} with a limit of 0 if {@code dropsTrailingEmpty}, and else of -1; null if not ASCII. */
+    @SuppressWarnings("deprecation") // That constructor widens bytes without a charset, and is right for ASCII.
+    String @Nullable [] cutPieces(String text, boolean dropsTrailingEmpty) {
         AsciiBuffer buffer = AsciiBuffer.loadText(text);
         if (buffer == null) {
             return null;
         }
         int endCount = findPieceEnds(buffer, text.length());
+        if (endCount == 1 && (!text.isEmpty() || keepsEmptyPiece(0, 1))) {
+            return new String[] {text};
+        }
+        byte[] bytes = buffer.getBytes();
         int[] ends = buffer.getIndexes();
-        List<String> pieces = new ArrayList<>(endCount);
+        String[] pieces = new String[endCount];
+        int count = 0;
         for (int index = 0, start = 0; index < endCount; start = ends[index++] + 1) {
-            if (ends[index] > start || keepsEmptyPiece(index, endCount)) {
-                pieces.add(text.substring(start, ends[index]));
+            if (ends[index] > start) {
+                pieces[count++] = new String(bytes, 0, start, ends[index] - start);
+            } else if (keepsEmptyPiece(index, endCount)) {
+                pieces[count++] = "";
             }
         }
-        return pieces;
-    }
-
-    /** As {@link String#split} with a limit of 0 if {@code dropsTrailingEmpty}, and else of -1; null if not ASCII. */
-    String @Nullable [] cutPieces(String text, boolean dropsTrailingEmpty) {
-        List<String> pieces = cutPieces(text);
-        if (pieces == null) {
-            return null;
+        while (dropsTrailingEmpty && count > 0 && pieces[count - 1].isEmpty()) {
+            count--;
         }
-        boolean hasMatch = pieces.size() > 1;
-        while (hasMatch
-                && dropsTrailingEmpty
-                && !pieces.isEmpty()
-                && pieces.getLast().isEmpty()) {
-            pieces.removeLast();
-        }
-        return pieces.toArray(new String[0]);
+        return count == endCount ? pieces : Arrays.copyOf(pieces, count);
     }
 
     /** Whether the pattern matches each longest run of its characters. */

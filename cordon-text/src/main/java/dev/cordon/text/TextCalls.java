@@ -1,6 +1,5 @@
 package dev.cordon.text;
 
-import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 public final class TextCalls {
     /** From this length on, cutting a text at once repays the table of its delimiters. */
     private static final int MIN_CUT_LENGTH = 512;
+
+    private static final int MAX_SCANNED_LENGTH = 12;
 
     private TextCalls() {}
 
@@ -25,6 +26,19 @@ public final class TextCalls {
         int otherLength = other.length();
         return (length == 0 || otherLength == 0 || ((length ^ otherLength) | (text.charAt(0) ^ other.charAt(0))) == 0)
                 && text.equals(other);
+    }
+
+    /** A short text, such as a constant list of characters, is scanned whole: the JDK's early exit is unpredictable. */
+    public static int indexOf(String text, int character) {
+        int length = text.length();
+        if (length > MAX_SCANNED_LENGTH || character != (char) character) {
+            return text.indexOf(character);
+        }
+        int matches = 0;
+        for (int index = 0; index < length; index++) {
+            matches |= ((text.charAt(index) ^ character) - 1 >>> 31) << index;
+        }
+        return Integer.numberOfTrailingZeros(matches) | (matches - 1 >> 31);
     }
 
     public static boolean matches(String text, String regex) {
@@ -46,8 +60,8 @@ public final class TextCalls {
         boolean isLiteral = replacement != null && replacement.indexOf('$') < 0 && replacement.indexOf('\\') < 0;
         if (isLiteral
                 && profile.getAnalysis(text).separators() instanceof SeparatorClass separators
-                && separators.cutPieces(text) instanceof List<String> pieces) {
-            return pieces.size() == 1 ? text : String.join(replacement, pieces);
+                && separators.cutPieces(text, false) instanceof String[] pieces) {
+            return pieces.length == 1 ? text : String.join(replacement, pieces);
         }
         if (!isLiteral) {
             return mayMatch(profile, text) ? profile.pattern.matcher(text).replaceAll(replacement) : text;

@@ -18,6 +18,7 @@ import org.objectweb.asm.commons.SimpleRemapper;
  */
 public final class TextRewriter extends ClassVisitor {
     private static final String CALLS = Type.getInternalName(TextCalls.class);
+    private static final String INDEX_OF = "java/lang/String.indexOf(I)I";
     private static final Set<String> REDIRECTED_METHODS = Set.of(
             "java/util/regex/Pattern.matcher",
             "java/lang/String.matches",
@@ -44,7 +45,7 @@ public final class TextRewriter extends ClassVisitor {
         return new MethodVisitor(Opcodes.ASM9, super.visitMethod(access, name, descriptor, signature, exceptions)) {
             @Override
             public void visitMethodInsn(int opcode, String owner, String method, String type, boolean isInterface) {
-                if (REDIRECTED_METHODS.contains(owner + "." + method)) {
+                if (REDIRECTED_METHODS.contains(owner + "." + method) || INDEX_OF.equals(owner + "." + method + type)) {
                     super.visitMethodInsn(Opcodes.INVOKESTATIC, CALLS, method, addReceiver(owner, type), false);
                 } else if (CHARACTER_METHODS.contains(owner + "." + method + type)) {
                     super.visitMethodInsn(opcode, Type.getInternalName(CharacterCalls.class), method, type, false);

@@ -1,6 +1,8 @@
 package dev.cordon.runtime.map;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.google.protobuf.ByteString;
 import dev.cordon.protocol.residue.PackedStream;
 import dev.cordon.protocol.residue.Residue;
@@ -21,6 +23,9 @@ public final class Residues {
 
     private static final int MIN_COMPRESSED_BYTES = 32;
     private static final int COMPRESSION_LEVEL = 3;
+    private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
+            ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL));
+    private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR = ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
     private Residues() {}
 
@@ -52,8 +57,8 @@ public final class Residues {
         int length = stream.getLength();
         if (length >= MIN_COMPRESSED_BYTES) {
             byte[] packed = new byte[(int) Zstd.compressBound(length)];
-            int packedLength = (int)
-                    Zstd.compressByteArray(packed, 0, packed.length, stream.getBytes(), 0, length, COMPRESSION_LEVEL);
+            int packedLength =
+                    (int) COMPRESSOR.get().compressByteArray(packed, 0, packed.length, stream.getBytes(), 0, length);
             if (packedLength < length) {
                 return PackedStream.newBuilder()
                         .setUnpackedLength(length)
@@ -73,7 +78,7 @@ public final class Residues {
             throw new IOException("A stream exceeds " + MAX_STREAM_BYTES + " bytes");
         }
         if (length > 0) {
-            bytes = Zstd.decompress(bytes, length);
+            bytes = DECOMPRESSOR.get().decompress(bytes, length);
         }
         return new InputBuffer().reset(bytes, 0, bytes.length);
     }
