@@ -158,6 +158,11 @@ clearing the epoch's slot there makes a report count once across any failover, w
 most 64 MiB each way, to an epoch that its worker really had. The bytes count as control traffic, since a leader's
 socket count does not tell jobs apart.
 
+With two busy loops on the same cores, 2 of 15 kills still missed 1.4% and 1.8%, in runs with more control traffic. A slow
+first probe starts further ones, and the losers were reset during their handshakes. They now finish. With three busy
+loops, 16 kills were then within 0.2%. Kills of the pool, the coordinator leader, both gateways, and a worker of either
+pool, three each, were within 0.3%.
+
 Still miscounted: bytes that a leader had sent into a cut before it died (too few), and bytes in a sender's socket buffer
 at a reset (too many).
 

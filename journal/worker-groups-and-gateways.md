@@ -64,10 +64,39 @@ Chaining did not measurably relieve the leader: with four members it only cuts t
 block. The leader's profile is flat (socket writes, TLS, SHA-256, file writes, compilation). The processes together need
 about 60 CPU-s, so these cores cannot show 90% of 500 Mbit/s. That target is missed.
 
-On 70 + 900 real machines, four gateways uploaded 257 MB/s at a 2 ms round trip and 85 MB/s at 20 ms. That suggested a
-window of about 420 KB for each gateway. Locally, one gateway sent 84 MB to four groups in 4.8, 5.6 and 6.6 s at 2, 20
-and 200 ms, where such a window would need 40 s. So the current version has no such limit above TCP. The emulator
-terminates TCP, and the real run predates the last row, so the cause on real machines is still open.
+### The drop from 257 to 85 MB/s
+
+On 70 + 900 real machines, four gateways uploaded 257 MB/s at a 2 ms round trip, and later 85 MB/s at 20 ms. **The drop
+was not reproduced on real TCP:** the test machine's kernel has no `netem`, and the emulator terminates TCP.
+
+The first guess was a window above TCP. Three cores cannot carry 2 Gbit/s, but 200 Mbit/s at 200 ms has the same
+bandwidth-delay product, and so needs the same windows. Share of the link with one group of four workers, all nodes in
+one warm process on 3 cores, from the request to the last byte:
+
+| Link | Blocks | Upload | Results, 2 connections | Results, 3 connections |
+|---|---|---|---|---|
+| 200 Mbit/s, 200 ms; three runs | 30 × 7.8 MB | 97 to 98% | 82% | 96 to 97% |
+| The same; one run | 200 × 1 MB | 85% | 82% | |
+| 500 Mbit/s, 20 ms; one run | 40 × 7.8 MB | 94% | 98% | |
+| 2 Gbit/s, 20 ms; five runs | 100 × 3 MB | 43 to 54%, at 20 ns of CPU a byte | 60 to 65% | |
+
+So uploads have no such limit. Results had one: HTTP/2 renews a window when half of it is used, and two connections
+carried 2 × 2 MiB in a round trip. A third also helps where the kernel's send buffer is the limit, which a larger window would not.
+
+The second guess is the planner. A group could lead the *emptiest* group by one block per worker. That is 470 MB for 60
+workers, after which all 15 groups run at the rate of the slowest. An upload then starts fast and drops, whatever the
+delay. In a simulation with one group at a third of the others' rate, 15,000 blocks took 2,832 steps; with the limit
+relative to the median they take under 1,071. Rebalancing fills the slow group later, without the link. Whether this is what
+happened is unknown, since the run kept no rates for each group.
+
+Separate cold processes on the same 3 cores fill 68 to 72% of 500 Mbit/s with 353 MB, and need 75 ns of CPU a byte, against 20
+to 25 when warm. In their first two seconds the link is nearly idle.
+
+### The gateway's CPU
+
+A night of 90,000 wide rows with all mappers outside cost the gateway 3.6 s, for 12.7 MB of results: 1.9 s in Netty and TLS,
+0.6 s in compilation, and 0.6 s in its own threads. No frame has over 3%, so nothing was changed there. A trusted worker
+hashed each uploaded block twice and now does so once; that gain was not measured.
 
 ## Flat against grouped scheduling
 

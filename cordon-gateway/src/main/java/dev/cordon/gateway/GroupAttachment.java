@@ -46,7 +46,9 @@ import org.slf4j.LoggerFactory;
  */
 final class GroupAttachment {
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupAttachment.class);
-    private static final int RESULT_CONNECTION_COUNT = 2;
+    /** Each sustains half its 4 MiB window in a round trip, and a link of 2 Gbit/s and 20 ms holds 5 MB. */
+    private static final int RESULT_CONNECTION_COUNT = 3;
+
     private static final int UPLOAD_CONNECTION_COUNT = 4;
     private static final Duration FIRST_STATUS_TIMEOUT = Duration.ofSeconds(8);
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(3);
