@@ -45,6 +45,18 @@ A process now releases its lease when it has none open. In a run of 14 nights in
 after night 7 and 5,223 kB after night 14, and fell to 2,514 kB after 574 more seconds. The other sizes were within 6% of
 night 7's. The release's own effect was not measured.
 
+That run's check was weak: it compared with night 7's disk, which itself held 0.8 MB of old versions. The test now also
+requires the blobs to come within 10% of the current files' stored bytes, and those to stay within 10% of night 7's. At
+dc2bd16, in kB:
+
+| Night | Current files | Dictionary | Trusted disk | Untrusted disk | Raft directory | Leader heap | Trusted heap | Untrusted heap |
+|---|---|---|---|---|---|---|---|---|
+| 7 | 1865 | 20 | 2672 | 631 | 1100 | 21789 | 26570 | 21972 |
+| 14 | 1945 | 39 | 5403 | 631 | 1163 | 21111 | 26434 | 22087 |
+| 882 s later | 1945 | 39 | 1977 | 631 | 1163 | 21389 | 26503 | 22095 |
+
+The weekly events restart some nodes, so a slow leak in a heap could hide. The dictionary does not level off.
+
 ## Link bytes
 
 60,000 wide rows gave 30 blocks and 235.5 MB of sanitized bytes. Three reloads, each with another run of 600 rows changed,
@@ -60,6 +72,20 @@ needs about 67 s. It counts whole blocks, and six of the 16 were in flight at on
 In two runs of the short form, a reader made 347 and 456 reads through two `fs -put -f` replacements and a leader's death.
 Each was whole and current. Hadoop's shell deletes the target before it renames; `ShellFileSystem` joins the two steps.
 
+## Input that changes under a batch
+
+| Case | Options | Choice |
+|---|---|---|
+| A replacement commits between a driver's listing and its submission | Pin the listed version; run the driver again; compute the splits again | The splits. A pinned old version would be uploaded again under the labels that the replacement may have corrected, and several listings could still mix versions. A driver may have side effects. |
+| The replacement falls between two listings of one job | Accept it; list again | All directories but the last are listed again, since the coordinator cannot see a file that was missed. An input of one directory costs nothing more. |
+| `--resume` finds a finished stage whose input changed | Keep its output; run it again | Run it again, or the run would succeed with a stale answer. Its commit replaces only that stage's earlier files, so two jobs with one output path still fail. |
+
+A file that `--prune` removes while Hadoop itself is listing its directory's parent can still fail the driver with "not found".
+
+Walking through the commands as an operator found two more faults. After its client had died, a run with unsubmitted jobs
+was reported "on time"; a marker directory now records that a run is incomplete. And a purge's receipt named a renamed
+output only by its old path.
+
 ## Projected finish
 
 | Projection | Night | Projected near halfway | Real |
@@ -74,6 +100,6 @@ to absorb both, but extrapolates the slow start of cold JVMs, and was dropped. T
 Neither was measured with a core for each worker.
 
 A night of 287 s on separate machines showed the cause. At 141 s the projection was 214 s, 25% early, and the estimate
-of trusted map work then fell by only 11 s in 30 s while 63 jobs reduced. The projection now divides that estimate by the
-share of the trusted threads' time that mapping has had. It uses measured CPU time, so it does not extrapolate cold code.
-It has **not been measured** on a night yet.
+of trusted map work then fell by only 11 s in 30 s while 63 jobs reduced. The projection then divided that estimate by the
+share of the trusted threads' time that mapping has had.
+[That missed too, and was replaced](projected-finish.md).

@@ -19,12 +19,12 @@ on 2 + 2 workers that shared three cores with all other processes: 60,000 wide o
 - Jobs map in waves. In a simulation with code that starts five times as slow, the jobs that still waited at 40% of the
   night kept estimates of 1.8 to 3.8 times their real cost.
 
-## Decision
+## First version (dc2bd16)
 
 Modeled work is only a unit. Each tick samples what the threads run, which gives the thread time for each unit over the
 last 15% of the night. Take-back is balanced as a fluid, and the reduce stage is added.
 
-The reduce stage is modeled as 30 ms for each partition, plus a quarter of the job's completion time, or a twentieth of
+The reduce stage was modeled as 30 ms for each partition, plus a quarter of the job's completion time, or a twentieth of
 its whole map time if it is not offloaded. These are rounded from the benchmark's own nights: reduce CPU time was 0.19
 (wide) and 0.33 (narrow) of the trusted map CPU time in hybrid nights, and about 0.05 of all map CPU time. They are only
 the starting value of a ratio that finished reduce tasks correct, and that a leader keeps from night to night.
@@ -35,7 +35,7 @@ processes on one core. The last trace, with half of the notes withheld, was take
 | Estimator | Narrow, 0.6 Mbit/s | Narrow, pinned | Wide | Wide, pinned | Wide, trusted-only | Notes |
 |---|---|---|---|---|---|---|
 | The earlier one | -15 | -16 | -29 | -23 | +12 | -27 |
-| **Chosen** | -6 | -6 | -13 | +12 | +7 | +7 |
+| **The first version** | -6 | -6 | -13 | +12 | +7 | +7 |
 | No correction of cold estimates | -6 | -5 | -13 | +13 | +7 | +7 |
 | Untrusted CPU time in place of thread time | -6 | -6 | -20 | -1 | +7 | -12 |
 | Untrusted thread time during congestion too | +40 | -6 | -13 | +12 | +7 | +7 |
@@ -46,9 +46,23 @@ processes on one core. The last trace, with half of the notes withheld, was take
 
 The correction of cold estimates hardly matters with 31 blocks. In the simulation, with 150 blocks and 26 untrusted
 threads, it took the error from +110 to +36 at 40% of the night, and from +21 to +1 at halfway. The six simulated nights
-of `FinishEstimatorTest` are between -15 and +9; the -15 has reducers four times as slow as the others'.
+of `FinishEstimatorTest` were between -15 and +9; the -15 has reducers four times as slow as the others'.
 
 Before 40% of these short nights the projection is still up to 150% too long: nothing predicts how far code will warm up.
+
+## Second version
+
+The first version missed on new nights, one run each: +33 on 2 + 26 pinned workers with 750,000 wide rows, and +34 on 2 + 2
+with 90,000. Their logs gave three causes.
+
+| Cause | Change |
+|---|---|
+| Completion time is no measure of a job's keys: on wide data it is text work on deferred rows. The reduce stage was modeled at 21 s and took 5. | 15 ms for each partition and 60 ns for each byte of untrusted results. That is fitted between the large wide night (133 MB, 7 s of reduce CPU time) and the narrow trace (112 MB, 15 s). |
+| Jobs that cannot leave waited until the end with estimates from their first slices: 38 s against 9.5. | They keep to a tenth of the offloaded jobs' progress. |
+| A text job that is taken back pays the shared work alone, which raised the one trusted ratio to 7. | Whole maps and completions have a ratio each, and the window is 20%. In the replay, the two ratios alone took the pinned nights from -7 and +12 to +4 and +3. |
+
+The replay of the six traces now gives -8, +6, -16, -5, +6 and -2, and the simulated nights, which now include jobs that
+cannot leave, -6 to +12.
 
 ## A wrong link estimate
 

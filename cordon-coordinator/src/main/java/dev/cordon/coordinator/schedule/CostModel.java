@@ -19,43 +19,36 @@ final class CostModel {
     private double linkBytesPerByte;
     private double linkBytesPerSanitizedByte;
     private int linkSampleCount;
-    private double trustedWorkNanos;
-    private double untrustedWorkNanos;
+    private Work work = new Work();
     private int slicesSinceTrustedTask;
     private int slicesSinceUntrustedTask;
     private int consecutiveUnusableResults;
 
     void recordTrusted(long cpuNanos, long length) {
         trusted.add((double) cpuNanos / length);
-        trustedWorkNanos += getTrustedNanos(length);
+        work.wholeNanos += getTrustedNanos(length);
     }
 
     void recordCompletion(long cpuNanos, long length) {
         completion.add((double) cpuNanos / length);
-        trustedWorkNanos += getCompletionNanos(length);
+        work.completionNanos += getCompletionNanos(length);
         consecutiveUnusableResults = 0;
     }
 
     void recordUntrusted(long cpuNanos, long linkBytes, long length, long sanitizedBytes) {
         untrusted.add((double) cpuNanos / length);
-        untrustedWorkNanos += getUntrustedNanos(length);
+        work.untrustedNanos += getUntrustedNanos(length);
         linkSampleCount++;
         linkBytesPerByte += ((double) linkBytes / length - linkBytesPerByte) / Math.min(linkSampleCount, 2);
         linkBytesPerSanitizedByte += ((double) linkBytes / Math.max(1, sanitizedBytes) - linkBytesPerSanitizedByte)
                 / Math.min(linkSampleCount, 2);
     }
 
-    /** Returns the estimated cost of the trusted slices that were recorded since the last call. */
-    double takeTrustedWorkNanos() {
-        double nanos = trustedWorkNanos;
-        trustedWorkNanos = 0;
-        return nanos;
-    }
-
-    double takeUntrustedWorkNanos() {
-        double nanos = untrustedWorkNanos;
-        untrustedWorkNanos = 0;
-        return nanos;
+    /** Returns the slices that were recorded since the last call. */
+    Work takeWork() {
+        Work taken = work;
+        work = new Work();
+        return taken;
     }
 
     void recordUnusableResult() {
@@ -119,6 +112,13 @@ final class CostModel {
     /** Trusted CPU time saved by offloading. */
     double getSavedNanos(double length) {
         return getTrustedNanos(length) - getCompletionNanos(length);
+    }
+
+    /** The estimated cost of some recorded slices. */
+    static final class Work {
+        double wholeNanos;
+        double completionNanos;
+        double untrustedNanos;
     }
 
     /** Falls fast and rises slowly: class loading and compilation inflate each worker's first samples. */

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * Projects the time until every running job has ended. The jobs' {@link CostModel}s say how the remaining work compares
@@ -15,7 +14,7 @@ import java.util.Objects;
  */
 final class FinishEstimator {
     /** "Recently" is this share of the time since jobs started, so a cold start is forgotten on nights of any length. */
-    private static final double WINDOW_SHARE = 0.15;
+    private static final double WINDOW_SHARE = 0.2;
 
     private static final double MIN_WINDOW_NANOS = 2e9;
     /** Reduce tasks come in bursts, so their window is counted in the time of trusted threads that reduce. */
@@ -23,12 +22,15 @@ final class FinishEstimator {
     /** The weight of the assumed reduce costs against those that are observed. */
     private static final double REDUCE_PRIOR_NANOS_PER_THREAD = 1e9;
 
-    /** Fetching a partition and writing its output to two disks. */
-    private static final double PARTITION_NANOS = 30e6;
-    /** Completing results and reducing them both grow with the number of keys; journal/projected-finish.md has both shares. */
-    private static final double REDUCE_SHARE_OF_COMPLETION = 0.25;
+    /** Fetching a partition and writing its output to two disks. These three are from journal/projected-finish.md. */
+    private static final double PARTITION_NANOS = 15e6;
 
+    private static final double REDUCE_NANOS_PER_RESULT_BYTE = 60;
+    /** For a job without untrusted results, whose size would indicate its number of keys. */
     private static final double REDUCE_SHARE_OF_WHOLE_MAP = 0.05;
+
+    /** The time that a running map task has taken, and the ratio that it will count in. */
+    private record MapSample(TimeRatio ratio, long nanos) {}
 
     /** Thread time for each nanosecond of modeled work, from sums that decay. */
     private static final class TimeRatio {
@@ -51,7 +53,8 @@ final class FinishEstimator {
     private final WarmCost wholeCost = new WarmCost(CostModel::getTrustedNanos);
     private final WarmCost completionCost = new WarmCost(CostModel::getCompletionNanos);
     private final WarmCost untrustedCost = new WarmCost(CostModel::getUntrustedNanos);
-    private final TimeRatio trustedMap = new TimeRatio();
+    private final TimeRatio wholeMap = new TimeRatio();
+    private final TimeRatio completion = new TimeRatio();
     private final TimeRatio untrustedMap = new TimeRatio();
     /** Covers merged pieces too, and is kept from one night to the next. */
     private final TimeRatio reduce = new TimeRatio();
@@ -59,7 +62,7 @@ final class FinishEstimator {
     private final Map<ScheduledJob, Integer> partitionCountsByJob = new HashMap<>();
 
     /** A map task's time counts when it ends, as its work does. */
-    private Map<Long, Long> mapNanosByTaskId = new HashMap<>();
+    private Map<Long, MapSample> samplesByTaskId = new HashMap<>();
 
     private double untrustedNanosSinceResult;
     private long busyNanos;
@@ -80,14 +83,13 @@ final class FinishEstimator {
         List.of(wholeCost, completionCost, untrustedCost).forEach(cost -> cost.update(jobs));
         busyNanos = jobs.isEmpty() ? 0 : busyNanos + elapsedNanos;
         double windowShare = elapsedNanos / Math.max(MIN_WINDOW_NANOS, WINDOW_SHARE * busyNanos);
-        trustedMap.decay(windowShare);
-        untrustedMap.decay(windowShare);
+        List.of(wholeMap, completion, untrustedMap).forEach(ratio -> ratio.decay(windowShare));
         trustedThreadCount = Math.max(
                 1, sessions.stream().mapToInt(session -> session.threadCount).sum());
-        Map<Long, Long> endedNanosByTaskId = mapNanosByTaskId;
-        mapNanosByTaskId = new HashMap<>();
-        sessions.forEach(session -> sampleThreads(session, elapsedNanos, endedNanosByTaskId));
-        endedNanosByTaskId.values().forEach(nanos -> trustedMap.threadNanos += nanos);
+        Map<Long, MapSample> endedSamples = samplesByTaskId;
+        samplesByTaskId = new HashMap<>();
+        sessions.forEach(session -> sampleThreads(session, elapsedNanos, endedSamples));
+        endedSamples.values().forEach(sample -> sample.ratio().threadNanos += sample.nanos());
         untrustedNanosSinceResult += (double) elapsedNanos
                 * Math.min(
                         untrusted.getThreadCount(), untrusted.getRunningTasks().size());
@@ -116,19 +118,22 @@ final class FinishEstimator {
     String describeProjection() {
         return String.format(
                 Locale.ROOT,
-                "%.0f (map %.0f, reduce %.0f; thread time over modeled work %.2f trusted, %.2f untrusted, %.2f reduce)",
+                "%.0f (map %.0f, reduce %.0f; thread time over modeled work %.2f whole, %.2f completion, %.2f untrusted, %.2f reduce)",
                 getRemainingSeconds(),
                 mapSeconds,
                 reduceSeconds,
-                getTrustedRatio(),
+                getTrustedRatio(wholeMap),
+                getTrustedRatio(completion),
                 getUntrustedRatio(),
                 getReduceRatio());
     }
 
     private void recordWork(List<ScheduledJob> jobs) {
         partitionCountsByJob.forEach((job, partitionCount) -> {
-            trustedMap.workNanos += job.costs.takeTrustedWorkNanos();
-            untrustedMap.workNanos += job.costs.takeUntrustedWorkNanos();
+            CostModel.Work work = job.costs.takeWork();
+            wholeMap.workNanos += work.wholeNanos;
+            completion.workNanos += work.completionNanos;
+            untrustedMap.workNanos += work.untrustedNanos;
             reduce.workNanos +=
                     Math.max(0, partitionCount - job.reduces.getUnfinishedCount()) * estimatePartitionNanos(job);
         });
@@ -137,7 +142,7 @@ final class FinishEstimator {
     }
 
     /** Leaves out planning and verification, which are mostly over once each job and untrusted worker has begun. */
-    private void sampleThreads(WorkerSession session, long elapsedNanos, Map<Long, Long> earlierNanosByTaskId) {
+    private void sampleThreads(WorkerSession session, long elapsedNanos, Map<Long, MapSample> earlierSamples) {
         session.tasks.entrySet().stream().limit(session.threadCount).forEach(entry -> {
             Task task = entry.getValue();
             if (task instanceof Task.Reduce || task instanceof Task.Piece) {
@@ -145,9 +150,10 @@ final class FinishEstimator {
                 reduce.threadNanos += elapsedNanos;
             } else if (task instanceof Task.Map map
                     && map.assignments().stream().noneMatch(Task.Assignment::verified)) {
-                mapNanosByTaskId.put(
-                        entry.getKey(),
-                        elapsedNanos + Objects.requireNonNullElse(earlierNanosByTaskId.remove(entry.getKey()), 0L));
+                MapSample earlier = earlierSamples.remove(entry.getKey());
+                long nanos = elapsedNanos + (earlier == null ? 0 : earlier.nanos());
+                samplesByTaskId.put(
+                        entry.getKey(), new MapSample(map.offload() == null ? wholeMap : completion, nanos));
             }
         });
     }
@@ -175,14 +181,14 @@ final class FinishEstimator {
 
     private ResourceSeconds estimateWhole(ScheduledJob job, double length) {
         return new ResourceSeconds(
-                wholeCost.estimateNanos(job, length) * getTrustedRatio() / trustedThreadCount / 1e9, 0, 0);
+                wholeCost.estimateNanos(job, length) * getTrustedRatio(wholeMap) / trustedThreadCount / 1e9, 0, 0);
     }
 
     private ResourceSeconds estimateOffloaded(ScheduledJob job, double length) {
         LinkRateEstimator link = untrusted.getLinkRate();
         double linkRate = link.wasCongested() ? link.getConfirmedBytesPerSecond() : link.getBytesPerSecond();
         return new ResourceSeconds(
-                completionCost.estimateNanos(job, length) * getTrustedRatio() / trustedThreadCount / 1e9,
+                completionCost.estimateNanos(job, length) * getTrustedRatio(completion) / trustedThreadCount / 1e9,
                 untrustedCost.estimateNanos(job, length)
                         * getUntrustedRatio()
                         / Math.max(1, untrusted.getThreadCount())
@@ -192,15 +198,18 @@ final class FinishEstimator {
 
     private double estimatePartitionNanos(ScheduledJob job) {
         double length = job.scan.getSliceCount() * job.scan.getMeanLength();
-        double completionNanos = completionCost.estimateNanos(job, length);
-        double jobNanos = completionNanos > 0
-                ? REDUCE_SHARE_OF_COMPLETION * completionNanos
+        MergeEstimate held = job.merging.estimate;
+        double resultBytes = held.getPartialCount() > 0
+                ? held.getMeanBytes() * job.scan.getSliceCount()
+                : job.costs.getLinkBytes(length);
+        double jobNanos = job.costs.hasLinkEstimate()
+                ? REDUCE_NANOS_PER_RESULT_BYTE * resultBytes
                 : REDUCE_SHARE_OF_WHOLE_MAP * wholeCost.estimateNanos(job, length);
         return PARTITION_NANOS + jobNanos / Math.max(1, job.plan.getPartitionCount());
     }
 
-    private double getTrustedRatio() {
-        return trustedMap.getRatio(Scheduler.TICK_NANOS * (double) trustedThreadCount);
+    private double getTrustedRatio(TimeRatio ratio) {
+        return ratio.getRatio(Scheduler.TICK_NANOS * (double) trustedThreadCount);
     }
 
     private double getUntrustedRatio() {

@@ -36,6 +36,8 @@ final class TrustedDispatcher {
     private static final double TASK_SHARE_OF_REMAINDER = 1.0 / 8;
     /** The first slice on each worker mostly measures class loading. */
     private static final int FIRST_SLICES_PER_WORKER = 3;
+    /** The next ones run on cold code, so more follow, at this share of the offloaded jobs' progress. */
+    private static final double MEASURED_PROGRESS_SHARE = 0.1;
 
     private static final int MAX_EXAMINED_RESULTS = 512;
     /** When an offloaded task is duplicated in the trusted pool, whatever its job's placement. */
@@ -251,23 +253,30 @@ final class TrustedDispatcher {
 
     /** Completions could delay a job that cannot leave until the night's end, and its cost would be unknown till then. */
     private void dispatchFirstSlices(long nowNanos) {
+        double offloadedProgress = jobs.getOrder().stream()
+                .filter(job -> job.offloaded)
+                .mapToDouble(job -> 1 - (double) job.ledger.getUnstoredCount() / Math.max(1, job.scan.getSliceCount()))
+                .average()
+                .orElse(0);
         List<ScheduledJob> unmeasured = jobs.getOrder().stream()
-                .filter(job -> !job.mayOffload() && hasUnmeasuredSlices(job))
+                .filter(job -> !job.mayOffload() && hasUnmeasuredSlices(job, offloadedProgress))
                 .toList();
         for (WorkerSession session : sessions.values()) {
             if (session.hasCapacity()) {
                 sendWhole(
                         session,
                         unmeasured,
-                        job -> job.isRunnable(nowNanos) && hasUnmeasuredSlices(job),
+                        job -> job.isRunnable(nowNanos) && hasUnmeasuredSlices(job, offloadedProgress),
                         job -> job.ledger.findPending(job.scan.getLocalSlices(session.workerId)),
                         new TaskSize(MAX_TASK_NANOS, MAX_TASK_NANOS));
             }
         }
     }
 
-    private boolean hasUnmeasuredSlices(ScheduledJob job) {
-        return job.scan.getSliceCount() - job.ledger.getPendingCount() < FIRST_SLICES_PER_WORKER * sessions.size();
+    private boolean hasUnmeasuredSlices(ScheduledJob job, double offloadedProgress) {
+        int sliceCount = job.scan.getSliceCount();
+        return sliceCount - job.ledger.getPendingCount()
+                < FIRST_SLICES_PER_WORKER * sessions.size() + MEASURED_PROGRESS_SHARE * offloadedProgress * sliceCount;
     }
 
     private void dispatchCompletions() {

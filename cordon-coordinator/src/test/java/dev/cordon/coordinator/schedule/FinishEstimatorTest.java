@@ -30,7 +30,7 @@ class FinishEstimatorTest {
         assertThat(repeated.getProjectedFinishSeconds()).isCloseTo(makespan, withinPercentage(20));
     }
 
-    /** Text jobs, rollups and jobs of many keys, on code that starts five times as slow as it ends. */
+    /** Text jobs, rollups, jobs of many keys and jobs that cannot leave, on code that starts five times as slow as it ends. */
     private static Simulation createNight(Placement placement, int threadCount, double linkRate, double reduceSeconds) {
         Simulation simulation = new Simulation(1, new Simulation.Setup(2, 1, 1, threadCount, linkRate, BLOCK_COUNT));
         simulation.slowdownBySeconds = seconds -> 1 + 4 * Math.exp(-seconds / 10);
@@ -42,6 +42,10 @@ class FinishEstimatorTest {
             simulation.addJob(JobModel.createOffloadable(0.2 * scale, 0.012 * scale, 1_000), placement, 0, "night");
             simulation.addJob(JobModel.createOffloadable(0.005 * scale, 0.0005, 1_000), placement, 0, "night");
             simulation.addJob(manyKeys, placement, 0, "night");
+        }
+        JobModel trustedOnly = new JobModel(JobModel.Kind.TRUSTED_ONLY, 0.04, 0, _ -> 0, 0.01, 1);
+        for (int index = 0; index < 5; index++) {
+            simulation.addJob(trustedOnly, placement, 0, "night");
         }
         return simulation;
     }

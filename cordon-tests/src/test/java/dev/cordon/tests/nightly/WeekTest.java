@@ -341,7 +341,8 @@ class WeekTest {
         long startNanos = System.nanoTime();
         long timeoutNanos = Duration.ofMillis(2 * Lease.GRACE_MILLIS).toNanos();
         long maxBlobBytes = Math.round(1.1 * measureStoredBytes("/"));
-        while (disks.measureDisk(Role.TRUSTED_WORKER, "blobs") > maxBlobBytes
+        while ((disks.measureDisk(Role.TRUSTED_WORKER, "blobs") > maxBlobBytes
+                        || disks.measureDisk(Role.TRUSTED_WORKER, "") > firstWeek.trustedDisk())
                 && System.nanoTime() - startNanos < timeoutNanos) {
             Thread.sleep(Duration.ofSeconds(10));
         }
