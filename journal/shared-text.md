@@ -1,5 +1,7 @@
 # Sharing text work between jobs
 
+[Rounds](text-rounds.md) have since replaced the dictionary and the results for a whole block.
+
 ## Problem
 
 In a trusted-only wide night of 20,000 rows, the 32 tokenizing jobs took 76 s and the 33 regex jobs 14 s of 99 s of task

@@ -25,6 +25,9 @@ final class UntrustedDispatcher {
     /** A task takes at most this share of the remaining time, so that tasks shrink toward the end. */
     private static final double TASK_SHARE_OF_REMAINDER = 1.0 / 8;
 
+    /** Up to this much trusted work counts as remaining time, since each task costs that pool a decoding of its block. */
+    private static final double MAX_TRUSTED_SECONDS = 8;
+
     private static final int TASKS_PER_THREAD = 2;
     private static final int MAX_UNMEASURED_SLICES = 2;
     /** How long results may queue behind the link. */
@@ -258,8 +261,9 @@ final class UntrustedDispatcher {
     }
 
     void dispatch(long nowNanos, PlacementPolicy.Decision decision) {
-        double taskNanos =
-                Math.clamp(decision.untrustedSeconds() * 1e9 * TASK_SHARE_OF_REMAINDER, MIN_TASK_NANOS, MAX_TASK_NANOS);
+        double seconds =
+                Math.max(decision.untrustedSeconds(), Math.min(decision.trustedSeconds(), MAX_TRUSTED_SECONDS));
+        double taskNanos = Math.clamp(seconds * 1e9 * TASK_SHARE_OF_REMAINDER, MIN_TASK_NANOS, MAX_TASK_NANOS);
         // One task for each group in turn, so that a narrow link window is shared between them.
         boolean submitted = true;
         while (submitted) {
