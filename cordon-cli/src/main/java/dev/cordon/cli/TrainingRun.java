@@ -2,26 +2,32 @@ package dev.cordon.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.cordon.bench.jobs.NightJobs;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.cordon.analysis.JobCode;
 import dev.cordon.local.ClusterStatus;
 import dev.cordon.local.LocalCluster;
 import dev.cordon.protocol.transport.NodeProcess;
+import dev.cordon.runtime.sample.SampleCatalog;
+import dev.cordon.runtime.sample.SampleTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 
 /**
- * Runs commands in this JVM against a local cluster, on a few generated rows, for {@code bin/create-aot-caches}. Each
+ * Runs commands in this JVM against a local cluster, with the sample jobs, for {@code bin/create-aot-caches}. Each
  * node leaves the file {@code recording} in its directory. The one argument is an empty scratch directory, in which
  * the link {@code leader} then points to the leading coordinator's directory.
  */
 final class TrainingRun {
-    private static final int JOB_STRIDE = 15;
+    private static final String JAR_NAME = "samples.jar";
     private static final int RECORDING_TIMEOUT_SECONDS = 120;
 
     private TrainingRun() {}
@@ -77,29 +83,40 @@ final class TrainingRun {
     }
 
     private static void runJobs(String cluster, Path data) throws IOException {
-        runCommand("bench", "generate", "--profile=narrow", "--rows=2000", data);
-        var runs = NightJobs.listRuns();
-        Path manifest = NightJobs.writeManifest(
-                IntStream.iterate(0, index -> index < runs.size(), index -> index + JOB_STRIDE)
-                        .mapToObj(runs::get)
-                        .toList(),
-                data);
-        Path policy = data.resolve("policy.yaml");
-        runCommand("ingest", cluster, "--wait", "--policy", policy, data.resolve("encounters"), "/input");
-        policy = data.resolve("facilities-policy.yaml");
-        runCommand("ingest", cluster, "--policy", policy, data.resolve("facilities"), "/facilities");
+        Files.createDirectories(data);
+        Path policy = Files.writeString(data.resolve("policy.yaml"), SampleTable.POLICY);
+        Path table = Files.write(data.resolve("orders.csv"), new SampleTable().encodeCsv());
+        runCommand("ingest", cluster, "--wait", "--policy", policy, table, "/input");
+        Path manifest = writeManifest(data);
         for (String placement : List.of("untrusted", "trusted")) {
-            runCommand(
-                    "batch",
-                    cluster,
-                    "--placement=" + placement,
-                    "--set=INPUT=/input",
-                    "--set=FACILITIES=/facilities",
-                    "--set=OUTPUT=/out/" + placement,
-                    manifest);
+            runCommand("batch", cluster, "--placement=" + placement, "--set=OUTPUT=/out/" + placement, manifest);
         }
         runCommand("batch", "status", cluster);
         runCommand("fs", cluster, "-ls", "/out");
+    }
+
+    /** Writes the sample jobs' jar and manifest, and returns the manifest. */
+    private static Path writeManifest(Path directory) throws IOException {
+        JobCode code = SampleCatalog.readCode();
+        try (ZipOutputStream jar = new ZipOutputStream(Files.newOutputStream(directory.resolve(JAR_NAME)))) {
+            for (String name : code.getClassNames()) {
+                jar.putNextEntry(new ZipEntry(name + ".class"));
+                jar.write(requireNonNull(code.findClassFile(name)));
+            }
+        }
+        ObjectNode manifest = Json.createObject();
+        ArrayNode jobs = manifest.putArray("jobs");
+        for (Map<String, String> settings : SampleCatalog.listJobs()) {
+            String jobName = "sample-" + jobs.size();
+            ArrayNode arguments = jobs.addObject()
+                    .put("name", jobName)
+                    .put("jar", JAR_NAME)
+                    .put("class", SampleCatalog.MAIN_CLASS)
+                    .putArray("args");
+            settings.forEach((name, value) -> arguments.add("-D").add(name + "=" + value));
+            arguments.add("/input").add("${OUTPUT}/" + jobName);
+        }
+        return Files.writeString(directory.resolve("samples.yaml"), manifest.toPrettyString());
     }
 
     private static void runCommand(Object... words) throws IOException {

@@ -34,9 +34,9 @@ public record LaunchOptions(String workerHeap, String cores, List<String> javaOp
         javaOptions = List.copyOf(javaOptions);
     }
 
-    double getWorkerHeapBytes() {
+    long getWorkerHeapBytes() {
         int unitIndex = workerHeap.length() - 1;
-        return Double.parseDouble(workerHeap.substring(0, unitIndex))
+        return Long.parseLong(workerHeap.substring(0, unitIndex))
                 * (Character.toLowerCase(workerHeap.charAt(unitIndex)) == 'g' ? 1 << 30 : 1 << 20);
     }
 

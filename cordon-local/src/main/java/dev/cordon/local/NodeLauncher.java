@@ -50,8 +50,8 @@ final class NodeLauncher {
                 workerIndex < 0
                         ? SERVICE_OPTIONS
                         : List.of("-Xmx" + options.workerHeap(), "-XX:ActiveProcessorCount=" + cluster.threadCount()));
-        if (workerIndex >= 0 && preTouchesHeaps()) {
-            javaOptions.addAll(List.of("-Xms" + options.workerHeap(), "-XX:+AlwaysPreTouch"));
+        if (workerIndex >= 0 && !cores.isEmpty()) {
+            javaOptions.addAll(listDedicatedOptions());
         }
         Program program = switch (member.role()) {
             case COORDINATOR -> new Program("cordon-coordinator", "dev.cordon.coordinator.server.CoordinatorMain");
@@ -79,11 +79,17 @@ final class NodeLauncher {
         }
     }
 
-    /** As in a deployment, if the machine is dedicated to the cluster. The gain is in journal/cold-workers.md. */
-    private boolean preTouchesHeaps() {
+    /** A worker with a core of its own prepares for jobs at its start. The gains are in journal/cold-workers.md. */
+    private List<String> listDedicatedOptions() {
+        List<String> dedicated = new ArrayList<>(List.of("-Dcordon.warm-up=true"));
+        long heapBytes = options.getWorkerHeapBytes();
         long memoryBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return !cores.isEmpty() && workers.size() * options.getWorkerHeapBytes() <= memoryBytes / 2;
+        if (heapBytes <= memoryBytes / workers.size()) {
+            // The young generation keeps its default size, and few nights need the rest of the old one.
+            dedicated.addAll(List.of("-Xms" + heapBytes / 2, "-Xmn" + heapBytes / 3, "-XX:+AlwaysPreTouch"));
+        }
+        return dedicated;
     }
 
     private List<Integer> getCores(int workerIndex) {

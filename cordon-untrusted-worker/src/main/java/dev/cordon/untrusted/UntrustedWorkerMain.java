@@ -9,6 +9,8 @@ import dev.cordon.runtime.combine.HeldPartials;
 import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.job.SanitizedJob;
 import dev.cordon.runtime.map.BlockPass;
+import dev.cordon.runtime.sample.SanitizedSamples;
+import dev.cordon.runtime.sample.WarmUp;
 import dev.cordon.runtime.shuffle.SpillSpace;
 import dev.cordon.untrusted.member.MapJob;
 import java.io.OutputStream;
@@ -21,6 +23,7 @@ import org.slf4j.LoggerFactory;
 /** The untrusted worker's process. */
 public final class UntrustedWorkerMain {
     private static final int HEAP_BYTES_PER_BUFFER_BYTE = 8;
+    private static final int WARM_UP_ROUND_COUNT = 6;
 
     private UntrustedWorkerMain() {}
 
@@ -29,6 +32,7 @@ public final class UntrustedWorkerMain {
         System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
         System.setProperty("org.slf4j.simpleLogger.log.dev.cordon.protocol", "info");
         System.setProperty("org.slf4j.simpleLogger.log.dev.cordon.untrusted", "info");
+        System.setProperty("org.slf4j.simpleLogger.log." + WarmUp.class.getName(), "info");
         NodeProcess.run(arguments, (_, transport) -> {
             NativeLibraries.loadLibraries();
             discardJobOutput();
@@ -37,6 +41,7 @@ public final class UntrustedWorkerMain {
                     transport.getConfig().directory().resolve("spill"),
                     Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BUFFER_BYTE);
             new UntrustedWorker(transport, code -> loadJob(code, spillSpace));
+            WarmUp.start(pause -> SanitizedSamples.runJobs(WARM_UP_ROUND_COUNT, pause));
         });
     }
 

@@ -96,42 +96,58 @@ public final class IdSorter {
             mergeSort(ids, from, to, scratchIds, comparator);
             return;
         }
-        long highMask = 0;
-        long lowMask = 0;
-        for (int index = from; index < to; index++) {
-            packedKeys[index] = words.readWord(ids[index], depth);
-            scratchKeys[index] = words.readWord(ids[index], depth + Long.BYTES);
-            highMask |= packedKeys[index] ^ packedKeys[from];
-            lowMask |= scratchKeys[index] ^ scratchKeys[from];
-        }
+        // One loop in each method, since the JIT compiles a method again for each of its long loops.
+        long highMask = readWords(from, to, depth, packedKeys);
+        long lowMask = readWords(from, to, depth + Long.BYTES, scratchKeys);
         int indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(to - from);
         int excessBits = Math.max(0, Long.bitCount(highMask) + Long.bitCount(lowMask) + indexBits - (Long.SIZE - 1));
-        for (int dropped = 0; dropped < excessBits; dropped++) {
-            if (lowMask != 0) {
-                lowMask &= lowMask - 1;
-            } else {
-                highMask &= highMask - 1;
-            }
+        highMask = clearLowestBits(highMask, excessBits - Long.bitCount(lowMask));
+        lowMask = clearLowestBits(lowMask, excessBits);
+        packKeys(from, to, highMask, lowMask, indexBits);
+        sortPackedKeys(from, to, indexBits, Long.bitCount(highMask) + Long.bitCount(lowMask));
+        permuteIds(from, to, indexBits);
+        // Within a tie fewer bits vary, so the bits that were dropped get their turn.
+        sortTies(from, to, indexBits, excessBits > 0 ? depth : depth + 2 * Long.BYTES);
+    }
+
+    /** Returns the bits that vary between the words. */
+    private long readWords(int from, int to, int depth, long[] target) {
+        long mask = 0;
+        for (int index = from; index < to; index++) {
+            target[index] = words.readWord(ids[index], depth);
+            mask |= target[index] ^ target[from];
         }
+        return mask;
+    }
+
+    private static long clearLowestBits(long mask, int count) {
+        return count >= Long.SIZE ? 0 : Long.expand(-1L << Math.max(0, count), mask);
+    }
+
+    private void packKeys(int from, int to, long highMask, long lowMask, int indexBits) {
         int lowBits = Long.bitCount(lowMask);
         for (int index = from; index < to; index++) {
             long bits =
                     Long.compress(packedKeys[index], highMask) << lowBits | Long.compress(scratchKeys[index], lowMask);
             packedKeys[index] = bits << indexBits | (index - from);
         }
-        sortPackedKeys(from, to, indexBits, Long.bitCount(highMask) + lowBits);
+    }
+
+    private void permuteIds(int from, int to, int indexBits) {
         System.arraycopy(ids, from, scratchIds, from, to - from);
         for (int index = from; index < to; index++) {
             ids[index] = scratchIds[from + (int) (packedKeys[index] & ((1L << indexBits) - 1))];
         }
+    }
+
+    private void sortTies(int from, int to, int indexBits, int depth) {
         for (int start = from, end; start < to; start = end) {
             end = start + 1;
             while (end < to && (packedKeys[end] ^ packedKeys[start]) >>> indexBits == 0) {
                 end++;
             }
             if (end - start > 1) {
-                // Within a tie fewer bits vary, so the bits that were dropped get their turn.
-                sortRange(start, end, excessBits > 0 ? depth : depth + 2 * Long.BYTES);
+                sortRange(start, end, depth);
             }
         }
     }

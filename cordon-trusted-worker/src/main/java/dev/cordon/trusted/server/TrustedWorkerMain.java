@@ -7,6 +7,7 @@ import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.hadoop.JobExecution;
+import dev.cordon.runtime.sample.WarmUp;
 import dev.cordon.storage.hadoop.AccessListener;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import dev.cordon.trusted.WorkerContext;
@@ -17,10 +18,13 @@ import dev.cordon.trusted.ingest.WorkerDictionary;
 import dev.cordon.trusted.plan.AnalyzingPlanner;
 import dev.cordon.trusted.task.TaskRunner;
 import java.io.IOException;
+import java.nio.file.Path;
 import org.apache.hadoop.util.ExitUtil;
 
 /** The trusted worker process. */
 public final class TrustedWorkerMain {
+    private static final int WARM_UP_ROUND_COUNT = 2;
+
     private TrustedWorkerMain() {}
 
     public static void main(String[] arguments) {
@@ -33,6 +37,12 @@ public final class TrustedWorkerMain {
             ExitUtil.disableSystemExit();
             ExitUtil.disableSystemHalt();
             startWorker(transport);
+            WarmUp.start(pause -> {
+                TrustedSamples samples = new TrustedSamples(Path.of(System.getProperty("java.io.tmpdir")));
+                for (int round = 0; round < WARM_UP_ROUND_COUNT; round++) {
+                    samples.runJobs(pause);
+                }
+            });
         });
     }
 

@@ -1,0 +1,93 @@
+package dev.cordon.runtime.sample;
+
+import static dev.cordon.runtime.sample.SampleTable.CUSTOMER;
+import static dev.cordon.runtime.sample.SampleTable.ITEM;
+import static dev.cordon.runtime.sample.SampleTable.ORDER;
+import static dev.cordon.runtime.sample.SampleTable.STORE;
+
+import dev.cordon.analysis.JobCode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.io.DoubleWritable;
+import org.apache.hadoop.io.LongWritable;
+import org.apache.hadoop.io.Text;
+import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.commons.ClassRemapper;
+import org.objectweb.asm.commons.Remapper;
+
+/** The code and the settings of the sample jobs. */
+public final class SampleCatalog {
+    /** The classes are renamed, since a class on a worker's own class path is library code. */
+    public static final String MAIN_CLASS = "samples.SampleJobs";
+
+    private static final List<String> PATTERNS = List.of(
+            "(?i)\\b(good|broken|arrived late)\\b", "\\d+ ?(kg|lb)", "size (\\d{2})/(\\d{2})", "\\b[a-z]+ing\\b");
+
+    private SampleCatalog() {}
+
+    /** Each call returns a new instance, which no cache knows. */
+    public static JobCode readCode() throws IOException {
+        Remapper remapper = new Remapper(Opcodes.ASM9) {
+            @Override
+            public String map(String internalName) {
+                return renameClass(internalName.replace('/', '.')).replace('.', '/');
+            }
+        };
+        Map<String, byte[]> classFiles = new HashMap<>();
+        for (Class<?> member : SampleJobs.class.getNestMembers()) {
+            ClassReader reader = new ClassReader(member.getName());
+            ClassWriter writer = new ClassWriter(0);
+            reader.accept(new ClassRemapper(writer, remapper), 0);
+            classFiles.put(remapper.map(reader.getClassName()), writer.toByteArray());
+        }
+        return new JobCode(classFiles, List.of());
+    }
+
+    /** Returns the settings of each job. */
+    public static List<Map<String, String>> listJobs() {
+        List<Map<String, String>> jobs = new ArrayList<>();
+        for (int key : List.of(STORE, CUSTOMER, ORDER, ITEM)) {
+            jobs.add(createSum(key, SampleJobs.QuantityMapper.class));
+            jobs.add(createJob(key, SampleJobs.PriceMapper.class, DoubleWritable.class, SampleJobs.TrendReducer.class));
+            jobs.add(createJob(key, SampleJobs.MonthMapper.class, Text.class, SampleJobs.DistinctReducer.class));
+            jobs.add(createJob(
+                    key, SampleJobs.RangeMapper.class, SampleJobs.Range.class, SampleJobs.SpreadReducer.class));
+        }
+        for (String pattern : PATTERNS) {
+            jobs.add(createSum(ITEM, SampleJobs.MatchMapper.class));
+            jobs.getLast().put(SampleJobs.PATTERN_SETTING, pattern);
+        }
+        for (int key : List.of(STORE, CUSTOMER, ITEM)) {
+            jobs.add(createSum(key, SampleJobs.VocabularyMapper.class));
+            jobs.add(createSum(key, SampleJobs.TokenMapper.class));
+            jobs.add(createSum(key, SampleJobs.RatingMapper.class));
+        }
+        jobs.add(createSum(STORE, SampleJobs.MemberMapper.class));
+        return jobs;
+    }
+
+    private static Map<String, String> createSum(int keyColumn, Class<?> mapper) {
+        return createJob(keyColumn, mapper, LongWritable.class, SampleJobs.SumReducer.class);
+    }
+
+    private static Map<String, String> createJob(int keyColumn, Class<?> mapper, Class<?> value, Class<?> reducer) {
+        return new HashMap<>(Map.ofEntries(
+                Map.entry("mapred.mapper.new-api", "true"),
+                Map.entry("mapred.reducer.new-api", "true"),
+                Map.entry(SampleJobs.KEY_SETTING, Integer.toString(keyColumn)),
+                Map.entry(MRJobConfig.MAP_CLASS_ATTR, renameClass(mapper.getName())),
+                Map.entry(MRJobConfig.MAP_OUTPUT_KEY_CLASS, Text.class.getName()),
+                Map.entry(MRJobConfig.MAP_OUTPUT_VALUE_CLASS, renameClass(value.getName())),
+                Map.entry(MRJobConfig.REDUCE_CLASS_ATTR, renameClass(reducer.getName()))));
+    }
+
+    private static String renameClass(String className) {
+        return className.replace(SampleJobs.class.getName(), MAIN_CLASS);
+    }
+}

@@ -1,0 +1,68 @@
+package dev.cordon.runtime.sample;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs sample work while a new worker is idle, so that the JVM compiles the engine before the first job needs it. The
+ * work's results are dropped.
+ */
+public final class WarmUp {
+    /**
+     * Launchers set this for a worker with cores of its own. It is off otherwise, since a worker that shares its cores
+     * cannot tell that they are idle. The gain is in journal/cold-workers.md.
+     */
+    private static final String ENABLING_PROPERTY = "cordon.warm-up";
+
+    /** The sample jobs that run between two pauses. */
+    public static final int JOBS_PER_STEP = 8;
+
+    private static final Duration IDLE_INTERVAL = Duration.ofMillis(50);
+
+    /** A worker that was busy for this long has compiled the engine on real jobs. */
+    private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+    /** Calls {@code pause} between steps that each take a fraction of a second. */
+    public interface Work {
+        void run(Runnable pause) throws Exception;
+    }
+
+    private WarmUp() {}
+
+    /** Returns at once. */
+    public static void start(Work work) {
+        if (Boolean.getBoolean(ENABLING_PROPERTY)) {
+            Thread.ofPlatform().daemon().name("warm-up").start(() -> runWork(work));
+        }
+    }
+
+    private static void runWork(Work work) {
+        Logger logger = LoggerFactory.getLogger(WarmUp.class);
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        try {
+            waitUntilIdle(deadlineNanos);
+            work.run(() -> waitUntilIdle(deadlineNanos));
+            logger.info("The warm-up is complete");
+        } catch (Exception | OutOfMemoryError e) {
+            logger.info("The warm-up ended with {}", e.getClass().getName());
+        }
+    }
+
+    /** Yields to tasks, to an ingest, and to the compilers. */
+    private static void waitUntilIdle(long deadlineNanos) {
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        long startCpuNanos;
+        do {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new CancellationException("The worker was not idle within " + TIMEOUT);
+            }
+            startCpuNanos = system.getProcessCpuTime();
+            Uninterruptibles.sleepUninterruptibly(IDLE_INTERVAL);
+        } while (system.getProcessCpuTime() - startCpuNanos > IDLE_INTERVAL.toNanos() / 4);
+    }
+}
