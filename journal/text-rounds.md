@@ -23,13 +23,15 @@ the task thread at one row a round. The differential mapping tests now pause eve
 
 ## Smaller changes
 
-None was timed alone; the figures are their shares of the profile that led to them.
+A throwaway loop timed the first three on the benchmark's tokens, beside the JDK's calls, on one core of a busy machine. The
+others were not timed alone; their figures are their shares of the profile that led to them.
 
-| Change | Share before |
+| Change | Gain, or share before |
 |---|---|
-| Key filters sample three characters and the length, where a new token's `hashCode` ended on a mispredicted branch | 7% of untrusted task time |
-| `equals` tests the length and the first character in one branch | 7% |
-| `indexOf` on a short string scans it without a branch | 7% |
+| Key filters sample three characters and the length, and need no hash code | 30 to 8 ns a token; the hash code alone takes 18 |
+| `equals` tests the length and the first character in one branch | 6.5 to 4.4 ns for three calls |
+| `indexOf` on a short string scans it without a branch | 88 to 74 ns to count a word's syllables |
+| Jobs with equal patterns share the prefilter's anchors | 2% of trusted task time |
 | Residues reuse their zstd contexts | 1.4% of trusted task time |
 | A new worker's first results are compared with the rewritten classes, which rebuilds no lines | 3.4 s on each trusted worker, then under 0.5 s |
 | Untrusted tasks keep up to 1 s of work while the trusted pool is behind | The night ended with 250 to 450 tiny results |
@@ -39,6 +41,9 @@ None was timed alone; the figures are their shares of the profile that led to th
 - **The estimate was 670 µs a row; the result is 1,100 to 1,600.** Once the misses were gone, each visit of a token still cost
   30 ns: the jobs' own branches on word lengths are unpredictable, and a core of this machine is about 1.5 times as slow
   when all 32 are busy. That also favors trusted-only nights, which leave 26 cores idle.
+- In that loop, any pass over a new word's characters cost 18 ns or more, so three ideas lost and were removed: a table for
+  `toLowerCase` (29 ns or more against 27), sharing it between three jobs (78 against 49), and a hash table of a word function's
+  results (150 against 88).
 - **Holding a run's first jobs back until the others are planned** should spare about 150 blocks a second task. In the
   simulation it made a failover cost 16 s, or, without waiting for measurements, a small job wait behind full-size first
   tasks. It was dropped without a real run.

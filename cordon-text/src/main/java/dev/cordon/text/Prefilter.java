@@ -39,6 +39,10 @@ final class Prefilter {
     private static final int MIN_PROBED_LENGTH = 256;
     private static final long[] ZEROS = new long[4096];
 
+    /** Shared between the jobs that use one pattern, so nobody may modify the array. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Anchors(int @Nullable [] indexes) {}
+
     private record Cut(Expression lead, Set<Prefix> anchors, double attemptRate) {}
 
     private final long[] masks = new long[LAST_ENTRY + 1];
@@ -148,9 +152,14 @@ final class Prefilter {
 
     /** Returns every index at which an anchor may start, in order; null where only {@link #findAnchor} applies. */
     int @Nullable [] listAnchors(String text) {
-        if (probes.length == 0
-                || text.length() < MIN_PROBED_LENGTH
-                || !(AsciiBuffer.loadText(text) instanceof AsciiBuffer buffer)) {
+        return probes.length == 0 || text.length() < MIN_PROBED_LENGTH
+                ? null
+                : SharedCalls.computeOnce(this, text, () -> new Anchors(probeText(text)))
+                        .indexes();
+    }
+
+    private int @Nullable [] probeText(String text) {
+        if (!(AsciiBuffer.loadText(text) instanceof AsciiBuffer buffer)) {
             return null;
         }
         byte[] bytes = buffer.getBytes();

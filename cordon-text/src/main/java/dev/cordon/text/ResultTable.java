@@ -109,6 +109,7 @@ final class ResultTable {
     }
 
     private @Nullable Object copyResult(String argument, Object result) {
+        // The results of single words bypass the switch, whose type tests are slower.
         if (result instanceof Integer || result instanceof Long || result instanceof Boolean) {
             return result;
         }
@@ -119,6 +120,10 @@ final class ResultTable {
                 yield string;
             }
             case Double _, Float _, Character _ -> result;
+            case Prefilter.Anchors anchors -> {
+                cache.chargeBytes(anchors.indexes() == null ? 0 : (long) Integer.BYTES * anchors.indexes().length);
+                yield anchors;
+            }
             case String[] array -> chargeTokens(argument, Arrays.asList(array)) ? array.clone() : null;
             case ArrayList<?> list
             when list.getClass() == ArrayList.class ->

@@ -54,11 +54,12 @@ public final class TokenBuilder {
     }
 
     @Override
+    @SuppressWarnings("deprecation") // That constructor decodes Latin-1 without dispatching on a charset.
     public String toString() {
         if (wideText != null || length == 0) {
             return (wideText != null ? wideText : new StringBuilder()).toString();
         }
-        return new String(bytes, 0, length, ISO_8859_1);
+        return new String(bytes, 0, 0, length);
     }
 
     private StringBuilder widenText() {
