@@ -64,6 +64,19 @@ with 90,000. Their logs gave three causes.
 The replay of the six traces now gives -8, +6, -16, -5, +6 and -2, and the simulated nights, which now include jobs that
 cannot leave, -6 to +12.
 
+Real nights at 8a15342, on other seeds than the traces', with 2 + 2 cold workers and all processes on three cores. Each cell
+is the error of one log line, in percent, and each row is one run. Outputs were not compared with the reference.
+
+| Night | Makespan | Nearest to halfway | Range from 40 to 60% |
+|---|---|---|---|
+| Wide, 90,000 rows | 91 s | +6 and +12 | +6 to +34 |
+| The same, at 59 Mbit/s | 94 s | **+23** | +5 to +23 |
+| The same, trusted-only | 83 s | +1 | +1 to +11 |
+| Narrow, 2 million rows | 119 s | +8 | 0 to +12 |
+| The same, at 0.6 Mbit/s | 109 s | -12 | -13 to +6 |
+
+One of the five misses, and the cause was not examined. The projection moves by up to 28 points between log lines.
+
 ## A wrong link estimate
 
 The traces also showed a link estimate of 119 MB/s at the start of a night on 0.6 Mbit/s. Restarted gateways had repeated
