@@ -1,5 +1,6 @@
 package dev.cordon.local;
 
+import com.google.common.collect.Iterables;
 import dev.cordon.protocol.blob.BlobServiceGrpc;
 import dev.cordon.protocol.blob.GetWorkerStatusRequest;
 import dev.cordon.protocol.catalog.CatalogServiceGrpc;
@@ -42,11 +43,16 @@ public record ClusterHealth(
         @Nullable PoolStatus poolStatus) {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
-    /** Asks each coordinator once, so it also answers without a quorum. */
+    /** Asks each coordinator itself, so it also answers without a quorum. */
     public static ClusterHealth probe(Transport transport) {
         Map<String, NodeState> states = new LinkedHashMap<>();
         String leaderId = null;
-        for (Member coordinator : transport.getConfig().getMembers(Role.COORDINATOR)) {
+        List<Member> coordinators = transport.getConfig().getMembers(Role.COORDINATOR);
+        // The first call also loads this process's TLS classes, which can exceed the timeout on a busy machine.
+        for (Member coordinator : Iterables.concat(coordinators, List.of(coordinators.getFirst()))) {
+            if (states.containsKey(coordinator.id())) {
+                continue;
+            }
             Optional<CoordinatorState> state =
                     tryCall(() -> CoordinatorStateServiceGrpc.newBlockingStub(transport.getChannel(coordinator.id()))
                             .withDeadlineAfter(PROBE_TIMEOUT)
