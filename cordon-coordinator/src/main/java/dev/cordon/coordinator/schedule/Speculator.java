@@ -24,12 +24,13 @@ final class Speculator {
 
     void tick(long nowNanos) {
         Map<Long, Long> running = new HashMap<>();
+        boolean hasIdleThread = sessions.values().stream().anyMatch(WorkerSession::hasIdleThread);
         for (WorkerSession session : sessions.values()) {
             session.tasks.forEach((taskId, task) -> {
                 long startNanos = startNanosByTask.getOrDefault(taskId, nowNanos);
                 running.put(taskId, startNanos);
                 long excessNanos = nowNanos - startNanos - MIN_OVERDUE_NANOS;
-                if (excessNanos > 0 && excessNanos > OVERDUE_CPU_MULTIPLE * estimateCpuNanos(task) && mayRepeat(task)) {
+                if (hasIdleThread && excessNanos > 0 && excessNanos > OVERDUE_CPU_MULTIPLE * estimateCpuNanos(task) && mayRepeat(task)) {
                     sessions.values().stream()
                             .filter(other -> other != session && other.hasIdleThread())
                             .min(Comparator.comparingDouble(WorkerSession::getLoad))
