@@ -71,17 +71,19 @@ checks on an idle cluster pass on about 53bb96c.
 3. **Fixed: an audit record was lost** after two of three coordinators lost their disks, although the third was up. The
    copies ran in the audited call's gRPC context, which is cancelled with the answer. A unit test shows that defect;
    that it caused this loss is inferred. The two later runs lost no record.
-4. **Open: some jobs stalled on separate machines while others ran.** Their outputs were exact. Each stall ended only
-   after a later fault, so it is not known whether it would have ended by itself.
+4. **Fixed: some jobs stalled on separate machines while others ran.** Their outputs were exact. Each stall ended only
+   after a later fault.
    - Four jobs, submitted 9 to 13 s after a power loss, took 51 to 59 s. They ended about 14 s into a one-way partition
      of two workers.
    - Nine jobs, submitted 5 to 29 s after that partition healed, stood for up to 115 s, through another partition and
      the destruction of a host, until the next power loss. So did a tiny job submitted 17 s after the destruction.
 
-   Jobs that never use the untrusted pool were among them. The power loss dropped the nodes' logs, and the cause is
-   unknown. One guess is a task that is stuck or lost on a trusted worker whose session stays alive.
-5. **Unconfirmed:** in the first run, `cluster status` showed a coordinator as `RECOVERING` for over two minutes after
-   its log had caught up. The cluster and clients shared two overloaded cores, so the 3 s probe probably timed out.
+   Jobs that never use the untrusted pool were among them. The record points to one worker whose task threads were
+   blocked from its restart on, and a deadlock with that effect was [reproduced and removed](silent-loss.md). The power
+   loss dropped the nodes' logs, so that it caused these stalls is inferred.
+5. **Fixed:** in the first run, `cluster status` showed a coordinator as `RECOVERING` for over two minutes after
+   its log had caught up. The cluster and clients shared two overloaded cores, and on an overloaded core the command's first probe
+   [does time out](silent-loss.md#a-healthy-coordinator-shown-as-recovering).
 6. **The deployment guide** did not say how an administrator gets the `cordon` command, name the untrusted archive in
    step 3, or say which steps replace a host. It now does.
 

@@ -30,7 +30,10 @@ final class Speculator {
                 long startNanos = startNanosByTask.getOrDefault(taskId, nowNanos);
                 running.put(taskId, startNanos);
                 long excessNanos = nowNanos - startNanos - MIN_OVERDUE_NANOS;
-                if (hasIdleThread && excessNanos > 0 && excessNanos > OVERDUE_CPU_MULTIPLE * estimateCpuNanos(task) && mayRepeat(task)) {
+                if (hasIdleThread
+                        && excessNanos > 0
+                        && excessNanos > OVERDUE_CPU_MULTIPLE * estimateCpuNanos(task)
+                        && mayRepeat(task)) {
                     sessions.values().stream()
                             .filter(other -> other != session && other.hasIdleThread())
                             .min(Comparator.comparingDouble(WorkerSession::getLoad))
