@@ -16,10 +16,44 @@ and narrow windows often do not overlap. A simulation of 600 such edits gave the
 | Window 0.4 to 1.6 | 1.97 | 3.1 | 4.5 |
 | Local maximum within half a target on each side | 1.82 | 2.7 | 3.5 |
 
-The local maximum has no upper bound on a block's size, so it needs a second rule. With the window of 0.5 to 1.5, the same
-edit in each of the five files in turn changed 2.3%, 2.4%, 3.5%, 2.7% and 5.1% of the table's sanitized bytes (comparing
-block names in one process). A run costs about two blocks whatever its length, so the goal holds only for runs of
-about 1,000 wide rows or more.
+The local maximum has no upper bound on a block's size, so the window of 0.5 to 1.5 came first. Measuring 2 GB on a
+cluster then showed three causes of excess.
+
+**Ties.** Where the public fields repeat, many rows have the largest hash, each block ended just after its minimum, and
+the boundaries never realigned. Deleting one run of 1% from a table with 2 or 50 distinct public rows changed 9 to 95% of
+it (five positions, comparing block names). A rolling hash of 32 rows alone gave 1.1 to 3.6%.
+
+**Slow realignment.** One insertion of 870 rows changed 8 blocks, since each window depends on the previous boundary.
+The excess of 3,000 simulated edits of 0.45 blocks, in mean blocks:
+
+| Rule | Mean | 90th percentile | 99th percentile | Worst | Mean block over target |
+|---|---|---|---|---|---|
+| Window 0.5 to 1.5 | 1.58 | 2.7 | 4.5 | 11.3 | 1.02 |
+| Window 0.33 to 1.67 | 1.42 | 2.3 | 3.6 | 5.2 | 1.07 |
+| Local maximum, radius 0.6, at most 1.5 | 1.48 | 2.3 | 3.2 | 4.1 | 0.96 |
+| Local maximum, radius 0.5, at most 1.75 | 1.34 | 2.1 | 3.0 | 4.0 | 0.96 |
+| Local maximum, radius 0.6, at most 1.75 | 1.39 | 2.2 | 3.0 | 4.2 | 1.06 |
+| Local maximum, radius 0.5, at most 2 | 1.32 | 2.1 | 3.0 | 3.9 | 1.00 |
+
+The choice is **radius 0.55, at most 1.75**, which keeps the mean. A change of one row costs 1.1 blocks under every rule.
+The effect of the larger maximum on a night was not measured.
+
+**Partial reloads.** Ingesting only the changed files resent each of them whole (11 to 13% for one run). The likely cause:
+public values that other files hold unlabeled entered the dictionary. Giving the whole directory removed the effect. The
+rule for what is withheld was left as it is.
+
+Link bytes over the first upload's, one reload each, with 1% of 175,000 wide rows changed:
+
+| Runs | Window | Local maximum |
+|---|---|---|
+| One: update, insertion, deletion | 1.3, 2.1, 1.7% | 1.4, 1.0, 1.2% |
+| Two | 12.5, 2.9% | 4.7, 3.5% |
+| Five | | 6.7% |
+| Ten | 16.1% | 13.6% |
+
+So 5% is **missed for runs under about a third of a block**. Smaller blocks for all tables would multiply every night's
+tasks, and a size chosen from the file's length would reveal withheld sizes, so `block_megabytes` leaves it to the owner.
+Its cost to a night was not measured. Sending differences within a block was not built.
 
 ## Pages
 

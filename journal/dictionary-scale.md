@@ -14,7 +14,7 @@ million entries stand for 250 million IDs but about 100 million names or address
 | A short entry that is absent, as for each word of a note | 40 to 62 ns |
 | A long entry that is absent; any that is present | 152 to 193 ns; 132 to 272 ns |
 
-The index is built again after a restart or a purge. It was not measured without the page cache.
+It was not measured without the page cache.
 
 ## Reloads
 
@@ -28,7 +28,46 @@ Each content had segments with all its values, so a nightly reload added the who
 
 100 reloads of 1,000 patients added no byte (`IngestTest`, `-Dcordon.reloadNights=100`).
 
+## Files that repeat values
+
+40 TB is about 150,000 files in which the same patients recur. The index held each entry once, but every worker fetched
+and mapped every file's segments after a restart or a purge, and every job's code check listed them all.
+
+| Option | Verdict |
+|---|---|
+| Store only what the dictionary lacks, and rescan the other files at a purge | A purge reads all data. |
+| A merged copy that a purge deletes | A purge reads every segment, about 1% of all data. |
+| A tree of merged copies | With scattered patients, every level below the root is nearly as large as the segments. |
+| **One merged file with reference counts** | A purge reads its own segments and the merged file. |
+
+A purge of merged segments has two steps, the catalog change and a merge. Between them the values remain, which only
+withholds more. The dictionary's version is the name of its newest segment, so a merge restarts no concurrent ingest.
+The first attempt also keyed the workers' indexes by that version, and a test showed a purged value still in use.
+
+A cluster of 2 trusted workers on 3 cores of a busy machine ingested 3,000 files, each with 10,000 of 200,000 IDs. One run each:
+
+| | Before | After |
+|---|---|---|
+| Files that a worker indexes; their bytes | 3,000; 472 MB | 1; 3.6 MB |
+| Three ingests of 1,000 files | 38, 27, 25 s | 39, 31, 30 s |
+| A tiny ingest after a restart; both workers' CPU time | 17.9 s; 24 s | 3.5 s; 2.5 s |
+| A tiny ingest after a purge | 15.6 s | 2.7 s |
+| Purge of one file | 3.0 s | 3.1 s |
+| A worker's resident memory, anonymous + mapped | 415 + 504 MB | 193 + 41 MB |
+| The index itself | 6 MB | 7 MB |
+
+At 250 million entries, on one thread with a heap of 1.8 GB, without network or replication:
+
+| | CPU time |
+|---|---|
+| Merging 1,000 added and 10 removed segments of 100,000 entries into the 3.0 GB file | 12.6 s |
+| Indexing it, into 4.0 GiB and 131 MB of heap. The table is sized once and each segment fills one range. | 12.2 s |
+| Lookup of an absent short entry; an absent long one; a present one | 41 to 67; 192 to 268; 216 to 314 ns |
+
+An ID of 10 characters has one long entry and shares a short one. A name or an address has two or three long ones. No
+cluster was run at this size.
+
 ## What still grows
 
-A value is stored once for each file name that holds it, and every worker fetches every segment. For scattered patients
-that is about 0.5% of the wide data's size by arithmetic, for each worker. Reloads under new names do not level off.
+Replicated storage keeps a value once for each file name that holds it, about 0.5% of the wide data by arithmetic.
+A worker builds its whole index again after each merge, and its code checks wait for that.

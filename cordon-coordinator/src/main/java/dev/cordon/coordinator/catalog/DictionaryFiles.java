@@ -30,10 +30,10 @@ record DictionaryFiles(Namespace namespace) {
             String directory = DictionaryPaths.getContentDirectory(contentHash);
             for (FileVersion segment : namespace.streamCurrentFiles(directory).toList()) {
                 String addedPath = getLinkPath(segment, ADDED);
-                if (namespace.findNode(addedPath) == null) {
-                    linkSegment(segment, REMOVED, timeMillis);
-                } else {
+                if (namespace.findNode(addedPath) instanceof FileVersion) {
                     eraseSubtree(addedPath, timeMillis);
+                } else {
+                    linkSegment(segment, REMOVED, timeMillis);
                 }
                 segmentCount++;
             }
