@@ -16,7 +16,7 @@ the lengths of withheld fields.
 
 The dictionary holds hashes of whole values and of their prefixes of 6, 12, 24, ... bytes, so a search costs one probe
 for most words and needs no automaton over all values. Segments are kept for each file so that a purge can drop them,
-which repeats a value in every file that has it. The hashes have no key: the key would be stored beside them.
+and merged for the workers. The hashes have no key: the key would be stored beside them.
 `dictionary-scale.md` has its sizes.
 
 ## Speed
@@ -57,6 +57,34 @@ The goal is **still missed**, and the gain is near the noise: in one thread, the
 to encode at a quiet moment, and 5.1 and 8.6 at a busy one. The client takes another 22 to 28 s, of which compilation was
 about half in an earlier profile. A worker's profile is flat after zstd (20%). Searching for policy patterns with the jobs'
 `FilteredMatcher` raised labeling from 3.2 to 7.5 ms/MB, and was reverted.
+
+### Third attempt
+
+A warm worker's samples during `cordon ingest` were zstd 20%, dictionary probes 25%, the transport 16%, the pattern search
+6%, normalizing 5% and parsing 3%. Each change was added in turn, and timed on one thread with the workers' JVM options
+(best of 8 passes over 91 MB, in one process each; encoding, which the first two do not touch, varied from 7.5 to 9.0):
+
+| Change | Label, ms/MB | Collect values, ms/MB |
+|---|---|---|
+| Before | 7.15 | 0.83 |
+| Probe the filter for every word without a branch, then search the marked words | 5.34 | 0.76 |
+| Skip eight bytes at a time to a pattern's first character | 4.79 | 0.68 |
+| Share operations among the four bytes that end a field | 4.61 | 0.61 |
+
+Only the first gain exceeds the noise. On a cluster, all three together gave these CPU-seconds on 2 workers for 1,036 MB,
+alternating, with all processes on 3 cores, no AOT caches, and a load average of 50 to 70 on 32 cores:
+
+| Version | First ingest | MB/s for each core | Second ingest | MB/s for each core |
+|---|---|---|---|---|
+| Before | 46.4, 45.2, 47.1 | 22 to 23 | 31.4, 27.9, 33.6 | 31 to 37 |
+| After | 38.4, 42.0, 38.5 | 25 to 27 | 28.8, 32.1, 29.8 | 32 to 36 |
+
+The goal is **still missed**, and warm workers show no gain. The client takes another 25 to 30 s, 41% of it compilation.
+
+| Rejected | Result |
+|---|---|
+| zstd with a minimum match of 6; of 7; of 7 and a small hash table | Encoding 7.2, 6.4 and 5.9 ms/MB instead of 7.5 to 7.9, but 2, 6 and 13% more bytes on the link |
+| The workers' compiler options for the client | 23.7 and 25.3 s against 30.3 and 24.6 s: within the noise |
 
 ## Concurrent ingests
 
