@@ -163,8 +163,11 @@ first probe starts further ones, and the losers were reset during their handshak
 loops, 16 kills were then within 0.2%. Kills of the pool, the coordinator leader, both gateways, and a worker of either
 pool, three each, were within 0.3%.
 
-Still miscounted: bytes that a leader had sent into a cut before it died (too few), and bytes in a sender's socket buffer
-at a reset (too many).
+One of four nights with a cut, a paused gateway and a killed group leader missed 1.9%: the leader's count died with it.
+A worker now keeps its counts in a mapped file, and reports them after its restart.
+
+Still miscounted: bytes that a leader had sent into a cut if it never returns (too few), and bytes in a sender's socket
+buffer at a reset (too many).
 
 Rejected: holding the inbound direction during the kill (a14b913), since the test then no longer sees these bytes; and a
 second process that keeps the sockets open, which needs native calls inside the gateway.

@@ -30,7 +30,7 @@ public final class UntrustedWorker implements AutoCloseable {
                 WorkerGroup.listGroups(config).get(config.getSelf().group()));
         BlockStore store = new BlockStore(config.directory());
         EpochFence fence = new EpochFence();
-        EpochMeter meter = new EpochMeter();
+        EpochMeter meter = new EpochMeter(config.directory());
         member = new MemberEndpoint(transport, store, fence, meter, jobLoader);
         link = new LinkEndpoint(transport, group, store, fence, meter);
         transport.startServer(
