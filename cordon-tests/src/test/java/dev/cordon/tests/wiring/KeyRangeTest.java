@@ -30,7 +30,7 @@ class KeyRangeTest {
     private static final String JOBS = KeyRangeJobs.class.getName();
     private static final String SMALL_RANGES = "-Dcordon.reduce.min-range-bytes=1";
     private static final List<String> VARIANTS =
-            List.of("sum", "list", "grouped", "descending", "old", "chained", "numbered");
+            List.of("sum", "list", "grouped", "descending", "old", "chained", "numbered", "mutating", "identity");
 
     @TempDir
     static Path directory;
@@ -82,7 +82,7 @@ class KeyRangeTest {
                 .forEach(job -> reports.put(job.get("name").asText(), job));
         assertThat(VARIANTS)
                 .filteredOn(name -> reports.get(name).get("reduce_task_count").asInt() >= 3)
-                .containsExactly("sum", "list", "grouped", "descending", "old");
+                .containsExactly("sum", "list", "grouped", "descending", "old", "identity");
         assertThat(reports.get("sum").get("reducer_decomposed").asBoolean()).isTrue();
         assertThat(reports.get("chained").toString()).contains("a key range failed");
         return outputs;

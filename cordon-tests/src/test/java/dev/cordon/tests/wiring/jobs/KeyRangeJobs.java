@@ -1,5 +1,7 @@
 package dev.cordon.tests.wiring.jobs;
 
+import java.io.DataOutput;
+import java.io.DataInput;
 import java.io.IOException;
 import java.util.Iterator;
 import org.apache.hadoop.conf.Configuration;
@@ -42,11 +44,18 @@ public final class KeyRangeJobs {
                 switch (variant) {
                     case "sum" -> LongSumReducer.class;
                     case "numbered" -> NumberingReducer.class;
+                    case "mutating" -> MutatingReducer.class;
+                    case "identity" -> IdentityComparingReducer.class;
                     case "failing" -> FailingReducer.class;
                     default -> ListReducer.class;
                 });
         switch (variant) {
             case "grouped" -> job.setGroupingComparatorClass(AccountComparator.class);
+            case "mutating" -> job.setMapperClass(AccountMapper.class);
+            case "identity" -> {
+                job.setMapperClass(AccountKeyMapper.class);
+                job.setMapOutputKeyClass(AccountKey.class);
+            }
             case "descending" -> job.setSortComparatorClass(DescendingComparator.class);
             case "chained" -> job.setGroupingComparatorClass(NeighborComparator.class);
             default -> {}
@@ -103,6 +112,62 @@ public final class KeyRangeJobs {
             }
             context.getCounter("groups", "listed").increment(1);
             context.write(key, new Text(list.toString()));
+        }
+    }
+
+    /** Hadoop reads the key again with each value, which undoes the change. */
+    public static final class MutatingReducer extends Reducer<Text, LongWritable, Text, LongWritable> {
+        @Override
+        protected void reduce(Text key, Iterable<LongWritable> values, Context context)
+                throws IOException, InterruptedException {
+            for (LongWritable value : values) {
+                key.append(new byte[] {'!'}, 0, 1);
+                context.write(key, value);
+            }
+        }
+    }
+
+    public static final class AccountKey implements WritableComparable<AccountKey> {
+        String account = "";
+
+        @Override
+        public void write(DataOutput output) throws IOException {
+            output.writeUTF(account);
+        }
+
+        @Override
+        public void readFields(DataInput input) throws IOException {
+            account = input.readUTF();
+        }
+
+        @Override
+        public int compareTo(AccountKey other) {
+            return account.compareTo(other.account);
+        }
+    }
+
+    public static final class AccountKeyMapper extends Mapper<LongWritable, Text, AccountKey, LongWritable> {
+        @Override
+        protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
+            AccountKey key = new AccountKey();
+            key.account = line.toString().split(",", -1)[0];
+            context.write(key, offset);
+        }
+    }
+
+    /** Hadoop creates another string for each value, so the mistaken comparison is always true. */
+    public static final class IdentityComparingReducer extends Reducer<AccountKey, LongWritable, Text, LongWritable> {
+        @Override
+        @SuppressWarnings("ReferenceEquality")
+        protected void reduce(AccountKey key, Iterable<LongWritable> values, Context context)
+                throws IOException, InterruptedException {
+            String previous = "";
+            for (LongWritable value : values) {
+                if (key.account != previous) {
+                    context.write(new Text(key.account), value);
+                }
+                previous = key.account;
+            }
         }
     }
 
