@@ -70,7 +70,7 @@ unchanged. Of 1,119 samples, compression has 227, the dictionary search 205, and
 ## AOT caches in place of class-data archives
 
 A cache needs a recording made on its program's own class path, so the training run starts a real local cluster. It runs
-12 of the benchmark's jobs on 2,000 rows, so the profiles are not independent of the benchmark.
+[sample jobs](cold-workers.md); for the figures below it ran 12 of the benchmark's jobs on 2,000 rows.
 
 The machine's speed varied threefold within minutes, so two clusters of 2 + 1 workers, with the same jars, ran at the same
 time on the same two cores. This is one run, with the night's 180 jobs sent outside on 1,500 wide rows.
@@ -101,4 +101,3 @@ cluster takes about twice as long. Batches of 180 trivial jobs took 8 to 34 s, s
 - picocli applies `modelTransformer` only to a command that is constructed as a `CommandLine`. Adding subcommands by
   class broke `fs -ls`, which the training run caught.
 - Writing job.xml is still a fifth of the client's samples.
-- The planner lists the dictionary's segments once for each job, on the task thread, which waits for that call.
