@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class CatalogFormat {
-    public static final int VERSION = 1;
+    public static final int VERSION = 2;
 
     private static final int RECORD_MAGIC = 0x43524c47;
     private static final int SNAPSHOT_MAGIC = 0x4352534e;

@@ -130,7 +130,7 @@ class CoordinatorRecoveryTest {
     @Test
     void refusesDiskOfAnotherFormatVersion() throws Exception {
         cluster.stopNode(leader);
-        Files.writeString(cluster.getPath(leader, "catalog/format"), "cordon-catalog 2\n");
-        assertThatThrownBy(() -> cluster.startNode(leader)).hasMessageContaining("the format is 'cordon-catalog 2'");
+        Files.writeString(cluster.getPath(leader, "catalog/format"), "cordon-catalog 1\n");
+        assertThatThrownBy(() -> cluster.startNode(leader)).hasMessageContaining("the format is 'cordon-catalog 1'");
     }
 }
