@@ -16,20 +16,15 @@ import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Running jobs with their pinned inputs and reserved outputs, and a bounded history of ended jobs. */
@@ -280,66 +275,11 @@ final class JobTable {
         }
     }
 
-    /**
-     * Erases the report fields that job code can fill with input values, for the jobs that read one of {@code paths} or,
-     * transitively, the output of such a job. Returns their outputs.
-     */
+    /** Redacts the ended jobs that depend on one of {@code paths}, and returns their outputs. */
     List<DerivedOutput> redactReports(Set<String> paths) {
-        NavigableSet<String> taintedPaths = new TreeSet<>(paths);
-        List<DerivedOutput> outputs = new ArrayList<>();
-        NavigableMap<Long, FileVersion> renamedFiles = new TreeMap<>();
-        namespace.listVersions(CatalogPaths.ROOT).stream()
-                .filter(file -> file.getMetadata().getFormerPathsCount() > 0)
-                .forEach(file -> renamedFiles.put(file.getVersion(), file));
-        for (var entry : jobs.entrySet()) {
-            JobReport report = entry.getValue().getReport();
-            if (isRunning(entry.getKey())
-                    || Stream.concat(
-                                    report.getInputPathsList().stream(),
-                                    entry.getValue().getSideFilePathsList().stream())
-                            .noneMatch(input -> CatalogPaths.isOverlappingAny(input, taintedPaths))) {
-                continue;
-            }
-            JobReport.Builder redacted = report.toBuilder().clearCounters();
-            if (!report.getFailure().isEmpty()) {
-                redacted.setFailure("Erased by a purge of the job's input");
-            }
-            entry.setValue(entry.getValue().toBuilder()
-                    .setReport(redacted)
-                    .setRedacted(true)
-                    .build());
-            if (report.getState() == JobState.JOB_STATE_SUCCEEDED
-                    && !report.getOutputPath().isEmpty()) {
-                long firstVersion = entry.getValue().getFirstOutputVersion();
-                Map<Long, FileVersion> movedFiles = renamedFiles.subMap(
-                        firstVersion, firstVersion + entry.getValue().getOutputFileCount());
-                movedFiles
-                        .values()
-                        .forEach(file -> taintedPaths.addAll(file.getMetadata().getFormerPathsList()));
-                for (String path : listOutputPaths(report.getOutputPath(), movedFiles)) {
-                    taintedPaths.add(path);
-                    outputs.add(DerivedOutput.newBuilder()
-                            .setJobId(report.getId())
-                            .setOutputPath(path)
-                            .build());
-                }
-            }
-        }
-        return outputs;
-    }
-
-    /** The output path, then each directory that holds only {@code movedFiles}, and each of them in another directory. */
-    private Set<String> listOutputPaths(String outputPath, Map<Long, FileVersion> movedFiles) {
-        Set<String> paths = new LinkedHashSet<>(List.of(outputPath));
-        for (FileVersion file : movedFiles.values()) {
-            String parent = CatalogPaths.getParent(file.getPath());
-            if (!paths.contains(parent)) {
-                boolean holdsOnlyOutput = namespace.listVersions(parent).stream()
-                        .allMatch(other -> movedFiles.containsKey(other.getVersion()));
-                paths.add(holdsOnlyOutput ? parent : file.getPath());
-            }
-        }
-        return paths;
+        ReportRedactor redactor = new ReportRedactor(namespace, paths);
+        jobs.replaceAll((jobId, job) -> isRunning(jobId) ? job : redactor.redactIfTainted(job));
+        return redactor.getDerivedOutputs();
     }
 
     StoredJob getJob(long jobId) {

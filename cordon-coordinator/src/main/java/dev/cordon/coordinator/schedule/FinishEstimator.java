@@ -22,7 +22,7 @@ final class FinishEstimator {
     /** The weight of the assumed reduce costs against those that are observed. */
     private static final double REDUCE_PRIOR_NANOS_PER_THREAD = 1e9;
 
-    /** Fetching a partition and writing its output to two disks. These three are from journal/projected-finish.md. */
+    /** Fetching a partition and writing its output to two disks. This and the next two are from journal/projected-finish.md. */
     private static final double PARTITION_NANOS = 15e6;
 
     private static final double REDUCE_NANOS_PER_RESULT_BYTE = 60;
@@ -84,8 +84,7 @@ final class FinishEstimator {
         busyNanos = jobs.isEmpty() ? 0 : busyNanos + elapsedNanos;
         double windowShare = elapsedNanos / Math.max(MIN_WINDOW_NANOS, WINDOW_SHARE * busyNanos);
         List.of(wholeMap, completion, untrustedMap).forEach(ratio -> ratio.decay(windowShare));
-        trustedThreadCount = Math.max(
-                1, sessions.stream().mapToInt(session -> session.threadCount).sum());
+        trustedThreadCount = Math.max(1, WorkerSession.countThreads(sessions));
         Map<Long, MapSample> endedSamples = samplesByTaskId;
         samplesByTaskId = new HashMap<>();
         sessions.forEach(session -> sampleThreads(session, elapsedNanos, endedSamples));

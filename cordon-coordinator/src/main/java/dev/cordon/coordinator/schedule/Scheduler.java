@@ -97,7 +97,7 @@ public final class Scheduler implements UntrustedPool.Listener {
         VerificationSampler sampler = new VerificationSampler(environment.getRandom());
         untrusted = new UntrustedDispatcher(pool, jobs, newUntrustedId, nowNanos);
         trusted = new TrustedDispatcher(jobs, sessions, untrusted, sampler, newId);
-        speculator = new Speculator(sessions, trusted);
+        speculator = new Speculator(sessions, newId);
         lifecycle = new JobLifecycle(sessions, jobs, untrusted, sampler, catalog, pool, environment);
         outcomes = new TaskOutcomes(jobs, lifecycle, sampler, pool, environment);
         RangeTasks ranges = new RangeTasks(pool, newUntrustedId);
@@ -160,9 +160,7 @@ public final class Scheduler implements UntrustedPool.Listener {
 
     public ClusterLoad getLoad() {
         return ClusterLoad.newBuilder()
-                .setTrustedThreads(sessions.values().stream()
-                        .mapToInt(session -> session.threadCount)
-                        .sum())
+                .setTrustedThreads(WorkerSession.countThreads(sessions.values()))
                 .setBusyTrustedThreads(sessions.values().stream()
                         .mapToInt(session -> Math.min(session.threadCount, session.tasks.size()))
                         .sum())
@@ -174,9 +172,9 @@ public final class Scheduler implements UntrustedPool.Listener {
 
     public CompletableFuture<JobExplanation> explainJob(JobSpec spec, List<FileEntry> inputs) {
         CompletableFuture<JobExplanation> explanation = new CompletableFuture<>();
-        trusted.findLeastLoaded()
+        WorkerSession.findLeastLoaded(sessions.values())
                 .ifPresentOrElse(
-                        session -> trusted.sendPlan(session, new Task.Explain(explanation), 0, spec, inputs),
+                        session -> session.sendPlan(++lastId, new Task.Explain(explanation), 0, spec, inputs),
                         () -> explanation.completeExceptionally(Status.UNAVAILABLE
                                 .withDescription("no trusted worker can be reached")
                                 .asRuntimeException()));

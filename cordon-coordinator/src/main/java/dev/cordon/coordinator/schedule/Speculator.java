@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * Gives each overdue trusted task one more attempt, on an idle thread of another worker. It leaves out jobs with side
@@ -14,12 +15,12 @@ final class Speculator {
     private static final int OVERDUE_CPU_MULTIPLE = 4;
 
     private final Map<String, WorkerSession> sessions;
-    private final TrustedDispatcher dispatcher;
+    private final LongSupplier newId;
     private Map<Long, Long> startNanosByTask = Map.of();
 
-    Speculator(Map<String, WorkerSession> sessions, TrustedDispatcher dispatcher) {
+    Speculator(Map<String, WorkerSession> sessions, LongSupplier newId) {
         this.sessions = sessions;
-        this.dispatcher = dispatcher;
+        this.newId = newId;
     }
 
     void tick(long nowNanos) {
@@ -37,11 +38,41 @@ final class Speculator {
                     sessions.values().stream()
                             .filter(other -> other != session && other.hasIdleThread())
                             .min(Comparator.comparingDouble(WorkerSession::getLoad))
-                            .ifPresent(other -> dispatcher.sendSpeculativeAttempt(other, task));
+                            .ifPresent(other -> sendSpeculativeAttempt(other, task));
                 }
             });
         }
         startNanosByTask = running;
+    }
+
+    /** Repeats a task of another worker. A block is mapped whole, also when the first attempt completes a result. */
+    private void sendSpeculativeAttempt(WorkerSession session, Task task) {
+        switch (task) {
+            case Task.Plan(ScheduledJob job, Attempts attempts) -> {
+                recordSpeculation(job, attempts);
+                session.sendPlan(newId.getAsLong(), task, job.id, job.spec, job.inputs);
+            }
+            case Task.Reduce reduce -> {
+                recordSpeculation(reduce.job(), reduce.attempts());
+                session.sendReduce(newId.getAsLong(), reduce);
+            }
+            case Task.Map map -> {
+                List<Task.Assignment> current = map.listCurrentAssignments();
+                MapTaskBuilder builder =
+                        new MapTaskBuilder(session, current.getFirst().job().scan, map.slice(), newId);
+                for (Task.Assignment assignment : current) {
+                    recordSpeculation(assignment.job(), assignment.attempts());
+                    builder.addJob(assignment.job(), 0, false, assignment.attempts());
+                }
+                builder.send(null);
+            }
+            case Task.Explain _, Task.Piece _ -> throw new IllegalArgumentException("task has only one attempt");
+        }
+    }
+
+    private static void recordSpeculation(ScheduledJob job, Attempts attempts) {
+        attempts.addSpeculativeAttempt();
+        job.addSpeculativeAttempts(1);
     }
 
     private static boolean mayRepeat(Task task) {

@@ -232,9 +232,9 @@ final class TaskOutcomes {
         FailureKind kind = failure.getKind();
         boolean isUnusable =
                 kind == FailureKind.FAILURE_KIND_RESULT_UNUSABLE || kind == FailureKind.FAILURE_KIND_MISMATCH;
-        boolean isOfJob = kind == FailureKind.FAILURE_KIND_JOB || kind == FailureKind.FAILURE_KIND_OUT_OF_MEMORY;
+        boolean isJobFailure = kind == FailureKind.FAILURE_KIND_JOB || kind == FailureKind.FAILURE_KIND_OUT_OF_MEMORY;
         if (assignment.attempts().recordFailure()) {
-            if (isUnusable || isOfJob) {
+            if (isUnusable || isJobFailure) {
                 job.ledger.giveBackTrustedOnly(task.slice());
             } else {
                 job.ledger.giveBack(task.slice());
@@ -246,7 +246,7 @@ final class TaskOutcomes {
             lifecycle.dropStore(job, session.workerId, assignment.storeId());
         }
         // An untrusted result must not be able to fail a job: the trusted pool maps the block and decides.
-        if (isUnusable || (isOfJob && task.offload() != null)) {
+        if (isUnusable || (isJobFailure && task.offload() != null)) {
             job.addFailedAttempts(1);
         } else {
             onFailure(job, failure);

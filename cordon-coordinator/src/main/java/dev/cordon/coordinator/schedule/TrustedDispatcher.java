@@ -2,21 +2,9 @@ package dev.cordon.coordinator.schedule;
 
 import dev.cordon.coordinator.schedule.UntrustedDispatcher.ReadyResult;
 import dev.cordon.coordinator.schedule.VerificationSampler.Sample;
-import dev.cordon.protocol.TableReferences;
-import dev.cordon.protocol.files.FileEntry;
-import dev.cordon.protocol.job.JobSpec;
-import dev.cordon.protocol.shuffle.KeyRange;
-import dev.cordon.protocol.task.JobSlice;
-import dev.cordon.protocol.task.MapTask;
-import dev.cordon.protocol.task.PlanTask;
-import dev.cordon.protocol.task.ReduceTask;
-import dev.cordon.protocol.task.StoreReference;
-import dev.cordon.protocol.task.WorkerCommand;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -44,14 +32,13 @@ final class TrustedDispatcher {
     private static final long OVERDUE_NANOS = 60_000_000_000L;
 
     private static final int OVERDUE_CPU_MULTIPLE = 20;
-    /** Bounds the message that carries the key ranges of one partition. */
-    private static final int MAX_RANGE_COUNT = 512;
 
     private final JobQueue jobs;
     private final Map<String, WorkerSession> sessions;
     private final UntrustedDispatcher untrusted;
     private final VerificationSampler sampler;
     private final LongSupplier newId;
+    private final ReduceDispatcher reduces;
 
     TrustedDispatcher(
             JobQueue jobs,
@@ -64,24 +51,7 @@ final class TrustedDispatcher {
         this.untrusted = untrusted;
         this.sampler = sampler;
         this.newId = newId;
-    }
-
-    Optional<WorkerSession> findLeastLoaded() {
-        return sessions.values().stream().min(Comparator.comparingDouble(WorkerSession::getLoad));
-    }
-
-    void sendPlan(WorkerSession session, Task task, long jobId, JobSpec spec, List<FileEntry> inputs) {
-        PlanTask.Builder plan = PlanTask.newBuilder()
-                .setTaskId(addTask(session, task))
-                .setJobId(jobId)
-                .setSpec(spec);
-        TableReferences tables = new TableReferences();
-        for (FileEntry file : inputs) {
-            plan.addInputs(tables.encodeFile(file).toBuilder()
-                    .clearBlocks()
-                    .addAllBlocks(file.getBlocksList().subList(0, Math.min(1, file.getBlocksCount()))));
-        }
-        session.connection.send(WorkerCommand.newBuilder().setPlan(plan).build());
+        reduces = new ReduceDispatcher(jobs, sessions.values(), newId);
     }
 
     /** Plans on few workers, which then reuse their analysis of a class for its other jobs. */
@@ -93,19 +63,15 @@ final class TrustedDispatcher {
                 String mapperName = settings.getOrDefault(
                         "mapreduce.job.map.class", settings.getOrDefault("mapred.mapper.class", ""));
                 job.phase = ScheduledJob.Phase.PLANNING;
-                sendPlan(
-                        candidates.get(Math.floorMod(mapperName.hashCode(), candidates.size())),
-                        new Task.Plan(job, new Attempts()),
-                        job.id,
-                        job.spec,
-                        job.inputs);
+                WorkerSession session = candidates.get(Math.floorMod(mapperName.hashCode(), candidates.size()));
+                session.sendPlan(newId.getAsLong(), new Task.Plan(job, new Attempts()), job.id, job.spec, job.inputs);
             }
         }
     }
 
     void dispatch(long nowNanos, PlacementPolicy.Decision decision) {
         if (sessions.size() >= Scheduler.MIN_OUTPUT_REPLICAS) {
-            dispatchReduces(nowNanos);
+            reduces.dispatch(nowNanos);
         }
         double taskNanos =
                 Math.clamp(decision.trustedSeconds() * 1e9 * TASK_SHARE_OF_REMAINDER, MIN_TASK_NANOS, MAX_TASK_NANOS);
@@ -119,113 +85,6 @@ final class TrustedDispatcher {
                 sent |= session.hasCapacity() && sendMap(session, nowNanos, taskNanos, decision);
             }
         }
-    }
-
-    private void dispatchReduces(long nowNanos) {
-        int maxRangeCount = 0;
-        int readyCount = countReadyReduces(nowNanos);
-        int threadCount = readyCount == 0 ? 1 : countThreads();
-        for (ScheduledJob job : jobs.getOrder()) {
-            while (hasReduceTask(job, nowNanos)) {
-                WorkerSession session = findLeastLoaded().orElseThrow();
-                if (!session.hasReduceCapacity(readyCount-- / threadCount)) {
-                    return;
-                }
-                maxRangeCount = maxRangeCount > 0 ? maxRangeCount : countThreadsPerPartition(nowNanos);
-                ReduceLedger.Unit unit = job.reduces.takeUnit();
-                ReduceTask.Builder reduce = ReduceTask.newBuilder()
-                        .setJobId(job.id)
-                        .setPartition(unit.partition())
-                        .setSliceCount(job.scan.getSliceCount());
-                KeyRange range = unit.range();
-                if (range != null) {
-                    reduce.setRange(range);
-                } else if (job.plan.getSplitsReduce() && !job.reduces.isSplitRejected()) {
-                    reduce.setMaxRangeCount(maxRangeCount);
-                }
-                for (SliceLedger.Store store : job.ledger.getStores()) {
-                    if (!store.coverage.isEmpty()) {
-                        reduce.addStores(StoreReference.newBuilder()
-                                .setJobId(job.id)
-                                .setWorkerId(store.workerId)
-                                .setStoreId(store.storeId));
-                    }
-                }
-                job.merging.addPieceStores(reduce);
-                sendReduce(session, new Task.Reduce(job, unit, reduce.build(), new Attempts()));
-            }
-        }
-    }
-
-    private void sendReduce(WorkerSession session, Task.Reduce task) {
-        session.defineJob(task.job());
-        session.connection.send(WorkerCommand.newBuilder()
-                .setReduce(task.message().toBuilder().setTaskId(addTask(session, task)))
-                .build());
-    }
-
-    /** Repeats a task of another worker. A block is mapped whole, also when the first attempt completes a result. */
-    void sendSpeculativeAttempt(WorkerSession session, Task task) {
-        switch (task) {
-            case Task.Plan(ScheduledJob job, Attempts attempts) -> {
-                recordSpeculation(job, attempts);
-                sendPlan(session, task, job.id, job.spec, job.inputs);
-            }
-            case Task.Reduce reduce -> {
-                recordSpeculation(reduce.job(), reduce.attempts());
-                sendReduce(session, reduce);
-            }
-            case Task.Map map -> {
-                List<Task.Assignment> current = map.listCurrentAssignments();
-                MapTaskBuilder builder =
-                        new MapTaskBuilder(session, current.getFirst().job().scan, map.slice());
-                for (Task.Assignment assignment : current) {
-                    recordSpeculation(assignment.job(), assignment.attempts());
-                    builder.addJob(assignment.job(), 0, false, assignment.attempts());
-                }
-                builder.send(null);
-            }
-            case Task.Explain _, Task.Piece _ -> throw new IllegalArgumentException("task has only one attempt");
-        }
-    }
-
-    private static void recordSpeculation(ScheduledJob job, Attempts attempts) {
-        attempts.addSpeculativeAttempt();
-        job.addSpeculativeAttempts(1);
-    }
-
-    private static boolean hasReduceTask(ScheduledJob job, long nowNanos) {
-        return job.isRunnable(nowNanos) && job.reduces.getPendingCount() > 0 && job.isReadyToReduce();
-    }
-
-    /** A partition's share of the threads that are idle now, or of all threads once only reduce tasks remain. */
-    private int countThreadsPerPartition(long nowNanos) {
-        int idleCount = 0;
-        for (WorkerSession session : sessions.values()) {
-            idleCount += Math.max(0, session.threadCount - session.tasks.size());
-        }
-        int unfinishedCount = 0;
-        for (ScheduledJob job : jobs.getOrder()) {
-            unfinishedCount += job.reduces.getUnfinishedCount();
-        }
-        return Math.clamp(
-                Math.max(idleCount / countReadyReduces(nowNanos), countThreads() / unfinishedCount),
-                1,
-                MAX_RANGE_COUNT);
-    }
-
-    private int countThreads() {
-        return sessions.values().stream()
-                .mapToInt(session -> session.threadCount)
-                .sum();
-    }
-
-    private int countReadyReduces(long nowNanos) {
-        int readyCount = 0;
-        for (ScheduledJob job : jobs.getOrder()) {
-            readyCount += hasReduceTask(job, nowNanos) ? job.reduces.getPendingCount() : 0;
-        }
-        return readyCount;
     }
 
     /** Lets a job of higher priority, or of a run that has had less service, pass a queue of ready results. */
@@ -307,7 +166,9 @@ final class TrustedDispatcher {
                 best = session;
             }
         }
-        best = best != null ? best : findLeastLoaded().orElse(null);
+        best = best != null
+                ? best
+                : WorkerSession.findLeastLoaded(sessions.values()).orElse(null);
         return best != null && best.hasCapacity() ? best : null;
     }
 
@@ -321,8 +182,8 @@ final class TrustedDispatcher {
         untrusted.remove(task);
         Sample sample = sampler.chooseSample(result.reference().getUntrustedWorkerId(), parts);
         OffloadTask.Part verified = sample == null ? null : sample.part();
-        MapTaskBuilder builder = new MapTaskBuilder(session, task.scan, task.slice);
-        builder.message.setVerifiesWithRewrite(sample != null && sample.usesRewrite());
+        MapTaskBuilder builder = new MapTaskBuilder(session, task.scan, task.slice, newId);
+        builder.setVerifiesWithRewrite(sample != null && sample.usesRewrite());
         // The compared job runs first, so that the worker can compare the next one if it fails earlier.
         for (OffloadTask.Part part : parts.stream()
                 .sorted(Comparator.comparing(candidate -> candidate != verified))
@@ -384,7 +245,7 @@ final class TrustedDispatcher {
                 if (slice < 0) {
                     continue;
                 }
-                builder = new MapTaskBuilder(session, job.scan, slice);
+                builder = new MapTaskBuilder(session, job.scan, slice, newId);
                 trustedOnly = job.ledger.isPendingTrustedOnly(slice);
             } else if (job.scan != builder.scan
                     || !jobs.mayJoin(job, builder.assignments.getFirst().job())
@@ -394,7 +255,7 @@ final class TrustedDispatcher {
                 continue;
             }
             job.ledger.take(builder.slice);
-            size.addJob(builder.addWholeJob(job));
+            size.addJob(addWholeJob(builder, job));
             if (size.isFull()) {
                 break;
             }
@@ -414,13 +275,13 @@ final class TrustedDispatcher {
         boolean overdue = nowNanos - oldest.submittedNanos > OVERDUE_NANOS + OVERDUE_CPU_MULTIPLE * oldest.cpuNanos;
         for (OffloadTask task :
                 overdue ? List.of(oldest) : untrusted.getRunningTasks().reversed()) {
-            MapTaskBuilder builder = new MapTaskBuilder(session, task.scan, task.slice);
+            MapTaskBuilder builder = new MapTaskBuilder(session, task.scan, task.slice, newId);
             TaskSize size = new TaskSize(MIN_TASK_NANOS, MIN_TASK_NANOS);
             for (OffloadTask.Part part : task.parts.reversed()) {
                 if (part.isOpen() && (overdue || !PlacementPolicy.isForced(part.job))) {
                     part.close();
                     part.job.addSpeculativeAttempts(1);
-                    size.addJob(builder.addWholeJob(part.job));
+                    size.addJob(addWholeJob(builder, part.job));
                     if (size.isFull()) {
                         break;
                     }
@@ -435,56 +296,13 @@ final class TrustedDispatcher {
         return false;
     }
 
-    private long addTask(WorkerSession session, Task task) {
-        long taskId = newId.getAsLong();
-        session.tasks.put(taskId, task);
-        return taskId;
-    }
-
-    private final class MapTaskBuilder {
-        private final WorkerSession session;
-        private final Scan scan;
-        private final int slice;
-        private final MapTask.Builder message = MapTask.newBuilder();
-        private final List<Task.Assignment> assignments = new ArrayList<>();
-
-        MapTaskBuilder(WorkerSession session, Scan scan, int slice) {
-            this.session = session;
-            this.scan = scan;
-            this.slice = slice;
-        }
-
-        /** Returns the job's estimated CPU time. */
-        double addWholeJob(ScheduledJob job) {
-            double jobNanos = job.costs.getTrustedNanos(scan.getSlice(slice).length());
-            job.costs.recordDispatch(false);
-            jobs.addService(job, jobNanos);
-            addJob(job, 0, false, new Attempts());
-            return jobNanos;
-        }
-
-        void addJob(ScheduledJob job, int resultIndex, boolean verify, Attempts attempts) {
-            long storeId = job.ledger.openStore(session.workerId, newId);
-            session.defineJob(job);
-            assignments.add(new Task.Assignment(job, job.ledger, storeId, verify, attempts));
-            message.addJobs(JobSlice.newBuilder()
-                    .setJobId(job.id)
-                    .setSliceIndex(slice)
-                    .setStoreId(storeId)
-                    .setResultIndex(resultIndex)
-                    .setVerify(verify));
-        }
-
-        void send(Task.@Nullable Offload offload) {
-            if (scan.isOfBlocks()) {
-                Scan.Slice location = scan.getSlice(slice);
-                message.setBlock(location.block()).setPath(location.path()).setOffsetInFile(location.offsetInFile());
-            }
-            if (offload != null) {
-                message.setUntrustedResult(offload.result());
-            }
-            message.setTaskId(addTask(session, new Task.Map(slice, assignments, offload)));
-            session.connection.send(WorkerCommand.newBuilder().setMap(message).build());
-        }
+    /** Returns the job's estimated CPU time. */
+    private double addWholeJob(MapTaskBuilder builder, ScheduledJob job) {
+        double jobNanos =
+                job.costs.getTrustedNanos(builder.scan.getSlice(builder.slice).length());
+        job.costs.recordDispatch(false);
+        jobs.addService(job, jobNanos);
+        builder.addJob(job, 0, false, new Attempts());
+        return jobNanos;
     }
 }

@@ -1,13 +1,20 @@
 package dev.cordon.coordinator.schedule;
 
+import dev.cordon.protocol.TableReferences;
+import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.task.JobDefinition;
+import dev.cordon.protocol.task.PlanTask;
 import dev.cordon.protocol.task.StoreState;
 import dev.cordon.protocol.task.WorkerCommand;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +45,14 @@ public final class WorkerSession {
     public WorkerSession(String workerId, Connection connection) {
         this.workerId = workerId;
         this.connection = connection;
+    }
+
+    static int countThreads(Collection<WorkerSession> sessions) {
+        return sessions.stream().mapToInt(session -> session.threadCount).sum();
+    }
+
+    static Optional<WorkerSession> findLeastLoaded(Collection<WorkerSession> sessions) {
+        return sessions.stream().min(Comparator.comparingDouble(WorkerSession::getLoad));
     }
 
     /** One task waits behind the running ones, so that no thread idles for a round trip. */
@@ -91,7 +106,28 @@ public final class WorkerSession {
         }
     }
 
-    /** Such a task may be blocked, as on a paused worker's store, and would hold its slot. */
+    void sendPlan(long taskId, Task task, long jobId, JobSpec spec, List<FileEntry> inputs) {
+        tasks.put(taskId, task);
+        PlanTask.Builder plan =
+                PlanTask.newBuilder().setTaskId(taskId).setJobId(jobId).setSpec(spec);
+        TableReferences tables = new TableReferences();
+        for (FileEntry file : inputs) {
+            plan.addInputs(tables.encodeFile(file).toBuilder()
+                    .clearBlocks()
+                    .addAllBlocks(file.getBlocksList().subList(0, Math.min(1, file.getBlocksCount()))));
+        }
+        connection.send(WorkerCommand.newBuilder().setPlan(plan).build());
+    }
+
+    void sendReduce(long taskId, Task.Reduce task) {
+        defineJob(task.job());
+        tasks.put(taskId, task);
+        connection.send(WorkerCommand.newBuilder()
+                .setReduce(task.message().toBuilder().setTaskId(taskId))
+                .build());
+    }
+
+    /** An obsolete task may be blocked, as on a paused worker's store, and would hold its slot. */
     void cancelObsoleteTasks() {
         cancelledTaskIds.retainAll(tasks.keySet());
         tasks.forEach((taskId, task) -> {

@@ -1,0 +1,85 @@
+package dev.cordon.coordinator.catalog;
+
+import dev.cordon.protocol.catalog.DerivedOutput;
+import dev.cordon.protocol.cataloglog.StoredJob;
+import dev.cordon.protocol.job.JobReport;
+import dev.cordon.protocol.job.JobState;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * One purge's pass over the ended jobs, in the order of their IDs. It erases the report fields that job code can fill
+ * with input values, for the jobs that read a purged path or, transitively, the output of such a job.
+ */
+final class ReportRedactor {
+    private final Namespace namespace;
+    private final NavigableSet<String> taintedPaths;
+    private final NavigableMap<Long, FileVersion> renamedFiles = new TreeMap<>();
+    private final List<DerivedOutput> derivedOutputs = new ArrayList<>();
+
+    ReportRedactor(Namespace namespace, Set<String> purgedPaths) {
+        this.namespace = namespace;
+        taintedPaths = new TreeSet<>(purgedPaths);
+        namespace.listVersions(CatalogPaths.ROOT).stream()
+                .filter(file -> file.getMetadata().getFormerPathsCount() > 0)
+                .forEach(file -> renamedFiles.put(file.getVersion(), file));
+    }
+
+    StoredJob redactIfTainted(StoredJob job) {
+        JobReport report = job.getReport();
+        if (Stream.concat(report.getInputPathsList().stream(), job.getSideFilePathsList().stream())
+                .noneMatch(input -> CatalogPaths.isOverlappingAny(input, taintedPaths))) {
+            return job;
+        }
+        if (report.getState() == JobState.JOB_STATE_SUCCEEDED
+                && !report.getOutputPath().isEmpty()) {
+            taintOutput(job);
+        }
+        JobReport.Builder redacted = report.toBuilder().clearCounters();
+        if (!report.getFailure().isEmpty()) {
+            redacted.setFailure("Erased by a purge of the job's input");
+        }
+        return job.toBuilder().setReport(redacted).setRedacted(true).build();
+    }
+
+    List<DerivedOutput> getDerivedOutputs() {
+        return derivedOutputs;
+    }
+
+    private void taintOutput(StoredJob job) {
+        long firstVersion = job.getFirstOutputVersion();
+        Map<Long, FileVersion> movedFiles = renamedFiles.subMap(firstVersion, firstVersion + job.getOutputFileCount());
+        movedFiles
+                .values()
+                .forEach(file -> taintedPaths.addAll(file.getMetadata().getFormerPathsList()));
+        for (String path : listOutputPaths(job.getReport().getOutputPath(), movedFiles)) {
+            taintedPaths.add(path);
+            derivedOutputs.add(DerivedOutput.newBuilder()
+                    .setJobId(job.getReport().getId())
+                    .setOutputPath(path)
+                    .build());
+        }
+    }
+
+    /** The output path, then each directory that holds only {@code movedFiles}, and each of them in another directory. */
+    private Set<String> listOutputPaths(String outputPath, Map<Long, FileVersion> movedFiles) {
+        Set<String> paths = new LinkedHashSet<>(List.of(outputPath));
+        for (FileVersion file : movedFiles.values()) {
+            String parent = CatalogPaths.getParent(file.getPath());
+            if (!paths.contains(parent)) {
+                boolean holdsOnlyOutput = namespace.listVersions(parent).stream()
+                        .allMatch(other -> movedFiles.containsKey(other.getVersion()));
+                paths.add(holdsOnlyOutput ? parent : file.getPath());
+            }
+        }
+        return paths;
+    }
+}

@@ -1,0 +1,56 @@
+package dev.cordon.coordinator.schedule;
+
+import dev.cordon.protocol.task.JobSlice;
+import dev.cordon.protocol.task.MapTask;
+import dev.cordon.protocol.task.WorkerCommand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the jobs that share one slice into a trusted worker's map task, and sends it. */
+final class MapTaskBuilder {
+    final Scan scan;
+    final int slice;
+    final List<Task.Assignment> assignments = new ArrayList<>();
+
+    private final WorkerSession session;
+    private final LongSupplier newId;
+    private final MapTask.Builder message = MapTask.newBuilder();
+
+    MapTaskBuilder(WorkerSession session, Scan scan, int slice, LongSupplier newId) {
+        this.session = session;
+        this.scan = scan;
+        this.slice = slice;
+        this.newId = newId;
+    }
+
+    void setVerifiesWithRewrite(boolean usesRewrite) {
+        message.setVerifiesWithRewrite(usesRewrite);
+    }
+
+    void addJob(ScheduledJob job, int resultIndex, boolean verify, Attempts attempts) {
+        long storeId = job.ledger.openStore(session.workerId, newId);
+        session.defineJob(job);
+        assignments.add(new Task.Assignment(job, job.ledger, storeId, verify, attempts));
+        message.addJobs(JobSlice.newBuilder()
+                .setJobId(job.id)
+                .setSliceIndex(slice)
+                .setStoreId(storeId)
+                .setResultIndex(resultIndex)
+                .setVerify(verify));
+    }
+
+    void send(Task.@Nullable Offload offload) {
+        if (scan.isOfBlocks()) {
+            Scan.Slice location = scan.getSlice(slice);
+            message.setBlock(location.block()).setPath(location.path()).setOffsetInFile(location.offsetInFile());
+        }
+        if (offload != null) {
+            message.setUntrustedResult(offload.result());
+        }
+        message.setTaskId(newId.getAsLong());
+        session.tasks.put(message.getTaskId(), new Task.Map(slice, assignments, offload));
+        session.connection.send(WorkerCommand.newBuilder().setMap(message).build());
+    }
+}

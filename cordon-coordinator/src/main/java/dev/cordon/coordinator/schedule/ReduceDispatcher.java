@@ -1,0 +1,90 @@
+package dev.cordon.coordinator.schedule;
+
+import dev.cordon.protocol.shuffle.KeyRange;
+import dev.cordon.protocol.task.ReduceTask;
+import dev.cordon.protocol.task.StoreReference;
+import java.util.Collection;
+import java.util.function.LongSupplier;
+
+/** Gives trusted workers the reduce tasks of the jobs whose map output is complete. */
+final class ReduceDispatcher {
+    /** Bounds the message that carries the key ranges of one partition. */
+    private static final int MAX_RANGE_COUNT = 512;
+
+    private final JobQueue jobs;
+    private final Collection<WorkerSession> sessions;
+    private final LongSupplier newId;
+
+    /** {@code sessions} is a live view. */
+    ReduceDispatcher(JobQueue jobs, Collection<WorkerSession> sessions, LongSupplier newId) {
+        this.jobs = jobs;
+        this.sessions = sessions;
+        this.newId = newId;
+    }
+
+    void dispatch(long nowNanos) {
+        int maxRangeCount = 0;
+        int readyCount = countReadyReduces(nowNanos);
+        int threadCount = readyCount == 0 ? 1 : WorkerSession.countThreads(sessions);
+        for (ScheduledJob job : jobs.getOrder()) {
+            while (hasReduceTask(job, nowNanos)) {
+                WorkerSession session = WorkerSession.findLeastLoaded(sessions).orElseThrow();
+                if (!session.hasReduceCapacity(readyCount-- / threadCount)) {
+                    return;
+                }
+                maxRangeCount = maxRangeCount > 0 ? maxRangeCount : countThreadsPerPartition(nowNanos);
+                ReduceLedger.Unit unit = job.reduces.takeUnit();
+                ReduceTask.Builder reduce = ReduceTask.newBuilder()
+                        .setJobId(job.id)
+                        .setPartition(unit.partition())
+                        .setSliceCount(job.scan.getSliceCount());
+                KeyRange range = unit.range();
+                if (range != null) {
+                    reduce.setRange(range);
+                } else if (job.plan.getSplitsReduce() && !job.reduces.isSplitRejected()) {
+                    reduce.setMaxRangeCount(maxRangeCount);
+                }
+                for (SliceLedger.Store store : job.ledger.getStores()) {
+                    if (!store.coverage.isEmpty()) {
+                        reduce.addStores(StoreReference.newBuilder()
+                                .setJobId(job.id)
+                                .setWorkerId(store.workerId)
+                                .setStoreId(store.storeId));
+                    }
+                }
+                job.merging.addPieceStores(reduce);
+                session.sendReduce(newId.getAsLong(), new Task.Reduce(job, unit, reduce.build(), new Attempts()));
+            }
+        }
+    }
+
+    private static boolean hasReduceTask(ScheduledJob job, long nowNanos) {
+        return job.isRunnable(nowNanos) && job.reduces.getPendingCount() > 0 && job.isReadyToReduce();
+    }
+
+    /** A partition's share of the threads that are idle now, or of all threads once only reduce tasks remain. */
+    private int countThreadsPerPartition(long nowNanos) {
+        int idleCount = 0;
+        for (WorkerSession session : sessions) {
+            idleCount += Math.max(0, session.threadCount - session.tasks.size());
+        }
+        int unfinishedCount = 0;
+        for (ScheduledJob job : jobs.getOrder()) {
+            unfinishedCount += job.reduces.getUnfinishedCount();
+        }
+        return Math.clamp(
+                Math.max(
+                        idleCount / countReadyReduces(nowNanos),
+                        WorkerSession.countThreads(sessions) / unfinishedCount),
+                1,
+                MAX_RANGE_COUNT);
+    }
+
+    private int countReadyReduces(long nowNanos) {
+        int readyCount = 0;
+        for (ScheduledJob job : jobs.getOrder()) {
+            readyCount += hasReduceTask(job, nowNanos) ? job.reduces.getPendingCount() : 0;
+        }
+        return readyCount;
+    }
+}
