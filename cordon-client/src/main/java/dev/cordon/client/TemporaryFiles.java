@@ -42,7 +42,7 @@ public final class TemporaryFiles {
                 Files.newDirectoryStream(Path.of(System.getProperty("java.io.tmpdir")), DIRECTORY_PREFIX + "*")) {
             others.forEach(other -> deleteIfAbandoned(other, path));
         }
-        // The file gets its name only once it is locked, so no other client takes this directory for abandoned.
+        // The file gets its name only once it is locked, so no other client deletes this directory as abandoned.
         Path lockFile = Files.createTempFile(path, null, null);
         FileChannel lock = FileChannel.open(lockFile, StandardOpenOption.WRITE);
         var unused = lock.lock();

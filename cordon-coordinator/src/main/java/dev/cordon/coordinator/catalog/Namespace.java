@@ -258,8 +258,8 @@ final class Namespace {
         if (versions.stream().anyMatch(FileVersion::isPinned)) {
             throw reject(Status.FAILED_PRECONDITION, "%s is read by a running job; wait for it or kill it", path);
         }
+        fenceWriters(versions, timeMillis);
         ChangeResult.Builder result = ChangeResult.newBuilder()
-                .setFencedIngestCount(fenceWriters(versions, timeMillis))
                 .setFileCount(
                         versions.stream().filter(file -> file.getVersion() != 0).count());
         removeSubtree(path, Set.of(), timeMillis);
@@ -272,13 +272,12 @@ final class Namespace {
                 new DictionaryFiles(this).purgeContents(contentHashes, timeMillis));
     }
 
-    /** Makes orphans of the unpublished blobs of the declarations among {@code versions}, and counts their writers. */
-    int fenceWriters(List<FileVersion> versions, long timeMillis) {
+    /** Makes orphans of the unpublished blobs of the declarations among {@code versions}. */
+    void fenceWriters(List<FileVersion> versions, long timeMillis) {
         Set<String> writerTags = new TreeSet<>();
         versions.forEach(file -> writerTags.add(file.getMetadata().getWriterTag()));
         writerTags.remove("");
         writerTags.forEach(writerTag -> blockIndex.fenceWriter(writerTag, timeMillis));
-        return writerTags.size();
     }
 
     /** Names the directories of the dictionary that hold the version's labeled values. */

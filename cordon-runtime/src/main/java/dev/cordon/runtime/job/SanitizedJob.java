@@ -64,7 +64,7 @@ public final class SanitizedJob {
 
     /** Maps one block on the calling platform thread. Any failure gives a result that is marked as failed. */
     public BlockPass<SanitizedMapResult, RuntimeException> beginBlock(BlockView sanitized, int sliceIndex) {
-        return new SlicePass(sanitized, sliceIndex);
+        return new SanitizedPass(sanitized, sliceIndex);
     }
 
     /** Returns null when the job is cancelled or its partials cannot be merged. */
@@ -103,7 +103,7 @@ public final class SanitizedJob {
         return new JobRuntime(job, untrusted.getReducerDecomposed());
     }
 
-    private final class SlicePass implements BlockPass<SanitizedMapResult, RuntimeException> {
+    private final class SanitizedPass implements BlockPass<SanitizedMapResult, RuntimeException> {
         private final BlockView sanitized;
         private final int sliceIndex;
         private final EmissionBatch batch = BatchPool.acquireBatch();
@@ -112,7 +112,7 @@ public final class SanitizedJob {
         private @Nullable BlockPass<ByteString, RuntimeException> pass;
         private boolean failed;
 
-        SlicePass(BlockView sanitized, int sliceIndex) {
+        SanitizedPass(BlockView sanitized, int sliceIndex) {
             this.sanitized = sanitized;
             this.sliceIndex = sliceIndex;
         }

@@ -1,9 +1,8 @@
 package dev.cordon.runtime.map;
 
+import dev.cordon.runtime.ThreadCpuTime;
 import dev.cordon.runtime.symbolic.RowScope;
 import dev.cordon.text.RoundCache;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,7 +17,6 @@ public final class Interleaver {
     private static final int MAX_ROUND_ROW_COUNT = 1024;
     private static final long MAX_OUTPUT_BYTES =
             Runtime.getRuntime().maxMemory() / 8 / Runtime.getRuntime().availableProcessors();
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** One job's slice. It records its own failures, and throws none. */
     public interface Slice {
@@ -32,13 +30,13 @@ public final class Interleaver {
         void finish(long cpuNanos);
     }
 
-    private static final class Paused {
+    private static final class PausedSlice {
         final Slice slice;
         int nextRowIndex;
         long cpuNanos;
         long roundNanos;
 
-        Paused(Slice slice) {
+        PausedSlice(Slice slice) {
             this.slice = slice;
         }
     }
@@ -46,14 +44,14 @@ public final class Interleaver {
     private Interleaver() {}
 
     public static void mapSlices(List<? extends Slice> slices) {
-        List<Paused> paused = new ArrayList<>();
+        List<PausedSlice> paused = new ArrayList<>();
         if (slices.size() == 1) {
             slices.getFirst().finish(0);
             return;
         }
         try (RoundCache cache = RoundCache.open()) {
             for (Slice slice : slices) {
-                Paused entry = mapUntilText(slice, cache);
+                PausedSlice entry = mapUntilText(slice, cache);
                 if (entry.nextRowIndex == BlockPass.END || !RowScope.mayPause() || exceedsMemory(paused)) {
                     slice.finish(entry.cpuNanos);
                 } else {
@@ -66,26 +64,26 @@ public final class Interleaver {
         }
         // A finished slice must not stay reachable, since it holds its output.
         while (!paused.isEmpty()) {
-            Paused entry = paused.removeFirst();
+            PausedSlice entry = paused.removeFirst();
             entry.slice.finish(entry.cpuNanos);
         }
     }
 
-    private static Paused mapUntilText(Slice slice, RoundCache cache) {
-        long startNanos = THREADS.getCurrentThreadCpuTime();
-        Paused entry = new Paused(slice);
+    private static PausedSlice mapUntilText(Slice slice, RoundCache cache) {
+        long startNanos = ThreadCpuTime.readNanos();
+        PausedSlice entry = new PausedSlice(slice);
         cache.beginTurn();
         entry.nextRowIndex = slice.mapUntil(0);
         for (long rowCount = 1; entry.nextRowIndex != BlockPass.END && !cache.hasLongText(); rowCount *= 2) {
             entry.nextRowIndex = slice.mapUntil(Math.clamp(entry.nextRowIndex + rowCount, 0, BlockPass.END));
         }
-        entry.cpuNanos = THREADS.getCurrentThreadCpuTime() - startNanos;
+        entry.cpuNanos = ThreadCpuTime.readNanos() - startNanos;
         return entry;
     }
 
     /** Reading a thread's CPU time is a system call, so the rounds' time is divided by each job's elapsed time. */
-    private static void mapRounds(List<Paused> paused, RoundCache cache) {
-        long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+    private static void mapRounds(List<PausedSlice> paused, RoundCache cache) {
+        long startCpuNanos = ThreadCpuTime.readNanos();
         int firstRowIndex =
                 paused.stream().mapToInt(entry -> entry.nextRowIndex).min().orElseThrow();
         int rowCount = 1;
@@ -94,17 +92,17 @@ public final class Interleaver {
             long fittingCount = rowCount * ROUND_BYTES / Math.max(1, cache.endRound());
             rowCount = Math.clamp(fittingCount, 1, Math.min(2 * rowCount, MAX_ROUND_ROW_COUNT));
         }
-        double cpuShare = (double) (THREADS.getCurrentThreadCpuTime() - startCpuNanos)
+        double cpuShare = (double) (ThreadCpuTime.readNanos() - startCpuNanos)
                 / Math.max(
                         1, paused.stream().mapToLong(entry -> entry.roundNanos).sum());
         paused.forEach(entry -> entry.cpuNanos += (long) (cpuShare * entry.roundNanos));
     }
 
     /** Returns the lowest row that a job has not mapped. */
-    private static int mapRound(List<Paused> paused, RoundCache cache, int endRowIndex) {
+    private static int mapRound(List<PausedSlice> paused, RoundCache cache, int endRowIndex) {
         int nextRowIndex = BlockPass.END;
         long nowNanos = System.nanoTime();
-        for (Paused entry : paused) {
+        for (PausedSlice entry : paused) {
             if (entry.nextRowIndex < endRowIndex) {
                 long startNanos = nowNanos;
                 cache.beginTurn();
@@ -117,9 +115,9 @@ public final class Interleaver {
         return nextRowIndex;
     }
 
-    private static boolean exceedsMemory(List<Paused> paused) {
+    private static boolean exceedsMemory(List<PausedSlice> paused) {
         long byteCount = 0;
-        for (Paused entry : paused) {
+        for (PausedSlice entry : paused) {
             byteCount += entry.slice.getOutputBytes();
         }
         return byteCount > MAX_OUTPUT_BYTES;

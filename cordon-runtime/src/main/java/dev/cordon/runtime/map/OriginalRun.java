@@ -3,6 +3,7 @@ package dev.cordon.runtime.map;
 import dev.cordon.api.RowHeader;
 import dev.cordon.api.RowLayout;
 import dev.cordon.api.RowRecordReader;
+import dev.cordon.format.ByteOrderMark;
 import dev.cordon.format.FieldBytes;
 import dev.cordon.format.OriginalView;
 import dev.cordon.format.OriginalView.ExcludedRecord;
@@ -32,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Maps one original block, or what the untrusted pool left of it, in the trusted pool. */
 final class OriginalRun implements RowRun<MapSummary> {
-    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
     private final RowScope scope;
     private final OriginalView view;
@@ -330,7 +330,7 @@ final class OriginalRun implements RowRun<MapSummary> {
             }
             next = end + (end + 1 < length && bytes[end] == '\r' && bytes[end + 1] == '\n' ? 2 : 1);
             long offset = context.offsetInFile() + offsetInBlock + start;
-            int skipped = offset == 0 && startsWithByteOrderMark(bytes, start, end) ? BYTE_ORDER_MARK.length : 0;
+            int skipped = offset == 0 && ByteOrderMark.isPrefixOf(bytes, start, end) ? ByteOrderMark.LENGTH : 0;
             beginSplits(offset);
             // A file that holds only a byte order mark has no record.
             if (skipped < length && offset >= firstOffset && offset <= lastOffset) {
@@ -454,11 +454,6 @@ final class OriginalRun implements RowRun<MapSummary> {
 
     private boolean hasByteOrderMark() {
         FieldBytes field = scope.getColumn(0).readField(0);
-        return startsWithByteOrderMark(field.array, field.offset, field.offset + field.length);
-    }
-
-    private static boolean startsWithByteOrderMark(byte[] bytes, int start, int end) {
-        int length = BYTE_ORDER_MARK.length;
-        return end - start >= length && Arrays.equals(bytes, start, start + length, BYTE_ORDER_MARK, 0, length);
+        return ByteOrderMark.isPrefixOf(field.array, field.offset, field.offset + field.length);
     }
 }

@@ -9,6 +9,7 @@ import dev.cordon.protocol.task.MapTask;
 import dev.cordon.protocol.task.TaskFailure;
 import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.protocol.untrusted.UntrustedTaskResult;
+import dev.cordon.runtime.ThreadCpuTime;
 import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.map.BlockMapper.MapSummary;
 import dev.cordon.runtime.map.BlockPass;
@@ -68,10 +69,10 @@ final class BlockMapping extends Task {
 
     @Override
     void run() throws IOException {
-        long startNanos = readThreadCpuNanos();
+        long startNanos = ThreadCpuTime.readNanos();
         OriginalView view = services.files().openOriginal(message.getBlock());
         OpenBlock block = new OpenBlock(view, Suppliers.memoize(view::readParts));
-        long sharedNanos = (readThreadCpuNanos() - startNanos) / writers.size();
+        long sharedNanos = (ThreadCpuTime.readNanos() - startNanos) / writers.size();
         List<SliceRun> runs = new ArrayList<>();
         for (SliceWriter writer : writers) {
             isVerificationDue |= writer.getSlice().getVerify();
@@ -129,10 +130,10 @@ final class BlockMapping extends Task {
 
         @Override
         public void finish(long cpuNanos) {
-            long startNanos = readThreadCpuNanos();
+            long startNanos = ThreadCpuTime.readNanos();
             if (execute(() -> getPass().finish(verifies)) instanceof MapSummary summary) {
                 try {
-                    commit(summary, cpuNanos + readThreadCpuNanos() - startNanos + sharedNanos);
+                    commit(summary, cpuNanos + ThreadCpuTime.readNanos() - startNanos + sharedNanos);
                 } catch (RuntimeException | Error e) {
                     writer.fail(e);
                 }

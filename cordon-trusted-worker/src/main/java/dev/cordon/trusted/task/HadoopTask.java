@@ -94,15 +94,11 @@ final class HadoopTask extends TaskReporter {
     }
 
     void setUpJob() throws Exception {
-        getCommitter()
-                .setupJob(new JobContextImpl(
-                        configuration, context.getTaskAttemptID().getJobID()));
+        getCommitter().setupJob(createJobContext());
     }
 
     void commitJob() throws Exception {
-        getCommitter()
-                .commitJob(new JobContextImpl(
-                        configuration, context.getTaskAttemptID().getJobID()));
+        getCommitter().commitJob(createJobContext());
     }
 
     void setUpTask() throws Exception {
@@ -210,5 +206,9 @@ final class HadoopTask extends TaskReporter {
     private OutputFormat<Object, Object> createOutputFormat() throws ClassNotFoundException {
         return (OutputFormat<Object, Object>)
                 ReflectionUtils.newInstance(context.getOutputFormatClass(), configuration);
+    }
+
+    private JobContextImpl createJobContext() {
+        return new JobContextImpl(configuration, context.getTaskAttemptID().getJobID());
     }
 }

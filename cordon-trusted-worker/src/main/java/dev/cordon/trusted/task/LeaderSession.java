@@ -1,6 +1,5 @@
 package dev.cordon.trusted.task;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.cordon.protocol.task.Heartbeat;
 import dev.cordon.protocol.task.TaskServiceGrpc;
 import dev.cordon.protocol.task.WorkerCommand;
@@ -9,7 +8,6 @@ import dev.cordon.protocol.task.WorkerHello;
 import io.grpc.Channel;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -19,8 +17,6 @@ import java.util.function.BiConsumer;
 final class LeaderSession implements AutoCloseable {
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
-    private static final OperatingSystemMXBean PROCESS =
-            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
     private final CountDownLatch ended = new CountDownLatch(1);
     private final ClientCallStreamObserver<WorkerEvent> events;
@@ -71,7 +67,7 @@ final class LeaderSession implements AutoCloseable {
     void runUntilEnded(Runnable monitor) throws InterruptedException {
         do {
             send(WorkerEvent.newBuilder()
-                    .setHeartbeat(Heartbeat.newBuilder().setProcessCpuNanos(PROCESS.getProcessCpuTime()))
+                    .setHeartbeat(Heartbeat.getDefaultInstance())
                     .build());
             monitor.run();
         } while (!ended.await(HEARTBEAT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)

@@ -7,6 +7,7 @@ import dev.cordon.protocol.task.MapOutputChunk;
 import dev.cordon.protocol.task.MapOutputServiceGrpc;
 import dev.cordon.protocol.task.MapOutputSummary;
 import dev.cordon.protocol.task.StoreReference;
+import dev.cordon.runtime.ThreadCpuTime;
 import dev.cordon.runtime.hadoop.OutputBuffer;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -34,7 +35,7 @@ final class MapOutputEndpoint extends MapOutputServiceGrpc.MapOutputServiceImplB
 
     /** Reports any failure in the summary. */
     MapOutputSummary writePartition(FetchMapOutputRequest request, OutputStream output) {
-        long startNanos = Task.readThreadCpuNanos();
+        long startNanos = ThreadCpuTime.readNanos();
         StoreReference reference = request.getStore();
         try {
             WorkerJob job = jobs.findJob(reference.getJobId());
@@ -48,7 +49,7 @@ final class MapOutputEndpoint extends MapOutputServiceGrpc.MapOutputServiceImplB
             return attempt.call(() -> {
                 MapOutputSummary.Builder summary =
                         store.writePartition(attempt.getResources().findStoreShuffle(), request.getQuery(), output);
-                return summary.setCpuNanos(Task.readThreadCpuNanos() - startNanos)
+                return summary.setCpuNanos(ThreadCpuTime.readNanos() - startNanos)
                         .build();
             });
         } catch (RuntimeException e) {

@@ -13,6 +13,7 @@ import dev.cordon.protocol.task.TaskFailure;
 import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.protocol.untrusted.UntrustedTaskResult;
 import dev.cordon.runtime.EmissionBatch;
+import dev.cordon.runtime.ThreadCpuTime;
 import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.combine.Coverage;
 import dev.cordon.runtime.combine.PartialMerger;
@@ -62,7 +63,7 @@ final class PieceMapping extends Task {
         if (!writer.begin()) {
             return;
         }
-        long startNanos = readThreadCpuNanos();
+        long startNanos = ThreadCpuTime.readNanos();
         Attempt attempt = new Attempt(writer.getJob(), null);
         Recomputation recomputation = message.getRecomputation();
         OriginalView original = message.hasRange() ? null : services.files().openOriginal(recomputation.getBlock());
@@ -76,7 +77,7 @@ final class PieceMapping extends Task {
             return true;
         });
         MapStatistics statistics = MapStatistics.newBuilder()
-                .setCpuNanos(readThreadCpuNanos() - startNanos)
+                .setCpuNanos(ThreadCpuTime.readNanos() - startNanos)
                 .build();
         writer.commit(new Store.SliceResult(new TaskCounters(), List.of(), statistics, ""), 0);
     }

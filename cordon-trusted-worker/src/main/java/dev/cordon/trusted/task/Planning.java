@@ -7,6 +7,7 @@ import dev.cordon.protocol.task.PlanFinished;
 import dev.cordon.protocol.task.PlanTask;
 import dev.cordon.protocol.task.TaskFailure;
 import dev.cordon.protocol.task.WorkerEvent;
+import dev.cordon.runtime.ThreadCpuTime;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.trusted.plan.JobPlanner;
@@ -45,7 +46,7 @@ final class Planning extends Task {
 
     @Override
     void run() throws IOException {
-        long startNanos = readThreadCpuNanos();
+        long startNanos = ThreadCpuTime.readNanos();
         JobCode code = jars.getCode();
         try {
             JobConf configuration =
@@ -61,7 +62,7 @@ final class Planning extends Task {
         } catch (RuntimeException | LinkageError | StackOverflowError e) {
             throw TaskException.classify(e, FailureKind.FAILURE_KIND_JOB);
         } finally {
-            finished.setCpuNanos(readThreadCpuNanos() - startNanos);
+            finished.setCpuNanos(ThreadCpuTime.readNanos() - startNanos);
         }
     }
 

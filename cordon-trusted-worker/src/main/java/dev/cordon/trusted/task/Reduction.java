@@ -8,6 +8,7 @@ import dev.cordon.protocol.task.ReduceFinished;
 import dev.cordon.protocol.task.ReduceTask;
 import dev.cordon.protocol.task.TaskFailure;
 import dev.cordon.protocol.task.WorkerEvent;
+import dev.cordon.runtime.ThreadCpuTime;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.TaskCounters;
 import dev.cordon.runtime.shuffle.KeyRanges;
@@ -92,7 +93,7 @@ final class Reduction extends Task {
         if (!ranges.isEmpty()) {
             return;
         }
-        long startNanos = readThreadCpuNanos();
+        long startNanos = ThreadCpuTime.readNanos();
         Attempt attempt = new Attempt(getJob(), output);
         TaskCounters counters = callAttempt(attempt, () -> {
             int partition = message.getPartition();
@@ -104,7 +105,7 @@ final class Reduction extends Task {
                     : runReducer(attempt, fetched, partition, KeyRanges.isFirstRange(query));
         });
         CounterValues.addAll(fetched.getCounters(), counters);
-        cpuNanos += readThreadCpuNanos() - startNanos;
+        cpuNanos += ThreadCpuTime.readNanos() - startNanos;
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.UntrustedTaskResult;
 import dev.cordon.runtime.BatchPool;
 import dev.cordon.runtime.EmissionBatch;
+import dev.cordon.runtime.ThreadCpuTime;
 import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.job.JobRuntime;
 import dev.cordon.runtime.map.BlockMapper;
@@ -89,9 +90,9 @@ final class SlicePass {
             runtime.releaseMapper(mapper);
         }
         if (verifies && untrusted != null) {
-            long startNanos = Task.readThreadCpuNanos();
+            long startNanos = ThreadCpuTime.readNanos();
             verifyResult(held != null ? held.reproducePartial(block.view()) : partial, summary);
-            verificationCpuNanos = Task.readThreadCpuNanos() - startNanos;
+            verificationCpuNanos = ThreadCpuTime.readNanos() - startNanos;
         }
         if (held != null) {
             writer.addHeldPartial(held.describe(task.getUntrustedResult()));

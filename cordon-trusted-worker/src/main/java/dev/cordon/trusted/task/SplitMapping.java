@@ -8,6 +8,7 @@ import dev.cordon.protocol.task.MapTask;
 import dev.cordon.protocol.task.TaskFailure;
 import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.runtime.EmissionBatch;
+import dev.cordon.runtime.ThreadCpuTime;
 import dev.cordon.runtime.hadoop.EmissionCodec;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.KeyPartitioner;
@@ -58,10 +59,10 @@ final class SplitMapping extends Task {
     @Override
     void run() {
         if (writer.begin()) {
-            long startNanos = readThreadCpuNanos();
+            long startNanos = ThreadCpuTime.readNanos();
             Attempt attempt = new Attempt(writer.getJob(), output);
             counters = callAttempt(attempt, () -> mapSplit(attempt));
-            cpuNanos = readThreadCpuNanos() - startNanos;
+            cpuNanos = ThreadCpuTime.readNanos() - startNanos;
         }
     }
 

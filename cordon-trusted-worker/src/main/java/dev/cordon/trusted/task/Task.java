@@ -3,14 +3,11 @@ package dev.cordon.trusted.task;
 import dev.cordon.protocol.task.TaskFailure;
 import dev.cordon.protocol.task.WorkerEvent;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /** A task in three steps, of which only {@link #run} occupies a CPU thread. An exception skips the later steps. */
 abstract class Task {
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** In the order in which queued tasks run. */
     enum Kind {
@@ -21,14 +18,6 @@ abstract class Task {
 
     private volatile boolean cancelled;
     private volatile @Nullable Attempt runningAttempt;
-
-    static long readThreadCpuNanos() {
-        return THREADS.getCurrentThreadCpuTime();
-    }
-
-    static long readThreadCpuNanos(Thread thread) {
-        return THREADS.getThreadCpuTime(thread.threadId());
-    }
 
     abstract long getTaskId();
 

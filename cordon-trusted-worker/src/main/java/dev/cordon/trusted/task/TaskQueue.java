@@ -3,6 +3,7 @@ package dev.cordon.trusted.task;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.TaskFailure;
 import dev.cordon.protocol.task.WorkerEvent;
+import dev.cordon.runtime.ThreadCpuTime;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -144,7 +145,7 @@ final class TaskQueue implements AutoCloseable {
             }
             abortNanos = null;
             Thread thread = stepThread;
-            long cpuNanos = thread == null || attempt != null ? -1 : Task.readThreadCpuNanos(thread);
+            long cpuNanos = thread == null || attempt != null ? -1 : ThreadCpuTime.readNanos(thread);
             if (cpuNanos < 0 || cpuNanos != observedCpuNanos) {
                 observedCpuNanos = cpuNanos;
                 progressNanos = nowNanos;

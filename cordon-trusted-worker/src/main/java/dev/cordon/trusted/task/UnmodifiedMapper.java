@@ -2,6 +2,7 @@ package dev.cordon.trusted.task;
 
 import dev.cordon.api.RowHeader;
 import dev.cordon.api.RowRecordReader;
+import dev.cordon.format.ByteOrderMark;
 import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.hadoop.EmissionCodec;
@@ -13,7 +14,6 @@ import dev.cordon.runtime.map.BlockMapper.SplitRange;
 import dev.cordon.runtime.map.MapperFlags;
 import dev.cordon.runtime.map.RowSettings;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("NullAway.Init")
 final class UnmodifiedMapper extends MapperContext {
-    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
     private final JobConf configuration;
     private final MapperTraits traits;
@@ -105,7 +104,7 @@ final class UnmodifiedMapper extends MapperContext {
                 mapSplit(index == splitStarts.length - 1 && split.start() + split.length() == getBlockEnd());
             }
         }
-        bytes = BYTE_ORDER_MARK;
+        bytes = new byte[0];
         parts = Collections.emptyIterator();
         rowReader = null;
         counters.getCounter(TaskCounter.MAP_INPUT_RECORDS).increment(recordCount);
@@ -208,10 +207,8 @@ final class UnmodifiedMapper extends MapperContext {
         boolean endsWithCrLf = end + 1 < bytes.length && bytes[end] == '\r' && bytes[end + 1] == '\n';
         nextLineStart = Math.min(bytes.length, end + (endsWithCrLf ? 2 : 1));
         lineOffset.set(partOffset + start);
-        int markLength = BYTE_ORDER_MARK.length;
-        if (lineOffset.get() == 0
-                && Arrays.equals(bytes, 0, Math.min(end, markLength), BYTE_ORDER_MARK, 0, markLength)) {
-            start = markLength;
+        if (lineOffset.get() == 0 && ByteOrderMark.isPrefixOf(bytes, 0, end)) {
+            start = ByteOrderMark.LENGTH;
         }
         line.set(bytes, start, end - start);
         recordCount += nextLineStart > start ? 1 : 0;

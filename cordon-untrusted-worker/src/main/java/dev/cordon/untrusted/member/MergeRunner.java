@@ -10,13 +10,13 @@ import dev.cordon.protocol.untrusted.PartialHolder;
 import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.UntrustedTask;
 import dev.cordon.protocol.untrusted.UntrustedTaskResult;
+import dev.cordon.runtime.ThreadCpuTime;
 import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.combine.HeldPartials;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.StreamObserver;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -171,7 +171,7 @@ final class MergeRunner implements AutoCloseable {
     }
 
     private static long readThreadCpuMicros() {
-        return TimeUnit.NANOSECONDS.toMicros(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+        return TimeUnit.NANOSECONDS.toMicros(ThreadCpuTime.readNanos());
     }
 
     private static HeldPartials getHeldPartials(@Nullable JobHandle handle) throws UnusableResultException {

@@ -9,6 +9,7 @@ import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.UntrustedJobSlice;
 import dev.cordon.protocol.untrusted.UntrustedTask;
 import dev.cordon.protocol.untrusted.UntrustedTaskResult;
+import dev.cordon.runtime.ThreadCpuTime;
 import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.combine.HeldPartials;
 import dev.cordon.runtime.combine.PartialReceipt;
@@ -16,8 +17,6 @@ import dev.cordon.runtime.map.BlockPass;
 import dev.cordon.runtime.map.Interleaver;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +35,6 @@ import org.slf4j.LoggerFactory;
 /** Runs attempts on the map threads in order of arrival. What job code throws is never logged or returned. */
 final class TaskRunner implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(TaskRunner.class);
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final SanitizedMapResult FAILED =
             SanitizedMapResult.newBuilder().setFailed(true).build();
     /** A job that takes longer for one block fails all its blocks on this worker. */
@@ -213,11 +211,11 @@ final class TaskRunner implements AutoCloseable {
 
         @Override
         public void finish(long cpuNanos) {
-            long startNanos = THREADS.getCurrentThreadCpuTime();
+            long startNanos = ThreadCpuTime.readNanos();
             long taskId = execution.task.getTaskId();
             if (execute(open -> holdPartial(Objects.requireNonNull(job), taskId, slice, open.finish()))
                     instanceof SanitizedMapResult mapped) {
-                long totalNanos = cpuNanos + THREADS.getCurrentThreadCpuTime() - startNanos;
+                long totalNanos = cpuNanos + ThreadCpuTime.readNanos() - startNanos;
                 result = mapped.toBuilder()
                         .setCpuMicros(TimeUnit.NANOSECONDS.toMicros(totalNanos))
                         .build();
