@@ -24,7 +24,7 @@ public final class LinkState {
     public static final long UNLIMITED_RATE = 0;
 
     private static final String FILE_NAME = "link.state";
-    private static final long MAGIC_AND_VERSION = 0x434f_5244_4c4e_4b02L;
+    private static final long MAGIC_AND_VERSION = 0x434f_5244_4c4e_4b03L;
     private static final VarHandle LONG = ValueLayout.JAVA_LONG.varHandle();
     private static final long MAGIC_OFFSET = 0;
     private static final long RATE_OFFSET = 8;
