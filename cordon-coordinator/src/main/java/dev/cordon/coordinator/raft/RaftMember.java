@@ -54,6 +54,8 @@ public final class RaftMember {
     private static final long CONNECTION_CHECK_PERIOD_MILLIS = 1_000;
     private static final long SNAPSHOT_PERIOD_MILLIS = 500;
     private static final long SNAPSHOT_TIMEOUT_MILLIS = 600_000;
+    /** Besides the connection checks. Each action may block, so each has a thread. */
+    private static final int PERIODIC_ACTION_COUNT = 4;
     private static final long STEP_DOWN_TIMEOUT_MILLIS = 5_000;
 
     /** Ratis names a closed segment by its first and last index. */
@@ -90,7 +92,7 @@ public final class RaftMember {
                 .map(id -> new ConnectionMonitor(id, PeerProber.create(transport), this::resetConnections))
                 .toList();
         executor = Executors.newScheduledThreadPool(
-                4 + connectionMonitors.size(),
+                PERIODIC_ACTION_COUNT + connectionMonitors.size(),
                 Thread.ofPlatform().daemon().name("raft-member-", 0).factory());
         if (directory.consumeForcedRecovery()) {
             LOGGER.warn("Forced recovery: this coordinator votes without hearing from the others");

@@ -95,7 +95,7 @@ final class ReduceLedger {
         return pending.remove();
     }
 
-    void giveBack(Unit unit) {
+    void requeue(Unit unit) {
         pending.add(unit);
     }
 

@@ -22,7 +22,7 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * <pre>
  * pending  -> in a task                 (take)
- * in a task -> stored | pending | held  (accept, giveBack, hold)
+ * in a task -> stored | pending | held  (accept, requeue, hold)
  * stored   -> pending | held            (dropStore, holdStore)
  * held     -> pending                   (releaseHold)
  * pending  -> stored                    (adoptStore)
@@ -128,11 +128,11 @@ final class SliceLedger {
         pendingCount--;
     }
 
-    void giveBack(int slice) {
-        giveBack(RoaringBitmap.bitmapOf(slice));
+    void requeue(int slice) {
+        requeue(RoaringBitmap.bitmapOf(slice));
     }
 
-    void giveBackTrustedOnly(int slice) {
+    void requeueTrustedOnly(int slice) {
         pendingTrustedOnly.add(slice);
         pendingCount++;
     }
@@ -146,7 +146,7 @@ final class SliceLedger {
     void accept(String workerId, long storeId, int slice, SliceOutcome outcome) {
         Store store = stores.get(workerId);
         if (store == null || store.storeId != storeId) {
-            giveBack(slice);
+            requeue(slice);
         } else {
             store.coverage.add(slice);
             store.addRows(outcome.getStatistics());
@@ -174,7 +174,7 @@ final class SliceLedger {
         }
         stores.remove(workerId);
         storedCount -= store.coverage.getCardinality();
-        giveBack(store.coverage);
+        requeue(store.coverage);
         return true;
     }
 
@@ -196,7 +196,7 @@ final class SliceLedger {
     void releaseHold(String workerId) {
         RoaringBitmap held = heldByWorker.remove(workerId);
         if (held != null) {
-            giveBack(held);
+            requeue(held);
         }
     }
 
@@ -216,7 +216,7 @@ final class SliceLedger {
         return true;
     }
 
-    private void giveBack(RoaringBitmap slices) {
+    private void requeue(RoaringBitmap slices) {
         if (slices.isEmpty()) {
             return;
         }

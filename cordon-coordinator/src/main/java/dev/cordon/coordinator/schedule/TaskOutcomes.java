@@ -55,7 +55,7 @@ final class TaskOutcomes {
             ScheduledJob job = plan.job();
             job.addTrustedCpu(finished.getCpuNanos());
             if (finished.hasFailure()) {
-                giveBack(plan);
+                requeue(plan);
                 onFailure(job, finished.getFailure());
             } else {
                 plan.attempts().recordSuccess();
@@ -118,7 +118,7 @@ final class TaskOutcomes {
                 // Only the whole partition gives the reference's failure, which is that of its first failing group.
                 rejectSplit(job, "a key range failed");
             } else {
-                giveBack(task);
+                requeue(task);
                 onFailure(job, finished.getFailure());
             }
             return;
@@ -139,12 +139,12 @@ final class TaskOutcomes {
                     task.explanation().completeExceptionally(Status.UNAVAILABLE.asRuntimeException());
                 case Task.Plan task -> {
                     if (task.isCurrent()) {
-                        giveBack(task);
+                        requeue(task);
                     }
                 }
                 case Task.Reduce task -> {
                     if (task.isCurrent()) {
-                        giveBack(task);
+                        requeue(task);
                         task.job().addFailedAttempts(1);
                     }
                 }
@@ -160,15 +160,15 @@ final class TaskOutcomes {
         }
     }
 
-    private static void giveBack(Task.Plan task) {
+    private static void requeue(Task.Plan task) {
         if (task.attempts().recordFailure()) {
             task.job().phase = ScheduledJob.Phase.UNPLANNED;
         }
     }
 
-    private static void giveBack(Task.Reduce task) {
+    private static void requeue(Task.Reduce task) {
         if (task.attempts().recordFailure()) {
-            task.job().reduces.giveBack(task.unit());
+            task.job().reduces.requeue(task.unit());
         }
     }
 
@@ -235,9 +235,9 @@ final class TaskOutcomes {
         boolean isJobFailure = kind == FailureKind.FAILURE_KIND_JOB || kind == FailureKind.FAILURE_KIND_OUT_OF_MEMORY;
         if (assignment.attempts().recordFailure()) {
             if (isUnusable || isJobFailure) {
-                job.ledger.giveBackTrustedOnly(task.slice());
+                job.ledger.requeueTrustedOnly(task.slice());
             } else {
-                job.ledger.giveBack(task.slice());
+                job.ledger.requeue(task.slice());
             }
         }
         if (isUnusable) {

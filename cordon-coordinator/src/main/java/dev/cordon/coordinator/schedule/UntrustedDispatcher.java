@@ -169,13 +169,13 @@ final class UntrustedDispatcher {
                         jobResult.cpuNanos(), jobResult.oversizeBytes(), task.getLength(), getSanitizedBytes(task));
                 if (part.isOpen()) {
                     part.close();
-                    part.ledger.giveBack(task.slice);
+                    part.ledger.requeue(task.slice);
                 }
                 // Until the policy has seen the new size.
                 job.offloaded = false;
             } else if (part.isOpen()) {
                 part.close();
-                part.ledger.giveBackTrustedOnly(task.slice);
+                part.ledger.requeueTrustedOnly(task.slice);
                 job.costs.recordUnusableResult();
                 job.addFailedAttempts(1);
             }
@@ -215,9 +215,9 @@ final class UntrustedDispatcher {
             part.close();
             part.job.addFailedAttempts(1);
             if (trustedOnly) {
-                part.ledger.giveBackTrustedOnly(task.slice);
+                part.ledger.requeueTrustedOnly(task.slice);
             } else {
-                part.ledger.giveBack(task.slice);
+                part.ledger.requeue(task.slice);
             }
         }
         releaseIfUnneeded(task);
