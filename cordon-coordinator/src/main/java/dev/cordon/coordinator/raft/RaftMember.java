@@ -56,6 +56,7 @@ public final class RaftMember {
     private static final long SNAPSHOT_TIMEOUT_MILLIS = 600_000;
     /** Besides the connection checks. Each action may block, so each has a thread. */
     private static final int PERIODIC_ACTION_COUNT = 4;
+
     private static final long STEP_DOWN_TIMEOUT_MILLIS = 5_000;
 
     /** Ratis names a closed segment by its first and last index. */

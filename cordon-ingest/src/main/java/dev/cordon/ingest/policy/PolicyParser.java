@@ -42,7 +42,7 @@ public final class PolicyParser {
             "header",
             "block_megabytes");
 
-    /** About 2,000 rows of 11 KB, or 64,000 rows of 240 bytes. Also the maximum. */
+    /** Also the maximum. */
     private static final int DEFAULT_BLOCK_MEGABYTES = 22;
 
     private static final ObjectMapper YAML = YAMLMapper.builder()

@@ -3,6 +3,7 @@ package dev.cordon.ingest.table;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.cordon.format.BlockLimits;
+import dev.cordon.format.ByteOrderMark;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.policy.Policy.Format;
@@ -12,7 +13,6 @@ import dev.cordon.protocol.files.TableColumn;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -27,7 +27,6 @@ import java.util.stream.Stream;
  * policy requires, so a wrong delimiter or a title can cause an error but never a misread.
  */
 final class HeaderReader {
-    static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
     private static final String DELIMITERS = ",\t;|";
     private static final int MAX_TITLE_ROWS = 100;
     private static final int SAMPLE_RECORDS = 1_000;
@@ -46,7 +45,9 @@ final class HeaderReader {
         this.policy = policy;
         this.encoding = encoding;
         this.head = head;
-        start = Arrays.mismatch(head, BYTE_ORDER_MARK) == BYTE_ORDER_MARK.length ? BYTE_ORDER_MARK.length : 0;
+        start = head.length > ByteOrderMark.LENGTH && ByteOrderMark.isPrefixOf(head, 0, head.length)
+                ? ByteOrderMark.LENGTH
+                : 0;
     }
 
     Header readHeader() throws InvalidInputException {

@@ -1,6 +1,6 @@
 package dev.cordon.ingest.table;
 
-import java.util.Arrays;
+import dev.cordon.format.ByteOrderMark;
 
 /**
  * Consecutive whole records of one file, in {@code bytes[0, length)}.
@@ -19,8 +19,7 @@ public record Records(Schema schema, byte[] bytes, int length, int preambleBytes
      * byte-order mark without a header takes the first record with it, because Hadoop gives that line the offset 0.
      */
     public int skipPreamble(RecordParser parser) {
-        boolean isMarkOnly = Arrays.equals(
-                bytes, 0, preambleBytes, HeaderReader.BYTE_ORDER_MARK, 0, HeaderReader.BYTE_ORDER_MARK.length);
+        boolean isMarkOnly = preambleBytes == ByteOrderMark.LENGTH && ByteOrderMark.isPrefixOf(bytes, 0, preambleBytes);
         return isMarkOnly && parser.parseNextRecord() ? parser.getRecordEnd() : preambleBytes;
     }
 }
