@@ -41,7 +41,10 @@ final class LeadershipCheck {
     /** Completes with the term in which this member led at some time after this call, or with a negative number. */
     synchronized CompletableFuture<Long> confirmLeadingTerm() {
         if (queuedRound == null) {
-            lastRound = lastRound.handleAsync((_, _) -> runRound(), Thread::startVirtualThread);
+            // Reading the Raft state fails once Ratis has closed its log, as after a failed write.
+            lastRound = lastRound
+                    .thenApplyAsync(_ -> runRound(), Thread::startVirtualThread)
+                    .exceptionally(_ -> UNCONFIRMED);
             queuedRound = lastRound;
         }
         return queuedRound;
