@@ -78,11 +78,15 @@ ran on nine data sets against the ordered shuffle. One differed: the set that ev
 
 Read without a further finding:
 
-- The sanitizer and labeler, the reducer analysis, the shuffle, the pool merge, column loops, placeholders and the rewrite.
+- The sanitizer and labeler, the reducer analysis and its models, the shuffle, the pool merge, column loops, placeholders and the rewrite.
 - Every outward path of the gateway. The table above still holds.
 - Hadoop 3.5.0: `Text`, `LineRecordReader`, `ReduceContextImpl`, `WritableComparator`, both `TextOutputFormat`s, and
   deprecation in `Configuration`. Splits come from the driver's own input format.
 - gRPC 1.85.1: `cancel` sends only a code, request headers are constants, and the keepalive of 10 s is exactly its minimum.
+
+The commits after 4835afc, up to 9eaeead, were read as diffs, and gave no leak, wrong answer or weakened test. Two defects that
+this review missed were found by others: an older catalog opened with an empty dictionary (e5f08a9), and `LeadershipCheck` itself
+failed a job with UNKNOWN once the leader's log had closed (9eaeead).
 
 Wrong guess: the first test of an unclosed quote passed, because a fragment of the value entered the dictionary by accident.
 
@@ -96,4 +100,4 @@ These come from reading, and have no test:
 - A repeated header that is both renamed and reordered is not recognized.
 - In block mode, a custom partitioner gets a deserialized key, so it cannot see a field that the key does not write.
 
-Not read: the reducer analysis's stream models, and Netty's and the JDK's sources.
+Not read: Netty's and the JDK's sources, and Hadoop's counter classes apart from `Limits`.
