@@ -71,9 +71,11 @@ final class BlockUploader {
         IOException failure = new IOException("the block has no replica");
         for (String workerId : replicas) {
             try {
-                BlockSource.SealedBlock block = source.readBlock(workerId, upload.getBlock());
+                BlockSource.SealedBlock block = source.readBlock(workerId, upload);
                 return new Outbound.Block(
                         provenance, upload.getBlock().getSanitizedId(), block.content(), block.seal());
+            } catch (BlockSource.OutdatedBlockException e) {
+                throw e;
             } catch (IOException e) {
                 failure = new IOException(workerId + ": " + e.getMessage(), e);
             }

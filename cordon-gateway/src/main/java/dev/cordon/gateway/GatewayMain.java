@@ -1,11 +1,12 @@
 package dev.cordon.gateway;
 
 import com.google.protobuf.ByteString;
-import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.ingest.SanitizedBlockServiceGrpc;
 import dev.cordon.protocol.ingest.SanitizedChunk;
+import dev.cordon.protocol.pool.BlockUpload;
 import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.protocol.transport.Transport;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,19 +22,21 @@ public final class GatewayMain {
     public static void main(String[] arguments) {
         NodeProcess.run(
                 arguments,
-                (_, transport) -> new Gateway(transport, (workerId, block) -> readBlock(transport, workerId, block)));
+                (_, transport) -> new Gateway(transport, (workerId, upload) -> readBlock(transport, workerId, upload)));
     }
 
-    private static BlockSource.SealedBlock readBlock(Transport transport, String workerId, Block block)
+    private static BlockSource.SealedBlock readBlock(Transport transport, String workerId, BlockUpload upload)
             throws IOException {
         List<SanitizedChunk> chunks = new ArrayList<>();
         try {
             SanitizedBlockServiceGrpc.newBlockingStub(transport.getChannel(workerId))
                     .withDeadlineAfter(READ_TIMEOUT)
-                    .readSanitizedBlock(block)
+                    .readSanitizedBlock(upload)
                     .forEachRemaining(chunks::add);
         } catch (StatusRuntimeException e) {
-            throw new IOException(e.getMessage(), e);
+            throw e.getStatus().getCode() == Status.Code.FAILED_PRECONDITION
+                    ? new BlockSource.OutdatedBlockException()
+                    : new IOException(e.getMessage(), e);
         }
         return new BlockSource.SealedBlock(
                 ByteString.copyFrom(chunks.stream().map(SanitizedChunk::getData).toList()),

@@ -255,6 +255,8 @@ final class GroupAttachment {
             try {
                 resources.uploader().uploadBlock(upload, channel, leaderId, epoch, isCancelled);
                 finished.setSucceeded(true);
+            } catch (BlockSource.OutdatedBlockException _) {
+                finished.setIsOutdated(true);
             } catch (IOException e) {
                 LOGGER.warn("Block {} was not sent: {}", sanitizedId, e.getMessage());
             } catch (StatusException e) {

@@ -81,6 +81,7 @@ public final class CatalogAdapter implements PoolCatalog, SanitizedBlockListener
         FileEntry file = source.file();
         return BlockUpload.newBuilder()
                 .setBlock(catalog.findBlock(source.block().getBlobId()).orElse(source.block()))
+                .setTable(file.getTable())
                 .setOrigin(BlockOrigin.newBuilder()
                         .setPath(file.getPath())
                         .setFileVersion(file.getVersion())

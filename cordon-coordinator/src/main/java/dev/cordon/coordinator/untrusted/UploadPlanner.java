@@ -9,6 +9,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends each queued block to the group with the fewest bytes per worker, and decides when a block is lost.
@@ -21,6 +23,7 @@ final class UploadPlanner {
     /** Two more than a gateway sends at once, so that it never waits for the coordinator. */
     static final int MAX_UPLOADS_PER_GROUP = 8;
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(UploadPlanner.class);
     private static final long INVENTORY_TIMEOUT_NANOS = 10_000_000_000L;
     private static final long MIN_BACKOFF_NANOS = 100_000_000L;
     private static final int MAX_BACKOFF_DOUBLINGS = 9;
@@ -65,6 +68,16 @@ final class UploadPlanner {
     }
 
     void onUploadFinished(GroupState group, UploadFinished upload, long nowNanos) {
+        if (upload.getIsOutdated()) {
+            residency.forgetBlock(upload.getSanitizedId());
+            if (findUpload.apply(upload.getSanitizedId()) instanceof BlockUpload outdated) {
+                LOGGER.warn(
+                        "Block {} of {} holds a value that was labeled later, and stays in the trusted pool until 'cordon relabel'",
+                        outdated.getOrigin().getBlockIndex(),
+                        outdated.getOrigin().getPath());
+            }
+            return;
+        }
         if (upload.getSucceeded()) {
             clearBackoff(group, nowNanos);
         } else {

@@ -119,7 +119,7 @@ final class EmbeddedPool implements PoolCatalog, UntrustedPool.Listener, AutoClo
     void startNode(String id) throws IOException {
         Transport transport = directory.openNodeTransport(id);
         AutoCloseable node = transport.getConfig().getSelf().role() == Role.GATEWAY
-                ? new Gateway(transport, (_, block) -> readBlock(block))
+                ? new Gateway(transport, (_, upload) -> readBlock(upload.getBlock()))
                 : new UntrustedWorker(transport, _ -> new CopyingJob());
         nodes.put(id, () -> {
             node.close();

@@ -6,11 +6,14 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.cordon.format.CorruptBlockException;
 import dev.cordon.format.SanitizedBlock;
 import dev.cordon.ingest.block.OriginalBlock;
+import dev.cordon.ingest.label.LaterLabels;
 import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.ingest.SanitizedBlockServiceGrpc;
 import dev.cordon.protocol.ingest.SanitizedChunk;
 import dev.cordon.protocol.node.Provenance;
 import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.pool.BlockUpload;
 import dev.cordon.protocol.transport.GuardedService;
 import dev.cordon.storage.BlobClient;
 import dev.cordon.storage.LocalBlobStore;
@@ -26,19 +29,23 @@ import java.util.stream.IntStream;
 public final class SanitizedBlockService extends SanitizedBlockServiceGrpc.SanitizedBlockServiceImplBase {
     private final LocalBlobStore blobStore;
     private final Provenance provenance;
+    private final WorkerDictionary dictionary;
 
-    private SanitizedBlockService(LocalBlobStore blobStore, Provenance provenance) {
+    private SanitizedBlockService(LocalBlobStore blobStore, Provenance provenance, WorkerDictionary dictionary) {
+        this.dictionary = dictionary;
         this.blobStore = blobStore;
         this.provenance = provenance;
     }
 
-    public static void register(WorkerContext context) throws IOException {
+    public static void register(WorkerContext context, WorkerDictionary dictionary) throws IOException {
         context.addService(GuardedService.allow(
-                new SanitizedBlockService(context.getBlobStore(), Provenance.read(context.getConfig())), Role.GATEWAY));
+                new SanitizedBlockService(context.getBlobStore(), Provenance.read(context.getConfig()), dictionary),
+                Role.GATEWAY));
     }
 
     @Override
-    public void readSanitizedBlock(Block block, StreamObserver<SanitizedChunk> response) {
+    public void readSanitizedBlock(BlockUpload upload, StreamObserver<SanitizedChunk> response) {
+        Block block = upload.getBlock();
         ByteString bytes =
                 findSanitizedBytes(block).map(UnsafeByteOperations::unsafeWrap).orElse(ByteString.EMPTY);
         HashCode digest = Provenance.computeDigest(bytes);
@@ -49,11 +56,29 @@ public final class SanitizedBlockService extends SanitizedBlockServiceGrpc.Sanit
                     .asException());
             return;
         }
+        Status status = checkDictionary(bytes, upload.getTable());
+        if (!status.isOk()) {
+            response.onError(status.asException());
+            return;
+        }
         ResponseStreams.sendMessages(
                 IntStream.range(0, Math.ceilDiv(bytes.size(), BlobClient.CHUNK_BYTES))
                         .mapToObj(index -> createChunk(bytes, digest, index * BlobClient.CHUNK_BYTES))
                         .iterator(),
                 response);
+    }
+
+    /** A block may wait long for the link, or be sent again after a loss, while later ingests label more values. */
+    private Status checkDictionary(ByteString bytes, Table table) {
+        try {
+            boolean isOutdated = dictionary
+                    .findLaterDictionary(table.getDictionaryVersion())
+                    .filter(later -> LaterLabels.occurIn(SanitizedBlock.open(bytes.toByteArray()), table, later))
+                    .isPresent();
+            return isOutdated ? Status.FAILED_PRECONDITION : Status.OK;
+        } catch (IOException e) {
+            return Status.UNAVAILABLE.withDescription("The dictionary is unreadable: " + e.getMessage());
+        }
     }
 
     private Optional<byte[]> findSanitizedBytes(Block block) {

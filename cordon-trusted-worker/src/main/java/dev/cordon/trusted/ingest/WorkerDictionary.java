@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** This worker's index of the dictionary, brought up to date with the catalog on use. Thread-safe. */
@@ -48,6 +49,14 @@ public final class WorkerDictionary {
     /** Returns a dictionary that was current at some time after {@code sinceNanos}, of {@link System#nanoTime}. */
     public synchronized Dictionary getDictionarySince(long sinceNanos) throws IOException {
         return !indexHash.isEmpty() && listingStartNanos - sinceNanos > 0 ? index : loadCurrentDictionary();
+    }
+
+    /** Returns the current dictionary, or empty if nothing was added to it since {@code version}. */
+    Optional<Dictionary> findLaterDictionary(String version) throws IOException {
+        List<String> paths = listDictionaryPaths();
+        return DictionaryPaths.computeVersion(paths).equals(version)
+                ? Optional.empty()
+                : Optional.of(getDictionary(DictionaryPaths.computeIndexHash(paths)));
     }
 
     private synchronized Dictionary loadCurrentDictionary() throws IOException {

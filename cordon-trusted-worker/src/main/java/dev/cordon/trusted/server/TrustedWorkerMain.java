@@ -53,7 +53,7 @@ public final class TrustedWorkerMain {
         BlobService.register(context);
         WorkerDictionary dictionary = new WorkerDictionary(context);
         IngestService.register(context, dictionary);
-        SanitizedBlockService.register(context);
+        SanitizedBlockService.register(context, dictionary);
         TaskRunner.register(
                 context,
                 new AnalyzingPlanner(
