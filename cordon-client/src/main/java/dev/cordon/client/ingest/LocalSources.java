@@ -85,7 +85,7 @@ public final class LocalSources {
                 gzip || parquet ? size * TYPICAL_COMPRESSION_RATIO : size,
                 policy,
                 !parquet && isStoredUnchanged(policy.encoding()) ? policy.encoding() : UTF_8,
-                () -> parquet ? ParquetStream.open(file) : openFile(file, gzip),
+                () -> parquet ? ParquetStream.open(file, policy) : openFile(file, gzip),
                 conversion == Conversion.CONVERSION_NONE
                         ? null
                         : new Source.Original(conversion, () -> Files.newInputStream(file)));

@@ -1,6 +1,9 @@
 package dev.cordon.client.ingest;
 
+import com.google.common.base.Utf8;
 import dev.cordon.ingest.InvalidInputException;
+import dev.cordon.ingest.policy.Policy;
+import dev.cordon.protocol.files.ColumnClass;
 import dev.hardwood.InputFile;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
@@ -11,25 +14,30 @@ import java.io.InputStream;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 
-/** A flat Parquet file as CSV with a header. Null is the empty field, times are ISO 8601, and binary is hex. */
+/**
+ * A flat Parquet file as CSV with a header. Null is the empty field, and times are ISO 8601. A binary value is text if
+ * it is valid UTF-8, since Hive and Impala write strings without an annotation, and otherwise hexadecimal.
+ */
 final class ParquetStream extends InputStream {
     private final ParquetFileReader file;
+    private final Policy policy;
     private final RowReader rows;
     private ByteArrayInputStream line;
 
-    private ParquetStream(ParquetFileReader file) {
+    private ParquetStream(ParquetFileReader file, Policy policy) {
         this.file = file;
+        this.policy = policy;
         rows = file.rowReader();
         line = formatLine(file.getFileSchema().getColumns().stream().map(ColumnSchema::name));
     }
 
-    static InputStream open(Path path) throws IOException {
+    static InputStream open(Path path, Policy policy) throws IOException {
         ParquetFileReader file;
         try {
             file = ParquetFileReader.open(InputFile.of(path));
@@ -40,7 +48,7 @@ final class ParquetStream extends InputStream {
             file.close();
             throw new InvalidInputException("the file has nested or repeated columns; flatten them first");
         }
-        return new ParquetStream(file);
+        return new ParquetStream(file, policy);
     }
 
     @Override
@@ -64,8 +72,11 @@ final class ParquetStream extends InputStream {
         try {
             if (line.available() == 0 && rows.hasNext()) {
                 rows.next();
-                line = formatLine(
-                        IntStream.range(0, rows.getFieldCount()).mapToObj(index -> formatValue(rows.getValue(index))));
+                String[] fields = new String[rows.getFieldCount()];
+                for (int index = 0; index < fields.length; index++) {
+                    fields[index] = formatValue(rows.getValue(index), index);
+                }
+                line = formatLine(Arrays.stream(fields));
             }
             return line.available() > 0;
         } catch (RuntimeException e) {
@@ -79,13 +90,26 @@ final class ParquetStream extends InputStream {
                 + " and zstd (" + cause.getClass().getSimpleName() + ")");
     }
 
-    private static String formatValue(@Nullable Object value) {
+    private String formatValue(@Nullable Object value, int columnIndex) throws InvalidInputException {
         return switch (value) {
             case null -> "";
-            case byte[] bytes -> HexFormat.of().formatHex(bytes);
+            case byte[] bytes -> formatBinary(bytes, columnIndex);
             case BigDecimal decimal -> decimal.toPlainString();
             default -> value.toString();
         };
+    }
+
+    /** The search for labeled values cannot match hexadecimal, so only a sensitive column may hold it. */
+    private String formatBinary(byte[] bytes, int columnIndex) throws InvalidInputException {
+        if (Utf8.isWellFormed(bytes)) {
+            return new String(bytes, StandardCharsets.UTF_8);
+        }
+        String column = file.getFileSchema().getColumns().get(columnIndex).name();
+        if (!policy.hasHeader() || policy.getColumnClass(column) != ColumnClass.COLUMN_CLASS_SENSITIVE) {
+            throw new InvalidInputException("the column " + column + " has a binary value that is not UTF-8 and cannot"
+                    + " be searched for labeled values; make the column sensitive, in a policy without 'header: false'");
+        }
+        return HexFormat.of().formatHex(bytes);
     }
 
     private static ByteArrayInputStream formatLine(Stream<String> fields) {

@@ -4,15 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cordon.ingest.policy.PolicyParser;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** DuckDB wrote the two Parquet files. */
+/** DuckDB wrote the Parquet files. */
 class ParquetStreamTest {
     private static Source createSource(Path file) throws Exception {
-        LocalSources sources = new LocalSources(PolicyParser.parse("format: parquet\ncolumns: {id: sensitive}"), "/in");
+        return createSource(file, "id: sensitive");
+    }
+
+    private static Source createSource(Path file, String columns) throws Exception {
+        LocalSources sources = new LocalSources(PolicyParser.parse("format: parquet\ncolumns: {" + columns + "}"), "/in");
         sources.addFile(file, "sample", file.getFileName().toString());
         return sources.getSources().getFirst();
     }
@@ -32,6 +40,29 @@ class ParquetStreamTest {
                 P1000001,"Doe, Jo",12.50,2024-02-29,7,true
                 P1000002,,-0.05,,-1,false
                 """);
+    }
+
+    /** Neither {@code note} nor {@code digest} has a string annotation. */
+    @Test
+    void convertsBinaryValuesInUtf8ToText() throws Exception {
+        Source source = createSource(findResource("binary.parquet"), "id: sensitive, note: scan");
+
+        try (InputStream input = source.opener().openStream()) {
+            assertThat(new String(input.readAllBytes(), StandardCharsets.UTF_8))
+                    .isEqualTo("id,note,digest\nP1000001,Zoë Doe,ff00\n");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"scan", "public"})
+    void refusesOtherBinaryValuesOutsideSensitiveColumns(String columnClass) throws Exception {
+        Source source = createSource(findResource("binary.parquet"), "id: sensitive, digest: " + columnClass);
+
+        try (InputStream input = source.opener().openStream()) {
+            assertThatThrownBy(input::readAllBytes)
+                    .hasMessageContaining("the column digest")
+                    .hasMessageNotContaining("ff00");
+        }
     }
 
     @Test
