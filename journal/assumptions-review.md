@@ -69,6 +69,8 @@ Another reader took the parts that the first had not read, and the libraries' so
 | **Leak.** A setting that the driver withheld left under its deprecated name. | `AnalyzingPlannerTest` | Both names are withheld. |
 | **Wrong answers** of derived combiners: `compareTo(max) == 1` taken for a first-value flag, different contents on a win and a tie, a seeded `>=`, an unsorted list read through a view, a presorted array, set keys with identity equality, a top-N bound that changes, and membership in a set that evicts. | `reducers.txt` | Such reducers get ordered values. No benchmark reducer's analysis changed. |
 | **Wrong answer.** The read limit of a withheld field's `replaceAll` threw into the mapper, which could catch it. | `containers.txt` | The row is deferred. |
+| **Leak.** Parquet strings without a string annotation became hexadecimal, where matching cannot see them. | `ParquetStreamTest` | Valid UTF-8 becomes text. Other bytes are an error unless the column is sensitive. |
+| **Wrong answer.** Blocks, columnar splits and combiners partition a deserialized key, which lacks the fields that `write` omits. | `AnalyzingPlannerTest` checks the plan | If the partitioner or `hashCode` may read such a field, the job maps by split without a combiner, where `SplitMapping` partitions the mapper's own objects. |
 | **Hadoop.** `LineRecordReader` gives the line after a bare byte-order mark the key 0, not 3. | `FileFormatTest` | As Hadoop. |
 | **Hadoop.** A `WritableComparator` deserializes into its own key class, which need not be the job's. | `OrderedShuffleTest` | As Hadoop. |
 | **Ratis.** A linearizable read of 3.3.1 skips the heartbeat once a commit index was confirmed (`ReadIndexHeartbeats`), so a cut-off leader answered stale reads. | `CoordinatorGroupTest` | `LeadershipCheck`: one batched probe round for each read. Its cost was not measured. |
@@ -95,9 +97,10 @@ Wrong guess: the first test of an unclosed quote passed, because a fragment of t
 These come from reading, and have no test:
 
 - A block that was sanitized before a later ingest labeled one of its values is still uploaded as it is, until `relabel`.
-- Parquet strings without a string annotation become hexadecimal, where matching cannot see them.
 - A stray quote that encloses a short malformed line can look like a well-formed record.
 - A repeated header that is both renamed and reordered is not recognized.
-- In block mode, a custom partitioner gets a deserialized key, so it cannot see a field that the key does not write.
+- A field counts as serialized when `write` and `readFields` both access it. A partitioner that reads a field which is written
+  only in part, or only under a condition, still gets the deserialized value in block mode. The scan does not follow calls into
+  subclasses of a field's declared type, or into a helper that the partitioner calls through an interface.
 
 Not read: Netty's and the JDK's sources, and Hadoop's counter classes apart from `Limits`.

@@ -106,8 +106,9 @@ final class ParquetStream extends InputStream {
         }
         String column = file.getFileSchema().getColumns().get(columnIndex).name();
         if (!policy.hasHeader() || policy.getColumnClass(column) != ColumnClass.COLUMN_CLASS_SENSITIVE) {
-            throw new InvalidInputException("the column " + column + " has a binary value that is not UTF-8 and cannot"
-                    + " be searched for labeled values; make the column sensitive, in a policy without 'header: false'");
+            throw new InvalidInputException(
+                    "the column " + column + " has a binary value that is not UTF-8 and cannot"
+                            + " be searched for labeled values; make the column sensitive, in a policy without 'header: false'");
         }
         return HexFormat.of().formatHex(bytes);
     }

@@ -20,7 +20,8 @@ class ParquetStreamTest {
     }
 
     private static Source createSource(Path file, String columns) throws Exception {
-        LocalSources sources = new LocalSources(PolicyParser.parse("format: parquet\ncolumns: {" + columns + "}"), "/in");
+        LocalSources sources =
+                new LocalSources(PolicyParser.parse("format: parquet\ncolumns: {" + columns + "}"), "/in");
         sources.addFile(file, "sample", file.getFileName().toString());
         return sources.getSources().getFirst();
     }

@@ -173,7 +173,7 @@ public final class AnalyzingPlanner implements JobPlanner {
                     && mappers.stream()
                             .allMatch(selected -> passesCheck(
                                     findRewriteObstacle(selected.wiring().getMapper())));
-            if (wiring.hasReducer() && passesCheck(classes.findKeyState())) {
+            if (wiring.hasReducer() && passesCheck(classes.findKeyState().or(classes::findUnserializedField))) {
                 switch (ReducerAnalyzer.analyze(code, configuration)) {
                     case ReducerAnalysis.Decomposed decomposed -> combiner = decomposed;
                     case ReducerAnalysis.Ordered ordered -> explanation.addReasons(ordered.reason());

@@ -1,6 +1,7 @@
 package dev.cordon.trusted.plan;
 
 import dev.cordon.analysis.mapper.MapperAnalyzer;
+import dev.cordon.analysis.mapper.UnserializedFields;
 import dev.cordon.protocol.files.Conversion;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobSpec;
@@ -64,7 +65,8 @@ final class BlockSlicing {
         }
         Optional<PlacementReason> obstacle =
                 wiring.readsRows() ? RowInputs.findObstacle(wiring.configuration(), inputs) : Optional.empty();
-        return obstacle.or(() -> findPartitionerState(wiring, analyzer));
+        return obstacle.or(() -> findPartitionerState(wiring, analyzer))
+                .or(() -> findUnserializedField(wiring, analyzer));
     }
 
     /** Whether a split may be read from columns, and its emissions partitioned apart from the mapper's objects. */
@@ -72,7 +74,20 @@ final class BlockSlicing {
         return wiring.hasReducer()
                 && RECORD_READER_SETTINGS.stream()
                         .allMatch(name -> wiring.configuration().get(name) == null)
-                && findPartitionerState(wiring, analyzer).isEmpty();
+                && findPartitionerState(wiring, analyzer).isEmpty()
+                && findUnserializedField(wiring, analyzer).isEmpty();
+    }
+
+    /** Hadoop partitions the mapper's own objects. Blocks, columnar splits and combiners partition deserialized copies. */
+    static Optional<PlacementReason> findUnserializedField(JobWiring wiring, MapperAnalyzer analyzer) {
+        if (wiring.configuration().getNumReduceTasks() <= 1) {
+            return Optional.empty();
+        }
+        return UnserializedFields.findPartitionedField(
+                        analyzer.getHierarchy(), wiring.getPartitioner(), wiring.getKeyClass(), wiring.getValueClass())
+                .flatMap(field -> Reasons.create(
+                        "the partition may depend on the field " + field + ", which is not serialized",
+                        "serialize the field in write and readFields, or do not read it in getPartition or hashCode"));
     }
 
     /** Hadoop chooses a codec by the file's current name, and decodes no character set. */

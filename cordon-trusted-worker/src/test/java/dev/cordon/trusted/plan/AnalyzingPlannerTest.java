@@ -40,6 +40,7 @@ import org.apache.hadoop.io.Text;
 import org.apache.hadoop.io.Writable;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.Mapper;
+import org.apache.hadoop.mapreduce.Partitioner;
 import org.apache.hadoop.mapreduce.Reducer;
 import org.apache.hadoop.mapreduce.lib.reduce.LongSumReducer;
 import org.junit.jupiter.api.Test;
@@ -201,6 +202,90 @@ class AnalyzingPlannerTest {
         @Override
         public void readFields(DataInput input) throws IOException {
             parts.add(input.readUTF());
+        }
+    }
+
+    /** Serializes {@code name}, but not {@code shard}. */
+    public static class ShardKey implements Writable {
+        private String name = "";
+        private int shard;
+
+        void setShard(int shard) {
+            this.shard = shard;
+        }
+
+        int getShard() {
+            return shard;
+        }
+
+        @Override
+        public void write(DataOutput output) throws IOException {
+            output.writeUTF(name);
+        }
+
+        @Override
+        public void readFields(DataInput input) throws IOException {
+            name = input.readUTF();
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof ShardKey key && name.equals(key.name);
+        }
+
+        @Override
+        public int hashCode() {
+            return name.hashCode();
+        }
+    }
+
+    public static class HashedShardKey extends ShardKey {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof ShardKey key && getShard() == key.getShard();
+        }
+
+        @Override
+        public int hashCode() {
+            return getShard();
+        }
+    }
+
+    public static class ShardPartitioner extends Partitioner<ShardKey, LongWritable> {
+        @Override
+        public int getPartition(ShardKey key, LongWritable value, int partitionCount) {
+            return key.getShard() % partitionCount;
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ShardKey, false, 2, true",
+        "ShardKey, true, 2, false",
+        "ShardKey, true, 1, true",
+        "HashedShardKey, false, 2, false",
+        "HashedShardKey, false, 1, true"
+    })
+    void mapsBySplitWithoutCombinerWhenPartitionDependsOnUnserializedField(
+            String keyName, boolean hasPartitioner, String reducerCount, boolean expectsBlocks) throws IOException {
+        JobPlan plan = planJob(spec -> {
+            spec.putSettings(MRJobConfig.MAP_OUTPUT_KEY_CLASS, AnalyzingPlannerTest.class.getName() + "$" + keyName)
+                    .putSettings(MRJobConfig.MAP_OUTPUT_VALUE_CLASS, LongWritable.class.getName())
+                    .putSettings(MRJobConfig.NUM_REDUCES, reducerCount)
+                    .putSettings("mapred.reducer.new-api", "true")
+                    .putSettings(MRJobConfig.REDUCE_CLASS_ATTR, LongSumReducer.class.getName());
+            if (hasPartitioner) {
+                spec.putSettings(MRJobConfig.PARTITIONER_CLASS_ATTR, ShardPartitioner.class.getName());
+            }
+        });
+
+        assertThat(plan.getSliceKind())
+                .as("%s", plan.getExplanation())
+                .isEqualTo(expectsBlocks ? SliceKind.SLICE_KIND_BLOCK : SliceKind.SLICE_KIND_SPLIT);
+        assertThat(plan.getReducerDecomposed()).as("%s", plan.getExplanation()).isEqualTo(expectsBlocks);
+        if (!expectsBlocks) {
+            assertThat(plan.getColumnarMappersMap()).isEmpty();
+            assertThat(plan.getExplanation().toString()).contains("ShardKey.shard");
         }
     }
 
