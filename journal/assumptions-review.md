@@ -92,11 +92,15 @@ failed a job with UNKNOWN once the leader's log had closed (9eaeead).
 
 Wrong guess: the first test of an unclosed quote passed, because a fragment of the value entered the dictionary by accident.
 
+A block that waited for the link, or was sent again after a loss, left with values that a later ingest had labeled. Its
+holder now searches it first, whenever the dictionary has grown since its ingest (e31efef). On a match the block stays inside.
+Sanitizing it again automatically was rejected, since that publishes a new file version with no user to audit. The search's cost
+was not measured; a label that commits during the upload itself is still too late.
+
 ## Open
 
 These come from reading, and have no test:
 
-- A block that was sanitized before a later ingest labeled one of its values is still uploaded as it is, until `relabel`.
 - A stray quote that encloses a short malformed line can look like a well-formed record.
 - A repeated header that is both renamed and reordered is not recognized.
 - A field counts as serialized when `write` and `readFields` both access it. A partitioner that reads a field which is written
