@@ -336,7 +336,15 @@ public final class RaftMember {
                     public void getCoordinatorState(
                             GetCoordinatorStateRequest request, StreamObserver<CoordinatorState> response) {
                         boolean isPeer = Identity.getCaller().role() == Role.COORDINATOR;
-                        response.onNext(answerProbe(isPeer ? request : request.getDefaultInstanceForType()));
+                        CoordinatorState state;
+                        try {
+                            state = answerProbe(isPeer ? request : request.getDefaultInstanceForType());
+                        } catch (IllegalStateException e) {
+                            // Ratis has closed its log, or its leader's term has just ended.
+                            response.onError(createUnavailable(e.toString()));
+                            return;
+                        }
+                        response.onNext(state);
                         response.onCompleted();
                     }
                 },
