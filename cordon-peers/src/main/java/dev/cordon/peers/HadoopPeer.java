@@ -14,6 +14,8 @@ record HadoopPeer(Path data, Path work, int threadCount) implements Peer {
     public boolean runJob(String simpleClassName, List<String> parameters, Path output) throws Exception {
         Configuration configuration = new Configuration();
         configuration.set("hadoop.tmp.dir", work.resolve("hadoop").toString());
+        configuration.set(
+                "mapreduce.jobtracker.staging.root.dir", work.resolve("staging").toString());
         configuration.setInt("mapreduce.local.map.tasks.maximum", threadCount);
         configuration.setInt("mapreduce.local.reduce.tasks.maximum", threadCount);
         configuration.setInt("mapreduce.client.completion.pollinterval", 20);
