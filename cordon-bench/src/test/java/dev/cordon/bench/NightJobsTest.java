@@ -97,6 +97,9 @@ class NightJobsTest {
             Configuration configuration = new Configuration();
             configuration.set("mapreduce.framework.name", framework);
             configuration.set("hadoop.tmp.dir", directory.resolve("tmp").toString());
+            configuration.set(
+                    "mapreduce.jobtracker.staging.root.dir",
+                    directory.resolve("staging").toString());
             configuration.setInt(Job.PROGRESS_MONITOR_POLL_INTERVAL_KEY, 20);
             configuration.setInt(MRJobConfig.IO_SORT_MB, 1);
             Class<?> driver = loader.loadClass(run.className());

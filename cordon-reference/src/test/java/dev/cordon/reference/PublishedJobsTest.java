@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileUtil;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +54,7 @@ class PublishedJobsTest {
         assertThat(exitCodes)
                 .as(log + Files.readString(directory.resolve("local.log")))
                 .containsOnly(0);
+        assertThat(directory.resolve("cordon-reference-tmp/reference-staging")).exists();
         assertThat(readOutput("cordon-reference"))
                 .containsKey("_SUCCESS")
                 .hasSizeGreaterThan(1)
@@ -64,23 +67,34 @@ class PublishedJobsTest {
 
     private Process startDriver(String framework, String command) throws IOException {
         List<String> words = List.of(command.split(" "));
-        String classPath = System.getProperty("java.class.path") + File.pathSeparator
-                + Path.of("target/published-jobs").toAbsolutePath() + "/*";
+        String classPath = writeSiteFile(framework) + File.pathSeparator + System.getProperty("java.class.path")
+                + File.pathSeparator + Path.of("target/published-jobs").toAbsolutePath() + "/*";
         List<String> arguments = new ArrayList<>(List.of(
                 System.getProperty("java.home") + "/bin/java",
                 "-XX:TieredStopAtLevel=1",
                 "-cp",
                 classPath,
-                "org.apache.hadoop." + words.getFirst(),
-                "-Dmapreduce.framework.name=" + framework,
-                "-Dhadoop.tmp.dir=" + directory.resolve(framework + "-tmp"),
-                "-Dmapreduce.client.progressmonitor.pollinterval=20"));
+                "org.apache.hadoop." + words.getFirst()));
         arguments.addAll(words.subList(1, words.size()));
         return new ProcessBuilder(arguments)
                 .directory(Files.createDirectory(directory.resolve(framework)).toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(directory.resolve(framework + ".log").toFile())
                 .start();
+    }
+
+    /** Returns the directory of the file. Options would not do, since WordMedian discards those that ToolRunner parses. */
+    private Path writeSiteFile(String framework) throws IOException {
+        Path siteDirectory = Files.createDirectory(directory.resolve(framework + "-site"));
+        Configuration site = new Configuration(false);
+        site.set("mapreduce.framework.name", framework);
+        site.set("hadoop.tmp.dir", directory.resolve(framework + "-tmp").toString());
+        site.set("mapreduce.jobtracker.staging.root.dir", "${hadoop.tmp.dir}/staging");
+        site.setInt("mapreduce.client.progressmonitor.pollinterval", 20);
+        try (OutputStream output = Files.newOutputStream(siteDirectory.resolve("mapred-site.xml"))) {
+            site.writeXml(output);
+        }
+        return siteDirectory;
     }
 
     private Map<String, String> readOutput(String framework) throws IOException {

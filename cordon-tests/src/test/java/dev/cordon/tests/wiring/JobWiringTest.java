@@ -105,7 +105,8 @@ class JobWiringTest {
 
     @TestFactory
     Stream<DynamicTest> publishedProgramsEqualHadoopsLocalRunner() throws IOException {
-        String options = " -Dmapreduce.framework.name=FRAMEWORK -Dmapreduce.client.completion.pollinterval=20 ";
+        String options = " -Dmapreduce.framework.name=FRAMEWORK -Dmapreduce.client.completion.pollinterval=20"
+                + " -Dmapreduce.jobtracker.staging.root.dir=" + directory.resolve("staging") + " ";
         // Hadoop orders the values of a key arbitrarily, so no two of Grep's matches have the same count.
         return new Comparison()
                 .add("wordcount", EXAMPLES, EXAMPLE_DRIVER, "wordcount" + options + "IN/records OUT")
