@@ -23,9 +23,6 @@ import org.apache.hadoop.mapred.FileAlreadyExistsException;
 
 /** The coordinator's job service, with its errors as I/O exceptions. */
 public final class JobClient {
-    /** A running job survives the loss of the quorum, so its driver waits much longer than a command does. */
-    private static final Duration FAILOVER_TIMEOUT = Duration.ofMinutes(5);
-
     private static final Duration EXPLAIN_TIMEOUT = Duration.ofMinutes(1);
 
     private final CoordinatorCaller coordinator;
@@ -35,7 +32,7 @@ public final class JobClient {
     }
 
     public JobReport submitJob(JobSpec spec) throws IOException {
-        return call(FAILOVER_TIMEOUT, stub -> stub.submitJob(spec));
+        return call(CoordinatorCaller.FAILOVER_TIMEOUT, stub -> stub.submitJob(spec));
     }
 
     public JobExplanation explainJob(JobSpec spec) throws IOException {
@@ -55,7 +52,9 @@ public final class JobClient {
                 .setWaitMillis(maxWait.toMillis())
                 .build();
         Duration deadline = maxWait.plus(CoordinatorCaller.ATTEMPT_TIMEOUT);
-        return call(FAILOVER_TIMEOUT, stub -> stub.withDeadlineAfter(deadline).getJob(request));
+        return call(
+                CoordinatorCaller.FAILOVER_TIMEOUT,
+                stub -> stub.withDeadlineAfter(deadline).getJob(request));
     }
 
     /** Returns the jobs of a run, or all jobs when {@code runId} is empty, oldest first. */

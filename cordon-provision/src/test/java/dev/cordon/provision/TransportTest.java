@@ -16,6 +16,7 @@ import dev.cordon.protocol.node.Pool;
 import dev.cordon.protocol.node.Provenance;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.ClusterUnavailableException;
+import dev.cordon.protocol.transport.CoordinatorCaller;
 import dev.cordon.protocol.transport.GuardedService;
 import dev.cordon.protocol.transport.Identity;
 import dev.cordon.protocol.transport.Transport;
@@ -59,6 +60,15 @@ class TransportTest {
         startServer("coordinator-3", Role.ADMINISTRATOR);
         assertThat(open(cluster.root()).getCoordinator().call(TransportTest::getCaller))
                 .isEqualTo("admin ADMINISTRATOR");
+    }
+
+    @Test
+    void driversWaitOutAFailoverOnlyAfterAnAnswer() throws IOException {
+        startServer("coordinator-1", Role.ADMINISTRATOR);
+        CoordinatorCaller caller = open(cluster.root()).getCoordinator();
+        assertThat(caller.getDriverTimeout()).isEqualTo(CoordinatorCaller.DEFAULT_TIMEOUT);
+        caller.call(TransportTest::getCaller);
+        assertThat(caller.getDriverTimeout()).isEqualTo(CoordinatorCaller.FAILOVER_TIMEOUT);
     }
 
     @Test

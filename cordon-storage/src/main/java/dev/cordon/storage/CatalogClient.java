@@ -46,6 +46,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 
 /**
@@ -59,10 +60,17 @@ public final class CatalogClient {
     private static final Duration STREAM_TIMEOUT = Duration.ofMinutes(2);
 
     private final CoordinatorCaller coordinator;
+    private final Supplier<Duration> leaderTimeout;
     private final LeaseRenewer leaseRenewer;
     private volatile boolean unavailabilityReported;
 
     public CatalogClient(CoordinatorCaller coordinator) {
+        this(coordinator, () -> CoordinatorCaller.DEFAULT_TIMEOUT);
+    }
+
+    /** {@code leaderTimeout} gives the time for which each call searches for a leader. */
+    CatalogClient(CoordinatorCaller coordinator, Supplier<Duration> leaderTimeout) {
+        this.leaderTimeout = leaderTimeout;
         this.coordinator = coordinator;
         leaseRenewer = new LeaseRenewer(coordinator);
     }
@@ -279,7 +287,8 @@ public final class CatalogClient {
 
     private <T> T call(Function<CatalogServiceBlockingStub, T> request) throws IOException {
         try {
-            return coordinator.call(channel -> request.apply(CatalogServiceGrpc.newBlockingStub(channel)));
+            return coordinator.call(
+                    leaderTimeout.get(), channel -> request.apply(CatalogServiceGrpc.newBlockingStub(channel)));
         } catch (ClusterUnavailableException e) {
             throw reportUnavailability(e);
         } catch (StatusRuntimeException e) {

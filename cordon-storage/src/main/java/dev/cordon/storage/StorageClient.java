@@ -16,6 +16,13 @@ public record StorageClient(CatalogClient catalog, BlobClient blobs) {
         return new StorageClient(catalog, new BlobClient(transport, catalog, worker));
     }
 
+    /** For job drivers, whose listings and writes wait out a failover as their submissions do. */
+    public static StorageClient createForDrivers(Transport transport) {
+        CatalogClient catalog =
+                new CatalogClient(transport.getCoordinator(), transport.getCoordinator()::getDriverTimeout);
+        return new StorageClient(catalog, new BlobClient(transport, catalog, null));
+    }
+
     /** Reads exactly this version, also after it is replaced or deleted. {@code file} must include its blocks. */
     public FileVersionInputStream openFile(FileEntry file) {
         return new FileVersionInputStream(blobs, catalog.openLease(), file);

@@ -42,7 +42,7 @@ public final class ClusterRunner implements DriverRunner {
     public ClusterRunner(Transport transport, RunOptions options, JobListener listener) throws IOException {
         this.options = options;
         this.listener = listener;
-        storage = StorageClient.create(transport);
+        storage = StorageClient.createForDrivers(transport);
         jobs = new JobClient(transport.getCoordinator());
         files = CordonFileSystem.create(storage, AccessListener.NONE);
         uploader = new ContentUploader(files);

@@ -17,6 +17,9 @@ import java.util.function.Function;
 public final class CoordinatorCaller {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
 
+    /** A running job survives the loss of the quorum, so its driver waits much longer than a command does. */
+    public static final Duration FAILOVER_TIMEOUT = Duration.ofMinutes(5);
+
     /** The deadline of a unary call that sets none, so that a paused coordinator is skipped. */
     public static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(8);
 
@@ -25,10 +28,16 @@ public final class CoordinatorCaller {
     private final List<Member> coordinators;
     private final Function<String, Channel> channels;
     private final AtomicInteger leaderIndex = new AtomicInteger();
+    private volatile boolean hasAnswered;
 
     public CoordinatorCaller(List<Member> coordinators, Function<String, Channel> channels) {
         this.coordinators = List.copyOf(coordinators);
         this.channels = channels;
+    }
+
+    /** A driver waits out a failover, but not for a cluster that has never answered it. */
+    public Duration getDriverTimeout() {
+        return hasAnswered ? FAILOVER_TIMEOUT : DEFAULT_TIMEOUT;
     }
 
     /** As {@link #call(Duration, Function)}, with {@link #DEFAULT_TIMEOUT}. */
@@ -47,7 +56,9 @@ public final class CoordinatorCaller {
         for (int attemptCount = 1; ; attemptCount++) {
             Channel channel = getLeaderChannel();
             try {
-                return request.apply(channel);
+                T response = request.apply(channel);
+                hasAnswered = true;
+                return response;
             } catch (StatusRuntimeException e) {
                 if (!Failures.isUnreachable(e.getStatus())) {
                     throw e;
