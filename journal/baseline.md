@@ -23,7 +23,31 @@ A later comparison ingested once for each commit and restarted every process bef
 The night is 1.85 times as fast as at `baseline`. Its speedup over trusted-only fell all the same, because
 [shared text work](shared-text.md) helps the trusted-only night more than the hybrid one, whose fixed costs remain.
 
+The latest comparison used the same method, with 12 idle seconds after each restart. `baseline`'s `bench night` was
+patched to skip the ingest and read the digests from a file. All outputs were exact.
+
+| Commit | Makespan | Task CPU, trusted | Task CPU, untrusted | All trusted processes |
+|---|---|---|---|---|
+| `baseline` | 84.9, 94.9, 99.7 s | 107, 115, 123 s | 1,313, 1,475, 1,536 s | 214, 239, 249 s |
+| a1cb82e | 36.4, 36.3, 40.9 s | 49, 48, 55 s | 469, 485, 538 s | 102, 101, 112 s |
+
+The medians differ 2.6 times, and the pairs 2.3 to 2.6 times. Part of the gain is the idle workers' warm-up, which
+`baseline` lacks. The narrow nights, the withheld notes, the gateway's kill and the loss of the pool were not measured
+again, for lack of time.
+
 ## Earlier figures
+
+| Superseded figure | Commit | Value |
+|---|---|---|
+| Wide, 250,000 rows, trusted-only | fd651db | 158 s, 335 CPU-s |
+| Wide, 750,000 rows, trusted-only and hybrid | 5aab9b1 | 433 s and 906 CPU-s; 90.7 s and 219 trusted CPU-s; 4.8 times |
+| Projection's error at halfway | 5aab9b1 | Wide +19 to +90%, withheld notes +35%, narrow +4%, tight link -24% |
+| Kill of the leader | 5aab9b1 | 33.7 s instead of 28.1 s |
+| Kill of 3 untrusted workers | 5aab9b1 | 24.7 s; the night without it was cold, and took 36.1 s |
+| Spark / Cordon, whole night | 46bf8f3 | Wide 4.7 (774 / 164 CPU-s), narrow 1.99 (494 / 248) |
+| Spark / Cordon, narrow, first pass | 46bf8f3 | Rollup 1.5, account 4.1, patient 3.6, unsplittable 3.8, regex 2.1, tokenizer 1.4 |
+| Spark / Cordon, wide, first pass | 46bf8f3 | Rollup 0.95, patient 1.4, unsplittable 1.9; at 91c6f77, regex 3.6 and tokenizer 1.2 |
+| Hadoop, wide text jobs | 46bf8f3 | Regex 230 and tokenizer 206 CPU-s for a million rows |
 
 Before text work was shared, single runs on a busy machine gave:
 
@@ -36,8 +60,7 @@ The peers' figures of that time are withdrawn: Spark and Hadoop forked `chmod` f
 
 At 46bf8f3, a wide tokenizer job that ran alone cost 338 CPU-seconds for a million rows against Spark's 257, and 324
 against 222 in the second pass. b3bfbb9 addresses that case. Regular expressions cost 61 and 38 then, against 235 and 213;
-the later figures in [performance](../docs/performance.md) are worse, and no alternating run has shown whether that is a
-regression or the busy machine.
+at 91c6f77 they cost 69 and 52. The [current figures](../docs/performance.md) show no regression.
 
 On 7 + 90 machines, the cold wide night of 2.1 million rows took 287.8 s at 447fd14, and 177.0 s at b051ed7 with range reads.
 
