@@ -40,6 +40,7 @@ public final class BlobClient {
 
     private final Transport transport;
     private final CatalogClient catalog;
+    private final Duration writeTimeout;
     private final @Nullable Worker worker;
     private final List<String> remoteWorkerIds;
     private final WorkerHealth health = new WorkerHealth();
@@ -47,7 +48,9 @@ public final class BlobClient {
     /** What the client can use when it runs on a trusted worker. */
     public record Worker(LocalBlobStore store, BlockDecoder decoder) {}
 
-    public BlobClient(Transport transport, CatalogClient catalog, @Nullable Worker worker) {
+    /** A write that reaches too few workers is repeated for at least {@code writeTimeout}. */
+    BlobClient(Transport transport, CatalogClient catalog, @Nullable Worker worker, Duration writeTimeout) {
+        this.writeTimeout = writeTimeout;
         this.transport = transport;
         this.catalog = catalog;
         this.worker = worker;
@@ -76,11 +79,12 @@ public final class BlobClient {
             throw new IOException(
                     "A blob of " + content.remaining() + " bytes exceeds the limit of " + MAXIMUM_BLOB_BYTES);
         }
+        long startNanos = System.nanoTime();
         for (int attemptCount = 1; ; attemptCount++) {
             try {
                 return writeReplicas(content, writerTag);
             } catch (InsufficientReplicasException e) {
-                if (attemptCount == WRITE_ATTEMPT_COUNT) {
+                if (attemptCount >= WRITE_ATTEMPT_COUNT && System.nanoTime() - startNanos >= writeTimeout.toNanos()) {
                     throw catalog.reportUnavailability(e);
                 }
                 waitForReconnection();

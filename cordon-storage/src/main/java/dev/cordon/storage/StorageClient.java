@@ -1,7 +1,9 @@
 package dev.cordon.storage;
 
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.transport.CoordinatorCaller;
 import dev.cordon.protocol.transport.Transport;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** A process's clients of the catalog and of the blobs, and file streams over them. */
@@ -13,14 +15,14 @@ public record StorageClient(CatalogClient catalog, BlobClient blobs) {
 
     public static StorageClient create(Transport transport, BlobClient.@Nullable Worker worker) {
         CatalogClient catalog = new CatalogClient(transport.getCoordinator());
-        return new StorageClient(catalog, new BlobClient(transport, catalog, worker));
+        return new StorageClient(catalog, new BlobClient(transport, catalog, worker, Duration.ZERO));
     }
 
     /** For job drivers, whose listings and writes wait out a failover as their submissions do. */
     public static StorageClient createForDrivers(Transport transport) {
         CatalogClient catalog =
                 new CatalogClient(transport.getCoordinator(), transport.getCoordinator()::getDriverTimeout);
-        return new StorageClient(catalog, new BlobClient(transport, catalog, null));
+        return new StorageClient(catalog, new BlobClient(transport, catalog, null, CoordinatorCaller.FAILOVER_TIMEOUT));
     }
 
     /** Reads exactly this version, also after it is replaced or deleted. {@code file} must include its blocks. */
