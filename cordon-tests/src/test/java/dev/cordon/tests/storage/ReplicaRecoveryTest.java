@@ -17,10 +17,12 @@ import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.ClusterUnavailableException;
+import dev.cordon.storage.BlobClient;
 import dev.cordon.storage.BlobRangeReader;
 import dev.cordon.storage.InsufficientReplicasException;
 import dev.cordon.storage.Lease;
 import dev.cordon.storage.PurgeReceipt;
+import dev.cordon.storage.StorageClient;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,6 +33,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -158,6 +161,24 @@ class ReplicaRecoveryTest {
                     .isEqualTo(CONTENT);
             cluster.stopNode("trusted-3");
             assertThatThrownBy(() -> cluster.readFile(file)).isInstanceOf(ClusterUnavailableException.class);
+        }
+    }
+
+    @Test
+    void driverWaitsForASecondWorker() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root, 1, 2)) {
+            cluster.stopNode("trusted-2");
+            BlobClient blobs = StorageClient.createForDrivers(cluster.transport).blobs();
+            FutureTask<Block> write = new FutureTask<>(() -> blobs.writeBlob(ByteBuffer.wrap(CONTENT)));
+            Thread.ofPlatform().daemon().start(write);
+            for (int index = 0; index < 2; index++) {
+                assertThatThrownBy(() -> cluster.writeFile("/file", CONTENT))
+                        .isInstanceOf(InsufficientReplicasException.class);
+            }
+            assertThat(write).isNotDone();
+
+            cluster.startNode("trusted-2");
+            assertThat(write.get().getReplicasList()).hasSize(2);
         }
     }
 
