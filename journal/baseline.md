@@ -72,3 +72,8 @@ whose reference needs over 8,700 CPU-seconds at 250,000 rows.
 When measuring `baseline`, take the reference's digests from a later commit. Its own reference lists input files in the
 local file system's order, and so numbers the output files of the three jobs without a reducer differently when the
 input has several full splits. `RowInputFormat` jobs also still ran inside there; the night has none.
+
+## A single check of the last commit
+
+At 5bf005a, one cluster on an idle machine ran the wide night of 250,000 rows in 38.3 s, and then trusted-only in 127.9 s: 3.3 times,
+with 37% of the trusted CPU time. Both were exact.

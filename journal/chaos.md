@@ -171,3 +171,24 @@ buffer at a reset (too many).
 
 Rejected: holding the inbound direction during the kill (a14b913), since the test then no longer sees these bytes; and a
 second process that keeps the sockets open, which needs native calls inside the gateway.
+
+## Nights after silent-loss recovery and the leadership check
+
+Three to five clusters ran at once, on 3 or 4 cores each of a busy machine, with 39 faults a night.
+
+| Commit | Complete nights | Result |
+|---|---|---|
+| a1cb82e | 30 | Four jobs failed with UNKNOWN: the leadership check read the closed log of a leader whose disk was full. Fixed in 9eaeead. |
+| 9eaeead | 20 | No violation |
+| e31efef | 17 | Two more were aborted, as a state probe read that closed log too. Fixed in a6516e6. |
+| a6516e6 | 30 | In night 7700, four drivers gave up listing their input after 20 s with almost no leader. Fixed in 6a1e16f. |
+| 6a1e16f | 10 | In night 8100, a driver gave up storing a file while two of three workers restarted. Fixed in fb5ff93. |
+| fb5ff93 | 28 | No violation, but night 8104 was aborted: see below. |
+
+10,000 simulation seeds pass on a6516e6, and 100,800 generated mapper cases on 64f8132.
+
+**Open: night 8104 (`--seed 8100`) had no leader for over 120 s.** Two coordinators were killed in turn, and the leader's disk
+filled while they restarted. The leader did not exit, and all three stayed `RECOVERING` after its disk had space again. Its
+log could not be written, so the cause is a guess: Ratis ends its election thread when it cannot persist a term, and the old-disk
+rule lets no other member win, since their logs are shorter. A restart of that coordinator should then end the outage; this
+was not tried. The process should exit in that case, as it does when a log write fails.
