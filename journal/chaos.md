@@ -191,4 +191,5 @@ Three to five clusters ran at once, on 3 or 4 cores each of a busy machine, with
 filled while they restarted. The leader did not exit, and all three stayed `RECOVERING` after its disk had space again. Its
 log could not be written, so the cause is a guess: Ratis ends its election thread when it cannot persist a term, and the old-disk
 rule lets no other member win, since their logs are shorter. A restart of that coordinator should then end the outage; this
-was not tried. The process should exit in that case, as it does when a log write fails.
+was not tried. Ratis's source agrees: `LeaderElection.runImpl` logs any exception and ends, and the server stays a candidate.
+The process should exit in that case, as it does when a log write fails.
