@@ -36,11 +36,11 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A snapshot and a publication hold each distinct table once ({@link TableReferences}), and a job's files and splits
- * are packed ({@link InputManifest}). Version 2 is a subset of
- * version 3, so its records and snapshots are read as they are.
+ * are packed ({@link InputManifest}). Each version is a subset of
+ * the next, so earlier records and snapshots are read as they are.
  */
 public final class CatalogFormat {
-    public static final int VERSION = 3;
+    public static final int VERSION = 4;
     public static final int OLDEST_READABLE_VERSION = 2;
 
     private static final int RECORD_MAGIC = 0x43524c47;
