@@ -112,7 +112,7 @@ final class IngestCommand implements Callable<Integer> {
                 boolean samePolicy = file.getTable().getPolicyHash().equals(policy.computeHash());
                 bar.printLine("Skipped " + file.getPath() + ": it exists with the same content"
                         + (samePolicy ? "" : ". It keeps its earlier policy; give --replace to apply this one")
-                        + (file.getHeld() && !hold ? ". It is still held" : ""));
+                        + describeHold(file));
             }
             options.reportLabels(transport, ingester, bar);
             options.awaitUpload(
@@ -124,6 +124,13 @@ final class IngestCommand implements Callable<Integer> {
             System.out.println("Ingested " + IngestOptions.describeFiles(result.ingested()) + (hold ? ", held" : ""));
         }
         return 0;
+    }
+
+    private String describeHold(FileEntry skipped) {
+        if (skipped.getHeld()) {
+            return hold ? "" : ". It is still held";
+        }
+        return hold ? ". It is not held, since it has left already" : "";
     }
 
     private static void printSummaries(List<Source> sources) throws IOException {

@@ -5,6 +5,7 @@ import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.DictionaryPaths;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,8 +28,12 @@ final class UpgradeCommand implements Callable<Integer> {
     }
 
     static void upgradeIfNeeded(Transport transport) throws IOException {
-        if (!DictionaryPaths.needsUpgrade(
-                new CatalogClient(transport.getCoordinator()).listFilePaths(DictionaryPaths.STATE))) {
+        CatalogClient catalog = new CatalogClient(transport.getCoordinator());
+        List<String> statePaths = catalog.listFilePaths(DictionaryPaths.STATE);
+        // The first release wrote no segment for files that have only short labeled values.
+        if (statePaths.contains(DictionaryPaths.COMPLETE)
+                || (!DictionaryPaths.needsUpgrade(statePaths)
+                        && catalog.listReleasedFiles().isEmpty())) {
             return;
         }
         try (ProgressBar bar = new ProgressBar();

@@ -42,7 +42,8 @@ class LabelingTest {
             near Jose Muller | x | '#' | x
             W1 | met JOSÉ  müller. | W1 | '#'
             W1 | met josemuller2 | W1 | '#'
-            W1 | met Jose Mullers | W1 | met Jose Mullers
+            W1 | met Jose Mullers | W1 | '#'
+            W1 | met Jose Mullerson | W1 | met Jose Mullerson
             W1 | met Jose alone | W1 | met Jose alone
             W1 | code e119 given | W1 | '#'
             W1 | code E11.95 given | W1 | code E11.95 given

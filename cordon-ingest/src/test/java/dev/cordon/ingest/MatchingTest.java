@@ -142,7 +142,8 @@ class MatchingTest {
             0000318 | Ms Xi | true
             A-7001 | born 1948/11/02 | true
             A-7001 | old TB | true
-            A-7001 | room 4711 | false
+            A-7001 | room 4711 | true
+            A-7001 | 4711 | false
             A-7002 | Karen | true
             A-7002 | Ms ODOWD | true
             A-7002 | on aspirin | true

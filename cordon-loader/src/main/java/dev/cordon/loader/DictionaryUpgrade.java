@@ -11,6 +11,7 @@ import dev.cordon.ingest.label.WithholdingReason;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
 import dev.cordon.protocol.catalog.ChangeDictionary;
+import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.catalog.WithdrawnBlock;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
@@ -34,14 +35,14 @@ import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
 /**
- * Brings the data of the first release under the current matching rules. It derives every file's segments again, and
+ * Brings the data of an earlier release under the current matching rules. It derives every file's segments again, and
  * then withdraws each block that shows a field which the rules now withhold. Each step records the last file version
  * that it has done, so an interrupted upgrade goes on from there. The segments of replaced and deleted files stay, since
- * their originals are gone.
+ * their originals are gone. A file that cannot be read keeps its segments too, and all its blocks are withdrawn.
  */
 final class DictionaryUpgrade {
-    private static final String REBUILT_VERSION_SETTING = "upgrade-rebuilt-file-version";
-    private static final String CHECKED_VERSION_SETTING = "upgrade-checked-file-version";
+    private static final String REBUILT_VERSION_SETTING = "upgrade-3-rebuilt-file-version";
+    private static final String CHECKED_VERSION_SETTING = "upgrade-3-checked-file-version";
     private static final int FILES_PER_STEP = 200;
 
     private final StorageClient storage;
@@ -64,20 +65,64 @@ final class DictionaryUpgrade {
 
     /** @param segmentWriter publishes the segments of the given files */
     void upgradeFiles(List<FileEntry> files, FilesConsumer segmentWriter) throws IOException {
-        processRemainingFiles(files, REBUILT_VERSION_SETTING, segmentWriter);
-        Set<String> rebuiltDirectories = files.stream()
-                .map(file -> DictionaryPaths.getContentDirectory(file.getContentHash()))
-                .collect(Collectors.toSet());
+        if (files.isEmpty()) {
+            catalog.changeDictionary(ChangeDictionary.newBuilder().setMarkComplete(true));
+            return;
+        }
+        processRemainingFiles(files, REBUILT_VERSION_SETTING, step -> rebuildSegments(step, segmentWriter));
+        Set<String> rebuiltHashes =
+                files.stream().map(FileEntry::getContentHash).collect(Collectors.toSet());
+        List<String> segmentPaths = catalog.listFilePaths(DictionaryPaths.CONTENTS);
+        // A content without a new segment was not readable.
+        rebuiltHashes.retainAll(segmentPaths.stream()
+                .filter(path -> path.endsWith(NewSegments.NAME_SUFFIX))
+                .map(DictionaryPaths::getContentHash)
+                .collect(Collectors.toSet()));
         NewSegments.removeSegments(
                 catalog,
-                catalog.listFilePaths(DictionaryPaths.CONTENTS).stream()
+                segmentPaths.stream()
                         .filter(path -> !path.endsWith(NewSegments.NAME_SUFFIX)
-                                && rebuiltDirectories.contains(path.substring(0, path.lastIndexOf('/'))))
+                                && rebuiltHashes.contains(DictionaryPaths.getContentHash(path)))
                         .toList());
         workers.mergeDictionary();
         String indexHash = DictionaryPaths.computeIndexHash(catalog.listFilePaths(DictionaryPaths.STATE));
         processRemainingFiles(files, CHECKED_VERSION_SETTING, step -> withdrawBlocks(step, indexHash));
         catalog.changeDictionary(ChangeDictionary.newBuilder().setMarkComplete(true));
+    }
+
+    /** Leaves out the files that fail the step and that no repetition could read. */
+    private void rebuildSegments(List<FileEntry> files, FilesConsumer segmentWriter) throws IOException {
+        try {
+            segmentWriter.acceptFiles(files);
+        } catch (IOException failure) {
+            List<FileEntry> readable = new ArrayList<>();
+            for (FileEntry file : files) {
+                if (readFile(file, _ -> {}, "The dictionary keeps only what the earlier release found in it")) {
+                    readable.add(file);
+                }
+            }
+            if (readable.size() == files.size()) {
+                throw failure;
+            }
+            segmentWriter.acceptFiles(readable);
+        }
+    }
+
+    /** Returns false, after a warning that ends with {@code consequence}, if the file is refused or has lost a block. */
+    private boolean readFile(FileEntry file, Source.BatchConsumer consumer, String consequence) throws IOException {
+        String problem = file.getPath() + " has a block with no intact replica";
+        if (LostBlobs.findUnreadablePaths(storage.blobs(), List.of(file)).isEmpty()) {
+            try {
+                Source.openStoredFile(storage, file, null).readBatches(Hashing.crc32c(), consumer);
+                return true;
+            } catch (InvalidInputException e) {
+                problem = e.getMessage();
+            }
+        } else if (catalog.listWorkers().stream().anyMatch(worker -> worker.getState() == NodeState.NODE_STATE_DOWN)) {
+            throw new IOException(problem + " on the running trusted workers; start the others, or delete the file");
+        }
+        progress.reportWarning(problem + ". " + consequence);
+        return false;
     }
 
     private void processRemainingFiles(List<FileEntry> files, String setting, FilesConsumer consumer)
@@ -97,14 +142,16 @@ final class DictionaryUpgrade {
 
     /** A held file needs no check, since its release sanitizes it again. */
     private void withdrawBlocks(List<FileEntry> files, String indexHash) throws IOException {
-        List<FileCheck> checks = new ArrayList<>();
-        for (FileEntry file : files) {
-            if (!file.getHeld()) {
-                checks.add(new FileCheck(file, Source.openStoredFile(storage, file, null)));
-            }
-        }
+        List<FileCheck> checks = files.stream()
+                .filter(file -> !file.getHeld())
+                .map(FileCheck::new)
+                .toList();
         LongConsumer meter = progress.startPass(
-                "checking blocks", checks.stream().map(check -> check.source).toList());
+                "checking blocks",
+                checks.stream()
+                        .mapToLong(
+                                check -> FileBlocks.getConvertedFile(check.file).getLength())
+                        .sum());
         catalog.withdrawBlocks(pool.mapItems(checks, check -> check.findOutdatedBlocks(indexHash, meter)).stream()
                 .flatMap(List::stream)
                 .toList());
@@ -113,7 +160,6 @@ final class DictionaryUpgrade {
     /** Labels one file again, and compares each row of its blocks with the result. */
     private final class FileCheck {
         final FileEntry file;
-        final Source source;
         final Deque<Block> remainingBlocks;
         final List<Block> outdatedBlocks = new ArrayList<>();
         /** For each row that is not compared yet, the stored indexes of the columns that it now withholds. */
@@ -122,23 +168,20 @@ final class DictionaryUpgrade {
         long labeledBytes;
         long comparedBytes;
 
-        FileCheck(FileEntry file, Source source) {
+        FileCheck(FileEntry file) {
             this.file = file;
-            this.source = source;
             remainingBlocks = new ArrayDeque<>(FileBlocks.listMapBlocks(file));
         }
 
         List<WithdrawnBlock> findOutdatedBlocks(String indexHash, LongConsumer meter) throws IOException {
-            Schema stored = Schema.parse(file.getTable());
-            try {
-                source.readBatches(Hashing.crc32c(), batch -> {
-                    addLabels(batch, stored, workers.labelRecords(batch, indexHash));
-                    compareLabeledBlocks();
-                    meter.accept(batch.length());
-                });
-            } catch (InvalidInputException e) {
-                progress.reportWarning(e.getMessage() + ". Its remaining blocks stay in the trusted pool");
-            }
+            readFile(
+                    file,
+                    batch -> {
+                        addLabels(batch, Schema.parse(file.getTable()), workers.labelRecords(batch, indexHash));
+                        compareLabeledBlocks();
+                        meter.accept(batch.length());
+                    },
+                    "Its remaining blocks stay in the trusted pool");
             outdatedBlocks.addAll(remainingBlocks);
             return outdatedBlocks.stream()
                     .filter(block -> block.getRowCount() > 0)

@@ -2,34 +2,40 @@ package dev.cordon.loader;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.label.LabelSummary;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.policy.PolicyParser;
-import dev.cordon.protocol.catalog.ChangeDictionary;
+import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.catalog.Publish;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.ingest.WithdrawOutdatedBlocksResponse;
 import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.transport.ClusterUnavailableException;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.BlobNames;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.DictionaryPaths;
 import dev.cordon.storage.Lease;
 import dev.cordon.storage.StorageClient;
+import dev.cordon.storage.VersionConflictException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Ingests, releases and relabels files. Each operation publishes its dictionary segments in one step, sanitizes against
- * the whole dictionary, and publishes its files in one step.
+ * the whole dictionary, and publishes its files in one step, which checks that dictionary and removes what a corrected
+ * policy no longer labels. An operation that ends early has therefore only added to the dictionary.
  */
 public final class Ingester implements AutoCloseable {
     private static final int CALLS_PER_WORKER = 3;
@@ -61,6 +67,14 @@ public final class Ingester implements AutoCloseable {
     public record Result(List<FileEntry> ingested, List<FileEntry> skipped) {}
 
     public record Rescan(FileEntry before, FileEntry after) {}
+
+    /** @param earlierPolicies the policy of each existing file that this operation corrects, by path */
+    private record Scan(List<ScannedFile> files, NewSegments segments, Map<String, Policy> earlierPolicies) {}
+
+    /** Sanitizes against one version of the dictionary, and publishes. */
+    private interface RoundAction<T> {
+        T runRound(List<String> statePaths) throws IOException;
+    }
 
     /** @param parallelism calls in flight for files that this process reads, or null to size it by the workers and the heap */
     public Ingester(Transport transport, @Nullable Integer parallelism, Progress progress) {
@@ -100,33 +114,57 @@ public final class Ingester implements AutoCloseable {
         // Fails before any reading when the cluster is unavailable.
         beginOperation(sources.stream().map(Source::path).toList());
         Stopwatch scanTime = Stopwatch.createStarted();
-        NewSegments segments = new NewSegments(storage, writerTag, NewSegments.Mode.INGEST);
-        List<ScannedFile> changed = new ArrayList<>();
-        List<FileEntry> skipped = new ArrayList<>();
+        Scan scan;
+        ExistingFiles existing;
+        Publish.Builder publication;
         try (var _ = new ScanAnnouncement(catalog, writerTag)) {
-            List<ScannedFile> scanned = scanFiles(sources, segments, true);
-            Map<String, FileEntry> existingByPath = catalog.findFiles(Lists.transform(sources, Source::path), true);
-            for (ScannedFile file : scanned) {
-                FileEntry existing = existingByPath.get(file.source().path());
-                if (existing != null && isIdentical(file, existing, options.replace())) {
-                    skipped.add(existing);
-                } else {
-                    changed.add(file);
-                }
-            }
-            publishSegments(changed, segments);
+            List<String> paths = Lists.transform(sources, Source::path);
+            Map<String, FileEntry> earlierByPath = catalog.findFiles(paths, false);
+            scan = scanFiles(sources, earlierByPath, options.replace(), false, true);
+            existing = new ExistingFiles(
+                    transport, storage.blobs(), scan.files(), catalog.findFiles(paths, true), options);
+            publication = publishSegments(scan, existing.getLabelingFiles(), earlierByPath);
         }
-        List<FileEntry> ingested = sanitizeFiles(changed, segments, options.hold(), scanTime.elapsed());
-        catalog.publishFiles(Publish.newBuilder()
-                .addAllFiles(ingested)
-                .addAllFiles(options.prunedDirectory().isEmpty() ? List.of() : skipped)
+        publication
                 .setReplacedDirectory(options.prunedDirectory())
                 .setExistingFileRule(
                         options.replace()
                                 ? ExistingFileRule.EXISTING_FILE_RULE_REPLACE_DIFFERENT
-                                : ExistingFileRule.EXISTING_FILE_RULE_SKIP_IDENTICAL)
-                .build());
-        return new Result(ingested, skipped);
+                                : ExistingFileRule.EXISTING_FILE_RULE_SKIP_IDENTICAL);
+        // A version that the correction was computed from takes precedence.
+        Map<String, Long> expectedVersions = new HashMap<>(existing.getExpectedVersions());
+        expectedVersions.putAll(publication.getExpectedVersionsMap());
+        publication.putAllExpectedVersions(expectedVersions).addAllFiles(existing.getNewlyHeldFiles());
+        Result result = runRounds(scanTime.elapsed(), statePaths -> {
+            List<FileEntry> ingested = sanitizeFiles(existing.getChangedFiles(), statePaths, options.hold()).stream()
+                    .map(file -> file.toBuilder()
+                            .setHeld(existing.isHeld(file.getPath()))
+                            .addAllDictionaryBases(scan.segments().listBases(file.getPath()))
+                            .build())
+                    .toList();
+            ChangeResult published = publishFiles(publication.clone(), ingested, statePaths);
+            return listOutcomes(ingested, existing.getSkippedFiles(), published, options.hold());
+        });
+        return publication.getSupersededSegmentPathsCount() == 0
+                ? result
+                : new Result(applyCorrection(result.ingested()), result.skipped());
+    }
+
+    /** The catalog skips a file that a concurrent ingest has published meanwhile. */
+    private Result listOutcomes(List<FileEntry> ingested, List<FileEntry> skipped, ChangeResult published, boolean hold)
+            throws IOException {
+        for (String path : hold ? published.getSkippedPathsList() : List.<String>of()) {
+            catalog.setHeld(path, true);
+        }
+        Set<String> skippedPaths = Set.copyOf(published.getSkippedPathsList());
+        return new Result(
+                ingested.stream()
+                        .filter(file -> !skippedPaths.contains(file.getPath()))
+                        .toList(),
+                Stream.concat(
+                                skipped.stream(),
+                                catalog.findFiles(published.getSkippedPathsList(), true).values().stream())
+                        .toList());
     }
 
     /** Lets the held files at or below {@code path} leave, after a rescan of those that the dictionary has outdated. */
@@ -134,26 +172,7 @@ public final class Ingester implements AutoCloseable {
         List<FileEntry> held =
                 listIngestedFiles(path).stream().filter(FileEntry::getHeld).toList();
         beginOperation(held.stream().map(FileEntry::getPath).toList());
-        String version = readDictionaryVersion();
-        List<ScannedFile> outdated = new ArrayList<>();
-        for (FileEntry file : held) {
-            if (!file.getTable().getDictionaryVersion().equals(version)) {
-                outdated.add(new ScannedFile(Source.openStoredFile(storage, file, null), file.getContentHash(), null));
-            }
-        }
-        Iterator<FileEntry> sanitized = outdated.isEmpty()
-                ? Collections.emptyIterator()
-                : sanitizeFiles(
-                                outdated,
-                                new NewSegments(storage, writerTag, NewSegments.Mode.INGEST),
-                                false,
-                                Duration.ZERO)
-                        .iterator();
-        List<FileEntry> released = new ArrayList<>();
-        for (FileEntry file : held) {
-            released.add(file.getTable().getDictionaryVersion().equals(version) ? file : sanitized.next());
-        }
-        return replaceVersions(held, released, true).stream().map(Rescan::after).toList();
+        return refreshFiles(held, true);
     }
 
     /** Sanitizes the files at or below {@code path} again, with {@code policy} or else their own. Holds are kept. */
@@ -164,10 +183,57 @@ public final class Ingester implements AutoCloseable {
         for (FileEntry file : before) {
             sources.add(Source.openStoredFile(storage, file, policy));
         }
-        NewSegments segments = new NewSegments(storage, writerTag, NewSegments.Mode.RELABEL);
-        List<ScannedFile> scanned = scanFiles(sources, segments, true);
-        publishSegments(scanned, segments);
-        return replaceVersions(before, sanitizeFiles(scanned, segments, false, Duration.ZERO), false);
+        Map<String, FileEntry> beforeByPath = Maps.uniqueIndex(before, FileEntry::getPath);
+        Scan scan = scanFiles(sources, beforeByPath, true, true, true);
+        Publish.Builder publication = publishSegments(scan, scan.files(), beforeByPath);
+        List<FileEntry> after = runRounds(
+                Duration.ZERO,
+                statePaths -> replaceVersions(
+                        publication.clone(),
+                        before,
+                        sanitizeFiles(scan.files(), statePaths, false),
+                        false,
+                        statePaths));
+        return Streams.zip(
+                        before.stream(),
+                        (publication.getSupersededSegmentPathsCount() == 0 ? after : applyCorrection(after)).stream(),
+                        Rescan::new)
+                .toList();
+    }
+
+    /** Sanitizes {@code published} again, since they were sanitized against the values that their publication removed. */
+    private List<FileEntry> applyCorrection(List<FileEntry> published) throws IOException {
+        workers.mergeDictionary();
+        Map<String, FileEntry> currentByPath =
+                new HashMap<>(catalog.findFiles(Lists.transform(published, FileEntry::getPath), true));
+        refreshFiles(currentByPath.values().stream().filter(FileEntry::hasTable).toList(), false)
+                .forEach(file -> currentByPath.put(file.getPath(), file));
+        return published.stream()
+                .map(file -> currentByPath.getOrDefault(file.getPath(), file))
+                .toList();
+    }
+
+    /** Publishes {@code files} again, after sanitizing those that the dictionary has outdated. */
+    private List<FileEntry> refreshFiles(List<FileEntry> files, boolean release) throws IOException {
+        return runRounds(Duration.ZERO, statePaths -> {
+            String version = DictionaryPaths.computeVersion(statePaths);
+            List<ScannedFile> outdated = new ArrayList<>();
+            for (FileEntry file : files) {
+                if (!file.getTable().getDictionaryVersion().equals(version)) {
+                    outdated.add(
+                            new ScannedFile(Source.openStoredFile(storage, file, null), file.getContentHash(), null));
+                }
+            }
+            Map<String, FileEntry> sanitizedByPath = outdated.isEmpty()
+                    ? Map.of()
+                    : Maps.uniqueIndex(sanitizeFiles(outdated, statePaths, false), FileEntry::getPath);
+            return replaceVersions(
+                    Publish.newBuilder(),
+                    files,
+                    Lists.transform(files, file -> sanitizedByPath.getOrDefault(file.getPath(), file)),
+                    release,
+                    statePaths);
+        });
     }
 
     /** Completes earlier purges: has a worker subtract their segments from the merged dictionary, if it counts any. */
@@ -181,14 +247,11 @@ public final class Ingester implements AutoCloseable {
 
     /** Completes the dictionary of an earlier release, or marks an empty one as complete. Every operation does this first. */
     public void upgradeDictionary() throws IOException {
-        List<String> statePaths = catalog.listFilePaths(DictionaryPaths.STATE);
-        if (DictionaryPaths.needsUpgrade(statePaths)) {
+        if (!catalog.listFilePaths(DictionaryPaths.STATE).contains(DictionaryPaths.COMPLETE)) {
             try (TaskPool files = new TaskPool(parallelism)) {
                 new DictionaryUpgrade(storage, workers, files, progress)
                         .upgradeFiles(listIngestedFiles("/"), this::rebuildSegments);
             }
-        } else if (!statePaths.contains(DictionaryPaths.COMPLETE)) {
-            catalog.changeDictionary(ChangeDictionary.newBuilder().setMarkComplete(true));
         }
     }
 
@@ -198,8 +261,8 @@ public final class Ingester implements AutoCloseable {
         for (FileEntry file : stored) {
             sources.add(Source.openStoredFile(storage, file, null));
         }
-        NewSegments segments = new NewSegments(storage, writerTag, NewSegments.Mode.UPGRADE);
-        publishSegments(scanFiles(sources, segments, false), segments);
+        Scan scan = scanFiles(sources, Map.of(), false, true, false);
+        publishSegments(scan, scan.files(), Map.of());
     }
 
     /** Has the workers search the released blocks for later labels, and waits for that up to {@code timeout}. */
@@ -242,46 +305,101 @@ public final class Ingester implements AutoCloseable {
                 .build();
     }
 
-    private List<Rescan> replaceVersions(List<FileEntry> before, List<FileEntry> after, boolean release)
+    private List<FileEntry> replaceVersions(
+            Publish.Builder publication,
+            List<FileEntry> before,
+            List<FileEntry> after,
+            boolean release,
+            List<String> statePaths)
             throws IOException {
-        List<Rescan> rescans = new ArrayList<>();
-        for (int index = 0; index < before.size(); index++) {
-            FileEntry old = before.get(index);
-            FileEntry.Builder replacement = after.get(index).toBuilder();
-            if (release) {
-                replacement.clearDictionaryBases().addAllDictionaryBases(old.getDictionaryBasesList());
+        List<FileEntry> replacements = Streams.zip(
+                        before.stream(),
+                        after.stream(),
+                        (old, replacement) -> replacement.toBuilder()
+                                .clearDictionaryBases()
+                                .addAllDictionaryBases(old.getDictionaryBasesList())
+                                .setVersion(old.getVersion())
+                                .setHeld(old.getHeld() && !release)
+                                .build())
+                .toList();
+        publishFiles(
+                publication.setExistingFileRule(ExistingFileRule.EXISTING_FILE_RULE_REPLACE_VERSION),
+                replacements,
+                statePaths);
+        return replacements;
+    }
+
+    /** A held file may be outdated, since its release sanitizes it again. */
+    private ChangeResult publishFiles(Publish.Builder publication, List<FileEntry> files, List<String> statePaths)
+            throws IOException {
+        if (!files.stream().allMatch(FileEntry::getHeld)) {
+            publication.setDictionaryVersion(DictionaryPaths.computeVersion(statePaths));
+        }
+        try {
+            return catalog.publishFiles(publication.addAllFiles(files).build());
+        } catch (VersionConflictException e) {
+            if (!publication.getDictionaryVersion().isEmpty()) {
+                verifyDictionary(publication.getDictionaryVersion());
             }
-            rescans.add(new Rescan(
-                    old,
-                    replacement
-                            .setVersion(old.getVersion())
-                            .setHeld(old.getHeld() && !release)
-                            .build()));
+            throw e;
         }
-        catalog.publishFiles(
-                rescans.stream().map(Rescan::after).toList(), ExistingFileRule.EXISTING_FILE_RULE_REPLACE_VERSION);
-        return rescans;
     }
 
-    private static boolean isIdentical(ScannedFile file, FileEntry existing, boolean replace)
-            throws InvalidInputException {
-        boolean sameContent = existing.getContentHash().equals(file.contentHash());
-        if (!sameContent && !replace) {
-            throw new InvalidInputException(
-                    existing.getPath() + " exists with other content; give --replace to replace it");
-        }
-        boolean samePolicy = existing.getTable()
-                .getPolicyHash()
-                .equals(file.source().policy().computeHash());
-        return sameContent && (samePolicy || !replace);
-    }
-
-    private List<ScannedFile> scanFiles(List<Source> sources, NewSegments segments, boolean refusesProblems)
+    /** @param storesAllEntries as in {@link NewSegments#chooseBases} */
+    private Scan scanFiles(
+            List<Source> sources,
+            Map<String, FileEntry> existingByPath,
+            boolean replacesPolicies,
+            boolean storesAllEntries,
+            boolean refusesProblems)
             throws IOException {
-        segments.chooseBases(sources, catalog.findFiles(Lists.transform(sources, Source::path), false));
+        Map<String, Policy> earlierPolicies =
+                replacesPolicies ? PolicyCorrection.findCorrectedPolicies(sources, existingByPath) : Map.of();
+        NewSegments segments = new NewSegments(storage, writerTag);
+        // A correction changes the segments of the bases.
+        segments.chooseBases(sources, existingByPath, storesAllEntries || !earlierPolicies.isEmpty());
+        return new Scan(collectValues(sources, segments, refusesProblems), segments, earlierPolicies);
+    }
+
+    private List<ScannedFile> collectValues(List<Source> sources, NewSegments segments, boolean refusesProblems)
+            throws IOException {
         try (FilePasses passes = createPasses(sources, segments)) {
             return ValueScan.scanFiles(sources, passes, segments, refusesProblems, progress);
         }
+    }
+
+    /** Scans all files again, since the values of a public column depend on the other files of the operation. */
+    private PolicyCorrection prepareCorrection(Scan scan, Map<String, FileEntry> existingByPath) throws IOException {
+        if (scan.earlierPolicies().isEmpty()) {
+            return PolicyCorrection.NONE;
+        }
+        NewSegments unlabeled = scan.segments().createComplement(scan.files());
+        List<Source> sources = scan.files().stream()
+                .map(ScannedFile::source)
+                .map(source -> source.withPolicy(scan.earlierPolicies().getOrDefault(source.path(), source.policy())))
+                .toList();
+        List<ScannedFile> rescanned;
+        try {
+            rescanned = collectValues(sources, unlabeled, false);
+        } catch (ClusterUnavailableException e) {
+            throw e;
+        } catch (IOException e) {
+            progress.reportWarning(
+                    "what the earlier policy labeled stays in the dictionary, since it cannot read the new files: "
+                            + e.getMessage());
+            return PolicyCorrection.NONE;
+        }
+        for (int index = 0; index < rescanned.size(); index++) {
+            ScannedFile file = scan.files().get(index);
+            file.verifyUnchanged(file.contentHash().equals(rescanned.get(index).contentHash()));
+        }
+        return PolicyCorrection.create(
+                storage,
+                writerTag,
+                scan.files(),
+                Maps.filterKeys(existingByPath, scan.earlierPolicies()::containsKey),
+                unlabeled,
+                scan.segments().listRequiredPaths(scan.files()));
     }
 
     private FilePasses createPasses(List<Source> sources, NewSegments segments) {
@@ -290,71 +408,81 @@ public final class Ingester implements AutoCloseable {
                 : new LocalPasses(parallelism, parallelism, segments, workers);
     }
 
-    private void publishSegments(List<ScannedFile> scanned, NewSegments segments) throws IOException {
-        catalog.declareIngest(scanned.stream()
+    /** Adds the values of {@code files} to the dictionary. Returns the part of their publication that concerns it. */
+    private Publish.Builder publishSegments(Scan scan, List<ScannedFile> files, Map<String, FileEntry> existingByPath)
+            throws IOException {
+        PolicyCorrection correction = prepareCorrection(scan, existingByPath);
+        catalog.declareIngest(files.stream()
                 .map(file -> createDeclaration(file.source().path(), file.contentHash()))
                 .toList());
-        segments.publishSegments(scanned);
+        List<FileEntry> segments = new ArrayList<>(correction.remainders());
+        files.forEach(file -> segments.addAll(scan.segments().listOwnSegments(file)));
+        NewSegments.publishSegments(storage, segments);
         workers.mergeDictionary();
+        return Publish.newBuilder()
+                .addAllRequiredSegmentPaths(scan.segments().listRequiredPaths(files))
+                .addAllRequiredSegmentPaths(Lists.transform(correction.remainders(), FileEntry::getPath))
+                .addAllSupersededSegmentPaths(correction.supersededPaths())
+                .putAllExpectedVersions(correction.expectedVersions());
     }
 
     private String readDictionaryVersion() throws IOException {
         return DictionaryPaths.computeVersion(catalog.listFilePaths(DictionaryPaths.STATE));
     }
 
-    /** Starts over when a concurrent ingest has added values. A held file need not, since its release rescans it. */
-    private List<FileEntry> sanitizeFiles(
-            List<ScannedFile> scanned, NewSegments segments, boolean hold, Duration scanTime) throws IOException {
+    /** Starts over when a concurrent command has changed the dictionary. */
+    private <T> T runRounds(Duration scanTime, RoundAction<T> action) throws IOException {
         Stopwatch sanitizingTime = Stopwatch.createStarted();
         for (int roundIndex = 0; roundIndex < MAX_SANITIZING_ROUNDS; roundIndex++) {
             ScanAnnouncement.waitForScans(
                     catalog, scanTime.multipliedBy(MAX_WAIT_RATIO).plus(sanitizingTime.elapsed()));
-            List<String> paths = catalog.listFilePaths(DictionaryPaths.STATE);
-            String version = DictionaryPaths.computeVersion(paths);
-            segments.verifyBases();
-            SanitizedFiles sanitized = new SanitizedFiles(catalog, version);
-            List<ScannedFile> remaining = sanitized.adoptStagedFiles(scanned);
-            if (remaining.size() < scanned.size()) {
-                progress.reportWarning("resuming: %,d of %,d file(s) were sanitized by an earlier attempt"
-                        .formatted(scanned.size() - remaining.size(), scanned.size()));
-            }
-            List<Source> sources = Lists.transform(remaining, ScannedFile::source);
-            summary = new LabelSummary();
-            FilePasses.Round round = new FilePasses.Round(
-                    writerTag,
-                    version,
-                    DictionaryPaths.computeIndexHash(paths),
-                    progress.startPass("sanitizing", sources),
-                    summary);
-            try (FilePasses passes = createPasses(sources, segments)) {
-                passes.sanitizeFiles(remaining, round, entry -> {
-                    if (sanitized.addFile(entry) && !hold) {
-                        verifyDictionary(version);
-                    }
-                });
-                if (!hold && !scanned.isEmpty()) {
-                    verifyDictionary(version);
-                }
-                return scanned.stream()
-                        .map(file -> file.source().path())
-                        .map(path -> sanitized.getFile(path).toBuilder()
-                                .setHeld(hold)
-                                .addAllDictionaryBases(segments.listBases(path))
-                                .build())
-                        .toList();
+            try {
+                return action.runRound(catalog.listFilePaths(DictionaryPaths.STATE));
             } catch (DictionaryChangedException e) {
                 // The next round uses the new version.
-            } catch (IOException e) {
-                try {
-                    sanitized.stageFiles();
-                } catch (IOException stagingFailure) {
-                    e.addSuppressed(stagingFailure);
-                }
-                throw e;
             }
         }
         throw new IOException("Other ingests changed the dictionary during each of " + MAX_SANITIZING_ROUNDS
                 + " attempts, so no file was published; ingest with --hold, and release when all have finished");
+    }
+
+    /** Returns the stored but unpublished files. Unless they will be held, a change of the dictionary ends the pass. */
+    private List<FileEntry> sanitizeFiles(List<ScannedFile> scanned, List<String> statePaths, boolean hold)
+            throws IOException {
+        String version = DictionaryPaths.computeVersion(statePaths);
+        SanitizedFiles sanitized = new SanitizedFiles(catalog, version);
+        List<ScannedFile> remaining = sanitized.adoptStagedFiles(scanned);
+        if (remaining.size() < scanned.size()) {
+            progress.reportWarning("resuming: %,d of %,d file(s) were sanitized by an earlier attempt"
+                    .formatted(scanned.size() - remaining.size(), scanned.size()));
+        }
+        List<Source> sources = Lists.transform(remaining, ScannedFile::source);
+        summary = new LabelSummary();
+        FilePasses.Round round = new FilePasses.Round(
+                writerTag,
+                version,
+                DictionaryPaths.computeIndexHash(statePaths),
+                progress.startPass("sanitizing", sources),
+                summary);
+        try (FilePasses passes = createPasses(sources, new NewSegments(storage, writerTag))) {
+            passes.sanitizeFiles(remaining, round, entry -> {
+                if (sanitized.addFile(entry) && !hold) {
+                    verifyDictionary(version);
+                }
+            });
+        } catch (DictionaryChangedException e) {
+            throw e;
+        } catch (IOException e) {
+            try {
+                sanitized.stageFiles();
+            } catch (IOException stagingFailure) {
+                e.addSuppressed(stagingFailure);
+            }
+            throw e;
+        }
+        return scanned.stream()
+                .map(file -> sanitized.getFile(file.source().path()))
+                .toList();
     }
 
     private void verifyDictionary(String version) throws IOException {

@@ -1,12 +1,11 @@
 package dev.cordon.loader;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.cordon.ingest.label.DictionarySegment;
-import dev.cordon.ingest.policy.Policy;
-import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.protocol.catalog.ChangeDictionary;
 import dev.cordon.protocol.catalog.ExistingFileRule;
-import dev.cordon.protocol.catalog.PathStatus;
+import dev.cordon.protocol.catalog.Publish;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.storage.BlobClient;
@@ -17,20 +16,20 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * The dictionary segments of one ingest. A file that replaces another stores only the entries that the earlier versions
- * lack, and names those as its bases, so reloads add no entry twice. Under a policy that labels less it has no bases, and
- * the earlier segments are removed, which undoes the effect of a wrong policy.
+ * lack, and names those as its bases, so reloads add no entry twice. Publishing segments only adds to the dictionary.
  */
 final class NewSegments implements SegmentBuilder.SegmentConsumer {
     /** Tells a segment from those of the first release. */
@@ -43,49 +42,50 @@ final class NewSegments implements SegmentBuilder.SegmentConsumer {
 
     private final StorageClient storage;
     private final String writerTag;
-    private final Mode mode;
     private final Map<String, FileSegments> segmentsByPath = new HashMap<>();
 
-    enum Mode {
-        INGEST,
-        /** Stores all of a file's entries, in the place of its content's earlier segments. */
-        RELABEL,
-        /** Stores all of a file's entries, and removes nothing. */
-        UPGRADE
-    }
+    /** @param baseSegments the segments whose entries are left out */
+    private record FileSegments(List<String> bases, List<FileEntry> baseSegments, Map<String, Block> blobsByName) {}
 
-    /**
-     * @param baseSegments the segments of {@code bases} whose entries are left out
-     * @param supersededHashes the contents whose other segments this file no longer needs
-     */
-    private record FileSegments(
-            List<String> bases,
-            List<FileEntry> baseSegments,
-            List<String> supersededHashes,
-            Map<String, Block> blobsByName) {}
-
-    NewSegments(StorageClient storage, String writerTag, Mode mode) {
-        this.mode = mode;
+    NewSegments(StorageClient storage, String writerTag) {
         this.storage = storage;
         this.writerTag = writerTag;
     }
 
-    /** Decides each source's bases, from the files that exist at their paths. Precedes every other call. */
-    void chooseBases(List<Source> sources, Map<String, FileEntry> existingByPath) throws IOException {
-        Map<String, List<FileEntry>> segmentsByHash = mode != Mode.INGEST
-                ? Map.of()
-                : listSegments(existingByPath.values().stream()
-                        .flatMap(file -> listHashes(file).stream())
-                        .collect(Collectors.toSet()));
+    /**
+     * Decides each source's bases, from the files that exist at their paths. Precedes every other call.
+     *
+     * @param storesAllEntries whether to store also the entries that the bases have
+     */
+    void chooseBases(List<Source> sources, Map<String, FileEntry> existingByPath, boolean storesAllEntries)
+            throws IOException {
+        Map<String, List<FileEntry>> segmentsByHash =
+                storesAllEntries ? Map.of() : listSegments(storage.catalog(), existingByPath.values());
+        Set<String> lostPaths = LostBlobs.findUnreadablePaths(
+                storage.blobs(),
+                segmentsByHash.values().stream().flatMap(List::stream).toList());
         for (Source source : sources) {
-            FileSegments file =
-                    new FileSegments(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new HashMap<>());
-            FileEntry existing = existingByPath.get(source.path());
-            if (mode != Mode.UPGRADE && existing != null) {
-                addEarlierContents(existing, source.policy(), segmentsByHash, file);
+            FileSegments file = new FileSegments(new ArrayList<>(), new ArrayList<>(), new HashMap<>());
+            for (String hash : listHashes(existingByPath.getOrDefault(source.path(), FileEntry.getDefaultInstance()))) {
+                if (storesAllEntries || segmentsByHash.containsKey(hash)) {
+                    file.bases().add(hash);
+                }
+                segmentsByHash.getOrDefault(hash, List.of()).stream()
+                        .filter(segment -> !lostPaths.contains(segment.getPath()))
+                        .forEach(file.baseSegments()::add);
             }
             segmentsByPath.put(source.path(), file);
         }
+    }
+
+    /** Returns an instance for another scan of {@code scanned}, which stores only the entries that this one lacks. */
+    NewSegments createComplement(List<ScannedFile> scanned) {
+        NewSegments complement = new NewSegments(storage, writerTag);
+        for (ScannedFile file : scanned) {
+            complement.segmentsByPath.put(
+                    file.source().path(), new FileSegments(List.of(), listOwnSegments(file), new HashMap<>()));
+        }
+        return complement;
     }
 
     @Override
@@ -122,51 +122,43 @@ final class NewSegments implements SegmentBuilder.SegmentConsumer {
         return file == null ? List.of() : file.bases();
     }
 
-    void publishSegments(List<ScannedFile> scanned) throws IOException {
-        Map<String, FileEntry> entries = new HashMap<>();
-        Set<String> supersededHashes = new HashSet<>();
-        Set<String> keptHashes = new HashSet<>();
-        for (ScannedFile file : scanned) {
-            FileSegments segments = getSegments(file.source());
-            supersededHashes.addAll(segments.supersededHashes());
-            keptHashes.addAll(segments.bases());
-            segments.blobsByName().forEach((name, blob) -> {
-                String path = DictionaryPaths.getContentDirectory(file.contentHash()) + "/" + name + NAME_SUFFIX;
-                entries.put(
-                        path,
-                        FileEntry.newBuilder()
-                                .setPath(path)
-                                .setLength(blob.getLength())
-                                .addBlocks(blob)
-                                .setContentHash(name)
-                                .build());
-            });
-        }
-        storage.catalog()
-                .publishFiles(List.copyOf(entries.values()), ExistingFileRule.EXISTING_FILE_RULE_SKIP_IDENTICAL);
-        supersededHashes.removeAll(keptHashes);
-        if (!supersededHashes.isEmpty()) {
-            removeSupersededSegments(supersededHashes, scanned, entries.keySet());
-        }
+    List<FileEntry> listOwnSegments(ScannedFile file) {
+        return createEntries(file.contentHash(), getSegments(file.source()).blobsByName());
     }
 
-    /** Keeps the segments of a content that a file outside this operation has, or has as a base. */
-    private void removeSupersededSegments(Set<String> hashes, List<ScannedFile> scanned, Set<String> newPaths)
-            throws IOException {
-        Set<String> scannedPaths =
-                scanned.stream().map(file -> file.source().path()).collect(Collectors.toSet());
-        for (PathStatus status : storage.catalog().listStatus("/", true, false)) {
-            FileEntry other = status.getEntry();
-            if (!scannedPaths.contains(other.getPath())) {
-                hashes.remove(other.getContentHash());
-                other.getDictionaryBasesList().forEach(hashes::remove);
-            }
-        }
-        removeSegments(
-                storage.catalog(),
-                storage.catalog().listFilePaths(DictionaryPaths.CONTENTS).stream()
-                        .filter(path -> !newPaths.contains(path) && hashes.contains(getContentHash(path)))
-                        .toList());
+    /** The paths of the segments that hold the entries of {@code scanned}. */
+    Set<String> listRequiredPaths(List<ScannedFile> scanned) {
+        return scanned.stream()
+                .flatMap(file -> Stream.concat(
+                        listOwnSegments(file).stream(), getSegments(file.source()).baseSegments().stream()))
+                .map(FileEntry::getPath)
+                .collect(Collectors.toSet());
+    }
+
+    static List<FileEntry> createEntries(String contentHash, Map<String, Block> blobsByName) {
+        return blobsByName.entrySet().stream()
+                .map(blob -> FileEntry.newBuilder()
+                        .setPath(DictionaryPaths.getContentDirectory(contentHash) + "/" + blob.getKey() + NAME_SUFFIX)
+                        .setLength(blob.getValue().getLength())
+                        .addBlocks(blob.getValue())
+                        .setContentHash(blob.getKey())
+                        .build())
+                .toList();
+    }
+
+    /** Skips each segment that exists, unless its blob is lost. */
+    static void publishSegments(StorageClient storage, List<FileEntry> segments) throws IOException {
+        Map<String, FileEntry> segmentsByPath = new TreeMap<>();
+        segments.forEach(segment -> segmentsByPath.put(segment.getPath(), segment));
+        Map<String, FileEntry> existingByPath = storage.catalog().findFiles(List.copyOf(segmentsByPath.keySet()), true);
+        Set<String> lostPaths = LostBlobs.findUnreadablePaths(storage.blobs(), existingByPath.values());
+        storage.catalog()
+                .publishFiles(Publish.newBuilder()
+                        .addAllFiles(segmentsByPath.values())
+                        .setExistingFileRule(ExistingFileRule.EXISTING_FILE_RULE_SKIP_IDENTICAL)
+                        .putAllExpectedVersions(Maps.transformValues(
+                                Maps.filterKeys(existingByPath, lostPaths::contains), FileEntry::getVersion))
+                        .build());
     }
 
     static void removeSegments(CatalogClient catalog, List<String> paths) throws IOException {
@@ -175,59 +167,31 @@ final class NewSegments implements SegmentBuilder.SegmentConsumer {
         }
     }
 
-    /** Fails unless the dictionary still has the entries that were left out. */
-    void verifyBases() throws IOException {
-        List<String> paths = segmentsByPath.values().stream()
-                .flatMap(file -> file.baseSegments().stream())
-                .map(FileEntry::getPath)
-                .distinct()
-                .toList();
-        if (storage.catalog().findFiles(paths, false).size() < paths.size()) {
-            throw new IOException(
-                    "A purge or a relabeling erased an earlier version of a file during the ingest; repeat the ingest");
-        }
-    }
-
     private FileSegments getSegments(Source source) {
         return Objects.requireNonNull(segmentsByPath.get(source.path()));
     }
 
-    private Map<String, List<FileEntry>> listSegments(Set<String> hashes) throws IOException {
+    /** The segments of the contents and bases of {@code files}, by content hash. */
+    static Map<String, List<FileEntry>> listSegments(CatalogClient catalog, Collection<FileEntry> files)
+            throws IOException {
+        Set<String> hashes =
+                files.stream().flatMap(file -> listHashes(file).stream()).collect(Collectors.toSet());
         List<String> paths = new ArrayList<>();
         for (String directory : hashes.size() > MAX_LISTED_CONTENTS
                 ? List.of(DictionaryPaths.CONTENTS)
                 : hashes.stream().map(DictionaryPaths::getContentDirectory).toList()) {
-            paths.addAll(storage.catalog().listFilePaths(directory));
+            paths.addAll(catalog.listFilePaths(directory));
         }
-        paths.removeIf(path -> !hashes.contains(getContentHash(path)));
-        return storage.catalog().findFiles(paths, true).values().stream()
-                .collect(Collectors.groupingBy(segment -> getContentHash(segment.getPath())));
+        paths.removeIf(path -> !hashes.contains(DictionaryPaths.getContentHash(path)));
+        return catalog.findFiles(paths, true).values().stream()
+                .collect(Collectors.groupingBy(segment -> DictionaryPaths.getContentHash(segment.getPath())));
     }
 
-    private static String getContentHash(String segmentPath) {
-        return segmentPath.substring(DictionaryPaths.CONTENTS.length() + 1, segmentPath.lastIndexOf('/'));
-    }
-
-    private static List<String> listHashes(FileEntry file) {
+    static List<String> listHashes(FileEntry file) {
         return Stream.concat(file.getDictionaryBasesList().stream(), Stream.of(file.getContentHash()))
                 .filter(hash -> !hash.isEmpty())
                 .distinct()
                 .toList();
-    }
-
-    private void addEarlierContents(
-            FileEntry existing, Policy policy, Map<String, List<FileEntry>> segmentsByHash, FileSegments file)
-            throws IOException {
-        boolean isCorrection = existing.hasTable()
-                && PolicyParser.parse(existing.getTable().getPolicy()).labelsMoreThan(policy);
-        for (String hash : listHashes(existing)) {
-            if (isCorrection || (mode == Mode.RELABEL && hash.equals(existing.getContentHash()))) {
-                file.supersededHashes().add(hash);
-            } else if (mode == Mode.RELABEL
-                    || file.baseSegments().addAll(segmentsByHash.getOrDefault(hash, List.of()))) {
-                file.bases().add(hash);
-            }
-        }
     }
 
     private static long[] subtractSorted(long[] entries, long[] removed) {

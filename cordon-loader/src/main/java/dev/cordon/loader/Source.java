@@ -102,6 +102,10 @@ public record Source(
                 new Remote(SourceLocation.newBuilder().setStored(file).build(), ""));
     }
 
+    Source withPolicy(Policy otherPolicy) {
+        return new Source(name, path, estimatedBytes, otherPolicy, encoding, opener, original, remote);
+    }
+
     /** The number of the line that starts at {@code offset}, for a message. */
     long findLineNumber(long offset) throws IOException {
         try (BufferedReader lines = new BufferedReader(

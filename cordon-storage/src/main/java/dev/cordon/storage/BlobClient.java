@@ -133,25 +133,35 @@ public final class BlobClient {
         return worker != null && worker.store.hasBlob(block.getBlobId());
     }
 
+    /** Whether another worker confirms that it has an intact replica. Transfers none of it. */
+    public boolean hasIntactReplica(Block block) {
+        return sortByHealth(block.getReplicasList()).stream()
+                .anyMatch(workerId -> tryFetchRange(workerId, block, 0, 0).isPresent());
+    }
+
     /** Asks one other worker once, and returns empty when it does not give the range. */
     Optional<ByteBuffer> tryFetchRange(Block block, long offset, int length) {
-        return sortByHealth(block.getReplicasList()).stream().findFirst().flatMap(workerId -> {
-            try {
-                BlobChunk chunk = BlobServiceGrpc.newBlockingV2Stub(transport.getChannel(workerId))
-                        .withDeadlineAfter(SILENCE_TIMEOUT_SECONDS.getFirst(), TimeUnit.SECONDS)
-                        .readBlobRange(BlobRange.newBuilder()
-                                .setBlock(block)
-                                .setOffset(offset)
-                                .setLength(length)
-                                .build());
-                return Optional.of(chunk.getData().asReadOnlyByteBuffer());
-            } catch (StatusException e) {
-                if (e.getStatus().getCode() != Status.Code.NOT_FOUND) {
-                    health.recordFailure(workerId);
-                }
-                return Optional.empty();
+        return sortByHealth(block.getReplicasList()).stream()
+                .findFirst()
+                .flatMap(workerId -> tryFetchRange(workerId, block, offset, length));
+    }
+
+    private Optional<ByteBuffer> tryFetchRange(String workerId, Block block, long offset, int length) {
+        try {
+            BlobChunk chunk = BlobServiceGrpc.newBlockingV2Stub(transport.getChannel(workerId))
+                    .withDeadlineAfter(SILENCE_TIMEOUT_SECONDS.getFirst(), TimeUnit.SECONDS)
+                    .readBlobRange(BlobRange.newBuilder()
+                            .setBlock(block)
+                            .setOffset(offset)
+                            .setLength(length)
+                            .build());
+            return Optional.of(chunk.getData().asReadOnlyByteBuffer());
+        } catch (StatusException e) {
+            if (e.getStatus().getCode() != Status.Code.NOT_FOUND) {
+                health.recordFailure(workerId);
             }
-        });
+            return Optional.empty();
+        }
     }
 
     /** As {@link #readBlob}, but never from this worker. */

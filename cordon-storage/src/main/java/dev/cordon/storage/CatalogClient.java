@@ -164,13 +164,7 @@ public final class CatalogClient {
 
     /** The ingested versions whose sanitized blocks belong in the untrusted pool, with blocks and table. */
     public List<FileEntry> listReleasedFiles() throws IOException {
-        ListStatusRequest request = ListStatusRequest.newBuilder()
-                .setPath("/")
-                .setRecursive(true)
-                .setIncludeBlocks(true)
-                .setIncludePinned(true)
-                .build();
-        return selectFiles(listStatus(request)).stream()
+        return listFiles("/").stream()
                 .filter(file -> file.hasTable() && !file.getHeld())
                 .toList();
     }

@@ -33,8 +33,11 @@ public final class DictionaryPaths {
     /** At most one empty file, named as a segment, for the last change that added no segment. */
     public static final String REVISION = STATE + "/revision";
 
-    /** An empty file. Without it, the segments may follow the matching rules of the first release. */
-    public static final String COMPLETE = STATE + "/complete";
+    /** An empty file. Without it, the segments may follow the matching rules of an earlier release. */
+    public static final String COMPLETE = STATE + "/complete-3";
+
+    /** As {@link #COMPLETE}, for the second matching rules. */
+    public static final String EARLIER_COMPLETE = STATE + "/complete";
 
     private static final int VERSION_DIGITS = 19;
 
@@ -42,6 +45,11 @@ public final class DictionaryPaths {
 
     public static String getContentDirectory(String contentHash) {
         return CONTENTS + "/" + contentHash;
+    }
+
+    /** The content hash in the path of a segment below {@link #CONTENTS}. */
+    public static String getContentHash(String segmentPath) {
+        return segmentPath.substring(CONTENTS.length() + 1, segmentPath.lastIndexOf('/'));
     }
 
     public static boolean isIn(String directory, String path) {
@@ -71,9 +79,11 @@ public final class DictionaryPaths {
                 .toList();
     }
 
-    /** Whether the first release wrote segments, and {@code cordon upgrade} has not replaced them yet. */
+    /** Whether an earlier release wrote the dictionary, and {@code cordon upgrade} has not completed it yet. */
     public static boolean needsUpgrade(List<String> statePaths) {
-        return !statePaths.contains(COMPLETE) && !selectIndexedPaths(statePaths).isEmpty();
+        return !statePaths.contains(COMPLETE)
+                && (statePaths.contains(EARLIER_COMPLETE)
+                        || !selectIndexedPaths(statePaths).isEmpty());
     }
 
     /** Names the content of a worker's dictionary. Unlike the version, it changes whenever an entry leaves. */

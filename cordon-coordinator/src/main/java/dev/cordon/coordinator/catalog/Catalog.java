@@ -287,12 +287,6 @@ public final class Catalog {
                 statuses.addAll(namespace.listStatus(path, request.getRecursive(), request.getIncludeBlocks()));
             }
         }
-        if (request.getIncludePinned()) {
-            namespace.getRetiredFiles().stream()
-                    .filter(file -> file.isPinned() && CatalogPaths.isWithin(file.getPath(), request.getPath()))
-                    .forEach(file ->
-                            statuses.add(Namespace.captureStatus(file.getPath(), file, request.getIncludeBlocks())));
-        }
         return Lists.transform(statuses, Supplier::get);
     }
 

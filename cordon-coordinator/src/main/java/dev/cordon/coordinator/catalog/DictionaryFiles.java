@@ -12,16 +12,63 @@ import dev.cordon.protocol.catalog.CommitDictionaryMerge;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.storage.DictionaryPaths;
 import io.grpc.Status;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Keeps the invariant of {@link DictionaryPaths}: the merged file, plus the added segments, less the removed ones,
  * counts each segment of an ingested content exactly once.
  */
 record DictionaryFiles(Namespace namespace) {
-    void recordAddition(String segmentPath, long timeMillis) {
-        linkSegment(namespace.getFile(segmentPath), ADDED, timeMillis);
+    /** A segment is named by its hash, so one that replaces another only repairs it, and is counted in its place. */
+    void addSegment(FileEntry segment, long timeMillis, String user) {
+        boolean isMerged = false;
+        if (namespace.findNode(segment.getPath()) instanceof FileVersion replaced) {
+            isMerged = namespace.findNode(getLinkPath(replaced, ADDED)) == null;
+            eraseSubtree(getLinkPath(replaced, ADDED), timeMillis);
+            eraseSubtree(segment.getPath(), timeMillis);
+        }
+        namespace.addFile(segment, timeMillis, user);
+        if (!isMerged) {
+            linkSegment(namespace.getFile(segment.getPath()), ADDED, timeMillis);
+        }
+    }
+
+    String computeVersion() {
+        return DictionaryPaths.computeVersion(
+                namespace.streamCurrentFiles(STATE).map(FileVersion::getPath).toList());
+    }
+
+    /** Removes those of {@code segmentPaths} whose content only the paths of {@code files} have, in any version. */
+    void removeSupersededSegments(List<String> segmentPaths, List<FileEntry> files, long timeMillis, String user) {
+        Set<String> paths = new HashSet<>();
+        Set<String> hashes = new HashSet<>();
+        for (FileEntry file : files) {
+            if (file.hasTable()) {
+                paths.add(file.getPath());
+                hashes.addAll(Namespace.listDictionaryHashes(namespace.getFile(file.getPath())));
+            }
+        }
+        for (FileVersion other : namespace.listVersions(CatalogPaths.ROOT)) {
+            if (!paths.contains(other.getPath())) {
+                Namespace.listDictionaryHashes(other).forEach(hashes::remove);
+            }
+        }
+        Set<String> directories =
+                hashes.stream().map(DictionaryPaths::getContentDirectory).collect(Collectors.toSet());
+        List<String> removedPaths = segmentPaths.stream()
+                .filter(path -> directories.contains(CatalogPaths.getParent(path)))
+                .toList();
+        if (!removedPaths.isEmpty()) {
+            applyChange(
+                    ChangeDictionary.newBuilder()
+                            .addAllRemovedSegmentPaths(removedPaths)
+                            .build(),
+                    timeMillis,
+                    user);
+        }
     }
 
     /** Returns the number of segments. Those that are merged keep their blobs until the next merge subtracts them. */
@@ -56,6 +103,9 @@ record DictionaryFiles(Namespace namespace) {
                 unlinkSegment(segment, timeMillis);
                 eraseSubtree(path, timeMillis);
             }
+        }
+        if (request.getMarkEarlierComplete()) {
+            replaceMarker(DictionaryPaths.EARLIER_COMPLETE, DictionaryPaths.EARLIER_COMPLETE, timeMillis, user);
         }
         if (request.getMarkComplete()) {
             replaceMarker(DictionaryPaths.COMPLETE, DictionaryPaths.COMPLETE, timeMillis, user);

@@ -124,8 +124,11 @@ final class FileVersion implements PathNode {
         return retiredMillis;
     }
 
-    /** Whether the file's sanitized blocks, less the withdrawn ones, belong in the untrusted pool. */
+    /**
+     * Whether the file's sanitized blocks, less the withdrawn ones, belong in the untrusted pool. Those of a retired
+     * version never do, since its replacement may have corrected its labels.
+     */
     boolean isReleased() {
-        return metadata.hasTable() && !metadata.getHeld() && (!retired || isPinned());
+        return metadata.hasTable() && !metadata.getHeld() && !retired;
     }
 }

@@ -369,7 +369,7 @@ final class Namespace {
     }
 
     /** Names the directories of the dictionary that hold the version's labeled values. */
-    private static List<String> listDictionaryHashes(FileVersion file) {
+    static List<String> listDictionaryHashes(FileVersion file) {
         FileEntry metadata = file.getMetadata();
         return Stream.concat(Stream.of(metadata.getContentHash()), metadata.getDictionaryBasesList().stream())
                 .toList();
@@ -391,12 +391,7 @@ final class Namespace {
     }
 
     void addPins(Collection<FileVersion> files, int count) {
-        for (FileVersion file : files) {
-            file.addPins(count);
-            if (file.isRetired()) {
-                changedFiles.add(file);
-            }
-        }
+        files.forEach(file -> file.addPins(count));
     }
 
     /** Deletes each entry of {@code directory} in which nothing was modified since {@code cutoffMillis}. */

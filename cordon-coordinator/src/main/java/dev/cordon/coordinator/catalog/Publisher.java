@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /** Publishes several files in one step: it validates all of them before it adds the first. */
@@ -30,6 +31,7 @@ record Publisher(Namespace namespace, BlockIndex blockIndex) {
             namespace.validateDirectoryPath(replacedDirectory);
             CatalogPaths.validateOutsideDictionary(replacedDirectory);
         }
+        validatePreconditions(request);
         Set<String> filePaths = new HashSet<>();
         Set<String> directoryPaths = new HashSet<>();
         List<FileEntry> addedFiles = new ArrayList<>();
@@ -40,11 +42,9 @@ record Publisher(Namespace namespace, BlockIndex blockIndex) {
             if (!filePaths.add(path)) {
                 throw reject(Status.INVALID_ARGUMENT, "%s is published twice in one request", path);
             }
-            for (String parent = getParent(path); !parent.equals(ROOT); parent = getParent(parent)) {
-                directoryPaths.add(parent);
-            }
+            addAncestors(path, directoryPaths);
             namespace.validateDirectoryPath(getParent(path));
-            if (isSkipped(file, request.getExistingFileRule())) {
+            if (!request.containsExpectedVersions(path) && isSkipped(file, request.getExistingFileRule())) {
                 result.addSkippedPaths(path);
             } else {
                 validateBlocks(file);
@@ -57,17 +57,52 @@ record Publisher(Namespace namespace, BlockIndex blockIndex) {
             }
         }
         if (!replacedDirectory.isEmpty()) {
+            for (String path : request.getExpectedVersionsMap().keySet()) {
+                filePaths.add(path);
+                addAncestors(path, directoryPaths);
+            }
             filePaths.addAll(directoryPaths);
             namespace.removeSubtree(replacedDirectory, filePaths, timeMillis);
             namespace.createDirectories(replacedDirectory, timeMillis, user);
         }
+        DictionaryFiles dictionary = new DictionaryFiles(namespace);
         for (FileEntry file : addedFiles) {
-            namespace.addFile(file, timeMillis, user);
             if (DictionaryPaths.isIn(DictionaryPaths.CONTENTS, file.getPath())) {
-                new DictionaryFiles(namespace).recordAddition(file.getPath(), timeMillis);
+                dictionary.addSegment(file, timeMillis, user);
+            } else {
+                namespace.addFile(file, timeMillis, user);
             }
         }
+        if (request.getSupersededSegmentPathsCount() > 0) {
+            dictionary.removeSupersededSegments(request.getSupersededSegmentPathsList(), addedFiles, timeMillis, user);
+        }
         return result.setFileCount(addedFiles.size()).build();
+    }
+
+    private static void addAncestors(String path, Set<String> directoryPaths) {
+        for (String parent = getParent(path); !parent.equals(ROOT); parent = getParent(parent)) {
+            directoryPaths.add(parent);
+        }
+    }
+
+    /** Checks that what the client based its files on still holds. */
+    private void validatePreconditions(Publish request) {
+        new TreeMap<>(request.getExpectedVersionsMap()).forEach((path, version) -> {
+            if (!(namespace.findNode(path) instanceof FileVersion file && file.getVersion() == version)) {
+                throw reject(Status.ABORTED, "another command replaced, renamed or deleted %s; repeat this one", path);
+            }
+        });
+        request.getSupersededSegmentPathsList().forEach(CatalogPaths::validatePath);
+        if (!request.getRequiredSegmentPathsList().stream()
+                .allMatch(path -> namespace.findNode(path) instanceof FileVersion)) {
+            throw reject(
+                    Status.ABORTED,
+                    "a purge, a relabeling or a restore removed the files' values from the dictionary; repeat the command");
+        }
+        if (!request.getDictionaryVersion().isEmpty()
+                && !request.getDictionaryVersion().equals(new DictionaryFiles(namespace).computeVersion())) {
+            throw reject(Status.ABORTED, "the dictionary has changed since the files were sanitized");
+        }
     }
 
     void stageFiles(List<FileEntry> files, long timeMillis) {

@@ -86,7 +86,7 @@ class CatalogRandomizedTest implements SanitizedBlockListener {
         assertThat(usedFiles)
                 .flatMap(FileEntry::getBlocksList)
                 .allMatch(block -> driver.catalog.findBlock(block.getBlobId()).isPresent());
-        List<Block> releasedBlocks = usedFiles.stream()
+        List<Block> releasedBlocks = driver.listFiles().stream()
                 .filter(file -> file.hasTable() && !file.getHeld())
                 .flatMap(file -> file.getBlocksList().stream())
                 .toList();

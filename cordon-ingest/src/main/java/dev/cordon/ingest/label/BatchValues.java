@@ -61,7 +61,7 @@ final class BatchValues {
     private void addRecord(RecordParser record) {
         long subjectKey = labels.readSubjectKey(record, text);
         for (int field = 0; field < record.getFieldCount(); field++) {
-            if (labels.fields.holdsLabeledValue(field) && record.getFieldLength(field) > 1) {
+            if (labels.fields.holdsLabeledValue(field) && record.getFieldLength(field) > 0) {
                 Schema.Column column = field < schema.getColumnCount() ? schema.getColumn(field) : Schema.UNLISTED;
                 text.setValue(record, field);
                 do {
@@ -120,18 +120,25 @@ final class BatchValues {
         if (subjectKey == ValueMatcher.NO_SUBJECT) {
             return;
         }
-        if (!isFoundEverywhere && text.isOwnValue(0, text.getTokenCount())) {
-            addSubjectValue(0, text.getTokenCount(), subjectKey);
+        if (!isFoundEverywhere && text.getTokenCount() > 0) {
+            addSubjectValue(0, text.getLength(), subjectKey);
+        }
+        if (text.getTokenCount() == 1 && text.getUnpaddedStart(0) > 0) {
+            addSubjectValue(text.getUnpaddedStart(0), text.getLength(), subjectKey);
         }
         if (column.matchWords()) {
-            OwnValues.listWords(text, (firstToken, endToken) -> addSubjectValue(firstToken, endToken, subjectKey));
+            OwnValues.listWords(
+                    text,
+                    (firstToken, endToken) ->
+                            addSubjectValue(text.getTokenStart(firstToken), text.getTokenStart(endToken), subjectKey));
         }
     }
 
-    private void addSubjectValue(int firstToken, int endToken, long subjectKey) {
-        long key = text.computeKey(text.getTokenStart(firstToken), text.getLength(firstToken, endToken));
-        if (entries.addEntry(Entries.combineKeys(key, subjectKey) | Entries.OWN_VALUE)) {
-            ValueMatcher.addEntries(text, firstToken, endToken, Entries.OWN_VALUE, entryConsumer);
+    /** Adds the bytes of the current spelling from {@code start} to {@code end}. */
+    private void addSubjectValue(int start, int end, long subjectKey) {
+        if (entries.addEntry(
+                Entries.combineKeys(text.computeKey(start, end - start), subjectKey) | Entries.OWN_VALUE)) {
+            ValueMatcher.addByteRange(text, start, end - start, Entries.OWN_VALUE | Entries.MARKER, entryConsumer);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.cordon.ingest.label;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -31,6 +32,16 @@ public record DictionarySegment(long[] entries, int[] referenceCounts) {
 
     public static String computeName(byte[] segment) {
         return Hashing.sha256().hashBytes(segment).toString();
+    }
+
+    /** The entries less the {@code removed} values, in ascending order. What other values may share stays. */
+    public long[] subtractValues(Dictionary removed) {
+        return LongStream.of(entries)
+                .map(entry -> Entries.removeFlags(entry, removed.getFlags(Entries.getKey(entry))))
+                .filter(entry -> entry != 0)
+                .sorted()
+                .distinct()
+                .toArray();
     }
 
     public byte[] encode() {

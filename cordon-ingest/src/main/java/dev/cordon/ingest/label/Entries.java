@@ -21,7 +21,7 @@ final class Entries {
     static final int OWN_VALUE = 1 << 5;
     /** A labeled value that is too short for the dictionary, or a word of one. Only a job's constants are searched. */
     static final int SHORT_VALUE = 1 << 6;
-    /** Says that a value has this prefix, or that a number has this length. */
+    /** An entry that values share: a prefix, the length of a number, or an own value without its subject. */
     static final int MARKER = 1 << 7;
 
     private static final int FLAG_BITS = 0xFC;
@@ -46,6 +46,17 @@ final class Entries {
     /** An entry of the first release does not tell a value from a marker, but their keys have different salts. */
     static int getFlags(long entry) {
         return (entry & FIRST_RELEASE_BIT) != 0 ? VALUE : (int) entry & FLAG_BITS;
+    }
+
+    /** Returns {@code entry} without those of {@code removedFlags} that no other value may need, or 0 if none remains. */
+    static long removeFlags(long entry, int removedFlags) {
+        int sharedFlags = (removedFlags & MARKER) != 0 ? MARKER | OWN_VALUE : 0;
+        int flags = getFlags(entry) & ~(removedFlags & ~(sharedFlags | IDENTIFIER));
+        if (flags == getFlags(entry)) {
+            return entry;
+        }
+        flags &= (flags & (VALUE | PUBLIC_VALUE)) == 0 ? ~IDENTIFIER : -1;
+        return flags == 0 ? 0 : getKey(entry) | flags;
     }
 
     /** Returns 1 for a key of the few that a search probes for every token, and otherwise 0. */

@@ -2,122 +2,251 @@ package dev.cordon.ingest.label;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.charset.Charset;
 import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.unbescape.html.HtmlEscape;
 
-/** Undoes the ways in which exporters spell a text. */
+/**
+ * Undoes the ways in which exporters spell a text. Each notation is undone by itself, since text that only resembles
+ * one, as in {@code dob=1961%2D03}, must not spoil another.
+ */
 final class Escapes {
-    private static final Charset WINDOWS_1252 = Charset.forName("windows-1252");
-    private static final String BYTE = "(?:%|\\\\x|\\\\')(\\p{XDigit}{2})|\\\\([0-3][0-7]{2})";
-    private static final Pattern ESCAPED_BYTE = Pattern.compile(BYTE);
+    /** The character of each byte in windows-1252. The five that it lacks stand for themselves, as on Windows. */
+    private static final String WINDOWS_1252 = IntStream.range(0, 256)
+            .mapToObj(value -> new String(new byte[] {(byte) value}, Charset.forName("windows-1252"))
+                    .replace('\uFFFD', (char) value))
+            .collect(Collectors.joining());
 
-    private static final Pattern ESCAPE = Pattern.compile("(?<bytes>(?:" + BYTE + "){1,200})"
-            + "|(?:%u|\\\\u|\\\\U0000)(?<unit>\\p{XDigit}{4})"
-            + "|\\\\(?<character>.)"
-            + "|&#(?<code>\\d{1,7}|[xX]\\p{XDigit}{1,6});?|&(?<entity>\\w{2,10});"
-            + "|(?<![\\w.])(?<number>\\d\\.\\d{1,30}[eE]\\+?\\d{1,2}|\\d{5,30}\\.0+)(?![\\w.]*\\w)"
-            // A Latin letter in UTF-8 that was decoded as windows-1252.
-            + "|(?<misdecoded>[\\xC2-\\xC5][\\x80-\\xBF\\u0152-\\u02DC\\u2013-\\u2122])");
+    private static final Pattern ESCAPED_BYTE = Pattern.compile("[%='x](\\p{XDigit}{2})|\\\\([0-3][0-7]{2})");
+    private static final Pattern URL = Pattern.compile("(?:%\\p{XDigit}{2}){1,200}|%u(?<code>\\p{XDigit}{4})");
+    private static final Pattern BACKSLASH = Pattern.compile("(?:\\\\[x']\\p{XDigit}{2}|\\\\[0-3][0-7]{2}){1,200}"
+            + "|\\\\(?<code>u\\p{XDigit}{4}|U\\p{XDigit}{8}|[ux]\\{\\p{XDigit}{1,6}})|\\\\(?<character>.)");
+    private static final Pattern QUOTED_PRINTABLE = Pattern.compile("(?:=\\p{XDigit}{2}){1,200}");
+    private static final Pattern SOFT_LINE_BREAK =
+            Pattern.compile("=[ \\t]*+(?:\\r\\n?|\\n|$)|\\?=\\s*+=\\?[\\w-]++\\?[qQ]\\?");
+    private static final Pattern SPREADSHEET = Pattern.compile("_x(\\p{XDigit}{4})_");
+    private static final Pattern ENTITY = Pattern.compile("&([A-Za-z][A-Za-z0-9]{1,31});");
 
-    /** A date that was exported as a timestamp. */
-    private static final Pattern MIDNIGHT =
-            Pattern.compile("\"?(\\d{4}-\\d\\d-\\d\\d)[T ]00:00(?::00(?:\\.0+)?)?Z?\"?");
+    /** HTML and XML tags and comments, BBCode, and a terminal's color codes. */
+    private static final Pattern MARKUP = Pattern.compile("</?[A-Za-z][\\w:.-]*+(?:[\\s/][^<>]*+)?>|<!--[^<>]*+>"
+            + "|\\[/?(?:[bius]|color|size|font|url)(?:=[^\\[\\]]*+)?]|\\e\\[[\\d;]*+m");
 
-    /** Matching ignores accents, so a letter's entity counts as its base letters. */
-    private static final Pattern LETTER_ENTITY =
-            Pattern.compile("([a-zA-Z]{1,2})(?:acute|grave|circ|uml|tilde|cedil|ring|slash|lig|caron|strok|ogon|macr)");
+    /** A character with its substitute, or any other control word. */
+    private static final Pattern RTF =
+            Pattern.compile("\\\\u(-?\\d{1,5}) ?(?:\\\\'\\p{XDigit}{2}|[^\\\\{}])?|\\\\[a-z]{1,32}-?\\d{0,10}");
+
+    private static final String CONTINUATION = "[" + WINDOWS_1252.substring(0x80, 0xC0) + "]";
+
+    /** UTF-8 that was read as windows-1252 or ISO 8859-1. A closing quote has often lost its last byte. */
+    private static final Pattern MISDECODED =
+            Pattern.compile("(?:[\\xC2-\\xDF]|[\\xE0-\\xEF]#|[\\xF0-\\xF4]##)#|(?<quote>â€)"
+                    .replace("#", "[\\x80-\\x9F" + CONTINUATION + "]"));
+
+    private static final Pattern FLOATING_POINT =
+            Pattern.compile("(?<![\\w.])(?:\\d\\.\\d{1,30}[eE]\\+?\\d{1,2}|\\d{5,30}\\.0+)(?![\\w.]*\\w)");
+    private static final Pattern WHOLE_NUMBER = Pattern.compile("\\s*\"?([-+]?\\d+)(?:\\.0+|,00?)\"?\\s*");
+
+    /** A date in any order that was exported as a timestamp, with or without a zone. */
+    private static final Pattern MIDNIGHT = Pattern.compile("(?i)\\s*\"?(?:"
+            + "(?<date>\\d{1,4}[-/. ]{0,2}(?:\\d{1,2}|\\p{L}{3,9})[-/., ]{0,2}\\d{1,4}|[\\p{L}., ]{3,24}\\d{1,2},? +\\d{4})"
+            + "(?:T|[ ,:_.-]{1,3})(?:0?0(?:[:.]?00){1,2}(?:[.,:]0+)?|12(?:[:.]00){1,2}(?:[.,:]0+)?(?=\\h?AM))"
+            + "|(?<compact>[12]\\d{3}[01]\\d[0-3]\\d)0000(?:00(?:\\.0+)?)?)"
+            + "(?:\\h*[-+\\[(\"\\p{L}].{0,60})?\\s*");
+
+    /** A letter that was replaced or has lost a byte, an encoded word in Base64, and bytes of another code page. */
+    private static final Pattern UNDECODABLE = Pattern.compile("(?<=\\p{L})\\uFFFD|(?<!â€)\\uFFFD\\p{L}"
+            + "|(?:[\\xC3-\\xC5\\xD0\\xD1]|\\xE1[\\xBA\\xBB])[?\\uFFFD]"
+            + "|=\\?(?i:(?!(?:utf-8|iso-8859-1|us-ascii|windows-1252)\\?q\\?)[\\w-]++\\?[bq]\\?)"
+            + "|\\\\ansicpg(?!1252)\\d");
 
     /** The letters that Unicode does not decompose, and their ASCII forms. */
     private static final String SPECIAL_LETTERS = "øØłŁđĐðÐħĦıæÆœŒþÞßẞ";
 
     private static final String[] ASCII_FORMS = "o O l L d D d D h H i ae Ae oe Oe th Th ss SS".split(" ");
 
+    private static final int MAX_SUBJECT_LEVELS = 3;
+
     private Escapes() {}
 
-    /** Undoes one level of backslash, URL and HTML escapes, writes floating-point whole numbers as integers, and midnight as a date. */
-    static String decodeEscapes(String text) {
-        Matcher midnight = MIDNIGHT.matcher(text);
-        if (midnight.matches()) {
-            return midnight.group(1);
+    /**
+     * Returns {@code text} with one level of one notation less, for each notation. Those that it lacks give the text.
+     *
+     * @param isValue whether the text is a labeled value, which must not shrink to a part of itself
+     */
+    static List<String> listDecodings(String text, boolean isValue) {
+        List<String> decodings = new ArrayList<>(List.of(
+                decodeUrl(text),
+                decodeBackslashes(text),
+                decodeEntities(text),
+                decodeMisdecoded(text),
+                decodeWidened(text, isValue)));
+        if (text.contains("=")) {
+            decodings.add(replaceMatches(
+                    QUOTED_PRINTABLE, SOFT_LINE_BREAK.matcher(text).replaceAll(""), Escapes::decodeEscapedBytes));
         }
-        Matcher escape = ESCAPE.matcher(text).useTransparentBounds(true);
-        StringBuilder decoded = new StringBuilder();
-        int end = 0;
-        for (int index = 0; index < text.length(); index++) {
-            if (mayStartEscape(text.charAt(index))
-                    && escape.region(index, text.length()).lookingAt()) {
-                decoded.append(text, end, index).append(decodeEscape(escape));
-                end = escape.end();
-                index = end - 1;
-            }
+        if (text.contains("_x")) {
+            decodings.add(replaceMatches(SPREADSHEET, text, match -> decodeCodePoint(match.group(1))));
         }
-        return end == 0 ? text : decoded.append(text, end, text.length()).toString();
+        if (text.contains("<") || text.contains("[")) {
+            decodings.add(MARKUP.matcher(text).replaceAll(" "));
+        }
+        if (text.contains(isValue ? "{\\rtf" : "\\")) {
+            decodings.add(replaceMatches(
+                    RTF,
+                    text,
+                    match -> match.group(1) == null ? " " : String.valueOf((char) Integer.parseInt(match.group(1)))));
+        }
+        if (hasHiddenSyntax(text)) {
+            // Full-width escapes appear only after folding, and an invisible character may separate two words.
+            decodings.add(foldUnicode(text.replaceAll("\\p{Cf}", " ")));
+        }
+        return decodings;
     }
 
-    private static boolean mayStartEscape(char first) {
-        return first == '%'
-                || first == '&'
-                || first == '\\'
-                || (first >= '0' && first <= '9')
-                || (first >= 0xC2 && first <= 0xC5);
+    /** One spelling for all of those that exporters give to one subject. */
+    static String decodeSubject(String subject) {
+        String decoded = subject;
+        for (int level = 0; level < MAX_SUBJECT_LEVELS; level++) {
+            decoded = decodeEntities(decodeUrl(decodeBackslashes(decodeMisdecoded(decoded))));
+        }
+        return decodeWidened(decoded, true);
     }
 
-    private static String decodeEscape(MatchResult match) {
-        if (match.group("bytes") != null) {
-            ByteArrayOutputStream output = new ByteArrayOutputStream();
-            for (Matcher escaped = ESCAPED_BYTE.matcher(match.group()); escaped.find(); ) {
-                output.write(
-                        escaped.group(1) != null
-                                ? Integer.parseInt(escaped.group(1), 16)
-                                : Integer.parseInt(escaped.group(2), 8));
-            }
-            return decodeBytes(output.toByteArray());
-        }
-        if (match.group("unit") != null) {
-            return Character.toString(Integer.parseInt(match.group("unit"), 16));
-        }
-        if (match.group("character") != null) {
-            // A letter is a control character or a class of a regular expression, as in \n and \b.
-            return Character.isLetter(match.group("character").charAt(0)) ? " " : match.group("character");
-        }
+    /** Whether {@code text} has a notation or a damage that may hide a value, and that no decoding undoes. */
+    static boolean isUndecodable(String text) {
+        return ((text.contains("?") || text.contains("\uFFFD") || text.contains("\\ansicpg"))
+                        && UNDECODABLE.matcher(text).find())
+                || (text.contains("&")
+                        && ENTITY.matcher(text)
+                                .results()
+                                .anyMatch(entity -> findEntity(entity.group(1)).isEmpty()));
+    }
+
+    private static String replaceMatches(Pattern pattern, String text, Function<MatchResult, String> decoder) {
+        return pattern.matcher(text).replaceAll(match -> Matcher.quoteReplacement(decoder.apply(match)));
+    }
+
+    private static String decodeUrl(String text) {
+        return text.contains("%")
+                ? replaceMatches(
+                        URL,
+                        text,
+                        match -> match.group("code") != null
+                                ? decodeCodePoint(match.group("code"))
+                                : decodeEscapedBytes(match))
+                : text;
+    }
+
+    private static String decodeBackslashes(String text) {
+        return text.contains("\\") ? replaceMatches(BACKSLASH, text, Escapes::decodeBackslash) : text;
+    }
+
+    private static String decodeBackslash(MatchResult match) {
         if (match.group("code") instanceof String code) {
-            int codePoint = Character.isDigit(code.charAt(0)) ? Integer.parseInt(code) : Integer.decode("0" + code);
-            return Character.isValidCodePoint(codePoint) ? Character.toString(codePoint) : " ";
+            return decodeCodePoint(CharMatcher.anyOf("{}").removeFrom(code.substring(1)));
         }
-        if (match.group("entity") != null) {
-            return decodeEntity(match.group("entity"));
+        if (match.group("character") instanceof String character) {
+            // A letter is a control character or a class of a regular expression, as in \n and \b.
+            return Character.isLetter(character.charAt(0)) ? " " : character;
         }
-        if (match.group("number") != null) {
-            return new BigDecimal(match.group()).stripTrailingZeros().toPlainString();
+        return decodeEscapedBytes(match);
+    }
+
+    private static String decodeCodePoint(String hexadecimal) {
+        int codePoint = Integer.parseUnsignedInt(hexadecimal, 16);
+        return Character.isValidCodePoint(codePoint) ? Character.toString(codePoint) : " ";
+    }
+
+    private static String decodeEscapedBytes(MatchResult match) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        for (Matcher escaped = ESCAPED_BYTE.matcher(match.group()); escaped.find(); ) {
+            output.write(
+                    escaped.group(1) != null
+                            ? Integer.parseInt(escaped.group(1), 16)
+                            : Integer.parseInt(escaped.group(2), 8));
         }
-        return decodeBytes(match.group().getBytes(WINDOWS_1252));
+        return decodeBytes(output.toByteArray());
     }
 
     private static String decodeBytes(byte[] bytes) {
-        return new String(bytes, Utf8.isWellFormed(bytes) ? UTF_8 : WINDOWS_1252);
+        if (Utf8.isWellFormed(bytes)) {
+            return new String(bytes, UTF_8);
+        }
+        StringBuilder decoded = new StringBuilder();
+        for (byte value : bytes) {
+            decoded.append(WINDOWS_1252.charAt(value & 0xFF));
+        }
+        return decoded.toString();
     }
 
-    private static String decodeEntity(String name) {
-        Matcher letter = LETTER_ENTITY.matcher(name);
-        return switch (name.toLowerCase(Locale.ROOT)) {
-            case "amp" -> "&";
-            case "szlig" -> "ss";
-            case "eth" -> "d";
-            case "thorn" -> "th";
-            case "ndash", "mdash", "minus", "hyphen" -> "-";
-            default -> letter.matches() ? letter.group(1) : " ";
-        };
+    private static String decodeEntities(String text) {
+        return text.contains("&")
+                ? HtmlEscape.unescapeHtml(replaceMatches(
+                        ENTITY, text, entity -> findEntity(entity.group(1)).orElse(entity.group())))
+                : text;
+    }
+
+    /** Returns the entity as HTML spells it, since a text's case may have been changed after it was escaped. */
+    private static Optional<String> findEntity(String name) {
+        return Stream.of(name, name.toLowerCase(Locale.ROOT))
+                .map(spelling -> "&" + spelling + ";")
+                // An entity has at most two characters; the library also decodes a known prefix of an unknown name.
+                .filter(entity -> HtmlEscape.unescapeHtml(entity).length() <= 2)
+                .findFirst();
+    }
+
+    private static String decodeMisdecoded(String text) {
+        if (CharMatcher.inRange('\u00C2', '\u00F4').matchesNoneOf(text)) {
+            return text;
+        }
+        return replaceMatches(MISDECODED, text, match -> {
+            byte[] bytes = new byte[match.group().length()];
+            for (int index = 0; index < bytes.length; index++) {
+                char character = match.group().charAt(index);
+                bytes[index] = (byte) (character <= 0xFF ? character : WINDOWS_1252.indexOf(character));
+            }
+            return match.group("quote") != null ? " " : decodeBytes(bytes);
+        });
+    }
+
+    /** Writes floating-point whole numbers as integers, and midnight as a date. */
+    private static String decodeWidened(String text, boolean isValue) {
+        Matcher midnight = MIDNIGHT.matcher(text);
+        if (midnight.matches()) {
+            return Objects.requireNonNullElse(midnight.group("date"), midnight.group("compact"));
+        }
+        Matcher number = WHOLE_NUMBER.matcher(text);
+        if (isValue && number.matches()) {
+            return number.group(1);
+        }
+        return text.contains(".")
+                ? replaceMatches(
+                        FLOATING_POINT,
+                        text,
+                        match -> new BigDecimal(match.group())
+                                .stripTrailingZeros()
+                                .toPlainString())
+                : text;
     }
 
     /** Whether the text has an invisible character, or a wide or small form that may fold to an escape. */
-    static boolean hasHiddenSyntax(String text) {
+    private static boolean hasHiddenSyntax(String text) {
         for (int index = 0; index < text.length(); index++) {
             char character = text.charAt(index);
             if (character >= 0xFE60 || (character >= 0x80 && Character.getType(character) == Character.FORMAT)) {

@@ -171,12 +171,10 @@ public final class Labeler {
             if (labels.fields.holdsLabeledValue(field)) {
                 text.setValue(record, field);
                 do {
-                    if (text.isOwnValue(0, text.getTokenCount())) {
-                        ownValues.addValue(text, 0, text.getTokenCount());
-                    }
+                    ownValues.addValue(text, field == schema.getSubjectColumn());
                     if (field < schema.getColumnCount()
                             && schema.getColumn(field).matchWords()) {
-                        OwnValues.listWords(text, (first, end) -> ownValues.addValue(text, first, end));
+                        OwnValues.listWords(text, (first, end) -> ownValues.addWord(text, first, end));
                     }
                 } while (text.decodeEscapes());
             }
@@ -214,6 +212,9 @@ public final class Labeler {
             }
             spellingCount++;
         } while (text.decodeEscapes());
+        if (text.isUndecodable()) {
+            return WithholdingReason.UNDECODABLE;
+        }
         if (spellingCount == 1 && !matcher.hasFoundEntry()) {
             cleanFields.addField(text);
         }

@@ -28,7 +28,9 @@ final class NormalizedText {
     private static final CharMatcher NON_ASCII_SEPARATOR = CharMatcher.forPredicate(character ->
             character >= 0x80 && !Character.isLetterOrDigit(character) && !Character.isSurrogate(character));
 
-    private static final int MAX_ESCAPE_LEVELS = 3;
+    /** A value of fewer bytes is too often the start of another word. */
+    private static final int MIN_STEM_LENGTH = 3;
+
     private static final int MARKER_SALT = 1 << 30;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long ONES = 0x0101010101010101L;
@@ -50,12 +52,12 @@ final class NormalizedText {
     private boolean splitsCamelCase;
     private boolean ascii;
     private boolean mayHaveEscapes;
-    private int escapeLevel;
+    private @Nullable Spellings spellings;
 
     /** For a text that is searched. Its tokens also end at camel-case boundaries. */
     void setText(byte[] text, int offset, int count, Charset encoding) {
         splitsCamelCase = true;
-        escapeLevel = 0;
+        spellings = null;
         setSource(text, offset, count, encoding);
     }
 
@@ -70,7 +72,7 @@ final class NormalizedText {
     /** For a labeled value. Its tokens are its words. */
     void setValue(byte[] text, int offset, int count, Charset encoding) {
         splitsCamelCase = false;
-        escapeLevel = 0;
+        spellings = null;
         setSource(text, offset, count, encoding);
     }
 
@@ -87,18 +89,17 @@ final class NormalizedText {
         setValue(encoded, 0, encoded.length, UTF_8);
     }
 
-    /** Moves to the text's next spelling, with one level of escapes less. Returns false when there is none. */
+    /** Moves to the text's next spelling. Returns false when there is none. */
     boolean decodeEscapes() {
-        if (!mayHaveEscapes || ++escapeLevel > MAX_ESCAPE_LEVELS) {
-            return false;
+        if (mayHaveEscapes) {
+            if (spellings == null) {
+                spellings = new Spellings(getSpelling(), !splitsCamelCase);
+            }
+            spellings.addDecodings(getSpelling());
+            mayHaveEscapes = false;
         }
-        String escaped = getSpelling();
-        String decoded = Escapes.decodeEscapes(escaped);
-        if (decoded.equals(escaped) && !ascii && Escapes.hasHiddenSyntax(escaped)) {
-            // Full-width escapes appear only after folding, and an invisible character may separate two words.
-            decoded = Escapes.decodeEscapes(Escapes.foldUnicode(escaped.replaceAll("\\p{Cf}", " ")));
-        }
-        if (decoded.equals(escaped)) {
+        String decoded = spellings == null ? null : spellings.pollSpelling();
+        if (decoded == null) {
             return false;
         }
         byte[] encoded = decoded.getBytes(UTF_8);
@@ -106,8 +107,20 @@ final class NormalizedText {
         return true;
     }
 
+    /** Replaces a value by the spelling that names its subject. */
+    void decodeSubject() {
+        if (mayHaveEscapes) {
+            setValue(Escapes.decodeSubject(getSpelling()));
+        }
+    }
+
     boolean isDecoded() {
-        return escapeLevel > 0;
+        return spellings != null;
+    }
+
+    /** After the last spelling: whether the text may hide a value that no spelling shows. */
+    boolean isUndecodable() {
+        return spellings != null && spellings.isIncomplete();
     }
 
     String getSpelling() {
@@ -148,6 +161,7 @@ final class NormalizedText {
         long previousLetters = 0;
         long previousUppers = 0;
         long previousDigits = 0;
+        long previousUnderscores = 0;
         long allBits = 0;
         long escapeBits = 0;
         for (int index = offset; index < end; ) {
@@ -162,6 +176,8 @@ final class NormalizedText {
                 long uppers = letters & ~(word << 2) & caseMask;
                 long afterUpper = uppers << 8 | previousUppers >>> 56;
                 long afterDigit = digits << 8 | previousDigits >>> 56;
+                long underscores = matchRange(word, '_', '_');
+                long afterUnderscore = underscores << 8 | previousUnderscores >>> 56;
                 long kept = letters | digits;
                 long firsts = (letters & ~(letters << 8 | previousLetters >>> 56))
                         | (digits & ~afterDigit)
@@ -175,11 +191,14 @@ final class NormalizedText {
                 size += Long.bitCount(kept);
                 allBits |= word;
                 escapeBits |= matchRange(word, '%', '&')
-                        | matchRange(word, '\\', '\\')
+                        | matchRange(word, '<', '=')
+                        | matchRange(word, '[', '\\')
+                        | (afterUnderscore & matchRange(word, 'x', 'x'))
                         | (afterDigit & matchRange(lowerCase, 'e', 'e'));
                 previousLetters = letters;
                 previousUppers = uppers;
                 previousDigits = digits;
+                previousUnderscores = underscores;
             }
             // HIVpositive and HIVPositive look alike, so a token starts both at and before the first small letter.
             if ((acronymEndBits & 1) != 0) {
@@ -191,15 +210,27 @@ final class NormalizedText {
         }
         length = size;
         tokenCount = tokens;
+        starts[tokens] = size;
         mayHaveEscapes = escapeBits != 0 || mayBeWidened();
         return (allBits & HIGH_BITS) == 0;
     }
 
     /** Whether the text may be a whole number with a fraction of zeros, or a date with a time of zeros. */
     private boolean mayBeWidened() {
-        return tokenCount == 2
-                ? starts[1] >= 5 && bytes[length - 1] == '0' && isNumber(0)
-                : tokenCount >= 5 && starts[3] == 8 && ((int) (long) LONGS.get(bytes, 9) & 0xFFFFFF) == 0x303030;
+        if (tokenCount == 2 && isNumber(0) && isZero(1) && (starts[1] >= 5 || !splitsCamelCase)) {
+            return true;
+        }
+        for (int token = 1; token < Math.min(tokenCount, 8); token++) {
+            if (starts[token] >= 5 && getLength(token, token + 1) >= 2 && isZero(token)) {
+                return true;
+            }
+        }
+        // As in 19610315000000.
+        return tokenCount > 0 && starts[1] >= 12 && (int) (long) LONGS.get(bytes, 8) == 0x30303030;
+    }
+
+    private boolean isZero(int token) {
+        return bytes[getUnpaddedStart(token)] == '0';
     }
 
     /** The eight bytes from {@code index}, with zeros from {@code end} on. */
@@ -296,21 +327,71 @@ final class NormalizedText {
         return words.toString();
     }
 
-    /** The two bytes from the token's start. */
-    int getBigram(int token) {
-        return (int) (long) LONGS.get(bytes, starts[token]) & 0xFFFF;
+    /** The two bytes from {@code start}. */
+    int getBigram(int start) {
+        return (int) (long) LONGS.get(bytes, start) & 0xFFFF;
     }
 
-    /** Whether {@code value} equals whole tokens from {@code token} on. */
+    /** The start of the token without the leading zeros that a spreadsheet or a numeric column drops. */
+    int getUnpaddedStart(int token) {
+        int start = starts[token];
+        while (start < starts[token + 1] - 1 && bytes[start] == '0') {
+            start++;
+        }
+        return start;
+    }
+
+    /** Whether the token is a number with leading zeros, and is longer than a part of a date or time. */
+    boolean isPadded(int token) {
+        return bytes[starts[token]] == '0' && getLength(token, token + 1) >= 3;
+    }
+
+    byte[] copyUnpaddedToken(int token) {
+        return Arrays.copyOfRange(bytes, getUnpaddedStart(token), starts[token + 1]);
+    }
+
+    /** Whether {@code value}, or its plural, equals whole tokens from {@code token} on. */
     boolean matchesAt(int token, byte[] value) {
         int end = starts[token] + value.length;
-        return end <= length
-                && Arrays.equals(bytes, starts[token], end, value, 0, value.length)
-                && Arrays.binarySearch(starts, token, tokenCount + 1, end) >= 0;
+        if (end > length || !Arrays.equals(bytes, starts[token], end, value, 0, value.length)) {
+            return false;
+        }
+        int position = Arrays.binarySearch(starts, token, tokenCount + 1, end);
+        int endToken = -position - 1;
+        return position >= 0 || starts[endToken] - end <= countSuffixBytes(token, endToken);
+    }
+
+    /** The length of the longest ending of a plural that the tokens have: 2 as in Joneses, 1 as in Smiths, or 0. */
+    int countSuffixBytes(int firstToken, int endToken) {
+        int end = starts[endToken];
+        int size = end - starts[firstToken];
+        if (bytes[end - 1] != 's' || size <= MIN_STEM_LENGTH) {
+            return 0;
+        }
+        return size > MIN_STEM_LENGTH + 2 && bytes[end - 2] == 'e' && "sxzho".indexOf(bytes[end - 3]) >= 0 ? 2 : 1;
+    }
+
+    /** Whether the text has more than numbers, and the single letters of a timestamp. */
+    boolean hasWord() {
+        for (int token = 0; token < tokenCount; token++) {
+            if (!isNumber(token) && getLength(token, token + 1) > 1) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean isNumber(int token) {
         return (bytes[starts[token]] & 0xFF) <= '9';
+    }
+
+    boolean hasOnlyDigits(int start, int count) {
+        for (int position = start; position < start + count; position++) {
+            if ((bytes[position] & 0xFF) > '9') {
+                return false;
+            }
+        }
+        return true;
     }
 
     int countDigits(int firstToken, int endToken) {
@@ -325,7 +406,7 @@ final class NormalizedText {
         return countDigits(firstToken, endToken) == getLength(firstToken, endToken);
     }
 
-    /** Whether the tokens are long enough to count as an own value. */
+    /** Whether the tokens are long enough to count as a word, or as a piece of a malformed record. */
     boolean isOwnValue(int firstToken, int endToken) {
         int size = getLength(firstToken, endToken);
         return size >= 3 || (size == 2 && countDigits(firstToken, endToken) == 0);

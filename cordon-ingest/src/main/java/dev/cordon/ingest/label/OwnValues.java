@@ -1,5 +1,6 @@
 package dev.cordon.ingest.label;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,13 +15,36 @@ final class OwnValues {
     private final List<byte[]> longNumbers = new ArrayList<>();
     private final long[] filter = new long[64];
 
-    /** The signatures of all values, and of those that count in a public field. */
     private long signature;
 
+    /** As {@link #signature}, for the values that count in a public field. */
     private long publicSignature;
 
+    /**
+     * The public fields in which a value counts; in a scan field, every value does. Short values equal public ones by
+     * chance, and withholding each such field would tell the value by the fields that remain.
+     */
+    private enum PublicFields {
+        ALL,
+        WITH_WORD_OR_EQUAL,
+        WITH_WORD,
+        NONE
+    }
+
     @SuppressWarnings("ArrayRecordComponent")
-    private record Value(byte[] bytes, boolean isAmount) {}
+    private record Value(byte[] bytes, PublicFields publicFields) {
+        boolean countsIn(NormalizedText publicText, int token) {
+            return switch (publicFields) {
+                case ALL -> true;
+                case WITH_WORD_OR_EQUAL ->
+                    publicText.hasWord()
+                            || (token == 0
+                                    && (publicText.getTokenCount() == 1 || publicText.getLength() == bytes.length));
+                case WITH_WORD -> publicText.hasWord();
+                case NONE -> false;
+            };
+        }
+    }
 
     /** Receives a value as a range of tokens. */
     interface TokenRangeConsumer {
@@ -49,26 +73,56 @@ final class OwnValues {
         publicSignature = 0;
     }
 
-    void addValue(NormalizedText value, int firstToken, int endToken) {
-        byte[] bytes = value.copyTokens(firstToken, endToken);
-        boolean isAmount = ValueMatcher.isAmount(value, firstToken, endToken);
-        values.add(new Value(bytes, isAmount));
-        int bit = getFilterBit(value, firstToken);
+    /** Adds a field's current spelling, and a number also without its leading zeros. */
+    void addValue(NormalizedText value, boolean isSubject) {
+        int tokenCount = value.getTokenCount();
+        if (tokenCount == 0) {
+            return;
+        }
+        boolean isNumber = value.isNumber(0, tokenCount);
+        // As in the blood group O+.
+        boolean hasSign = value.getLength() == 1
+                && !isNumber
+                && CharMatcher.anyOf("+-\u2212").matchesAnyOf(value.getSpelling());
+        addBytes(value.copyTokens(0, tokenCount), isNumber, isSubject, hasSign);
+        if (tokenCount == 1 && value.getUnpaddedStart(0) > 0) {
+            addBytes(value.copyUnpaddedToken(0), true, isSubject, false);
+        }
+    }
+
+    void addWord(NormalizedText value, int firstToken, int endToken) {
+        addBytes(value.copyTokens(firstToken, endToken), value.isNumber(firstToken, endToken), false, false);
+    }
+
+    private void addBytes(byte[] bytes, boolean isNumber, boolean isSubject, boolean hasSign) {
+        PublicFields publicFields = isSubject ? PublicFields.ALL : choosePublicFields(bytes.length, isNumber, hasSign);
+        values.add(new Value(bytes, publicFields));
+        int bit = getFilterBit(bytes.length == 1 ? bytes[0] & 0xFF : bytes[0] & 0xFF | (bytes[1] & 0xFF) << 8);
         filter[bit >> 6] |= 1L << bit;
         long bits = 1L << bit;
-        if (bytes.length >= NormalizedText.IDENTIFIER_DIGITS && value.isNumber(firstToken, endToken)) {
+        if (bytes.length >= NormalizedText.IDENTIFIER_DIGITS && isNumber) {
             longNumbers.add(bytes);
             bits |= LONG_NUMBER_BIT;
         }
         signature |= bits;
-        publicSignature |= isAmount ? 0 : bits;
+        publicSignature |= publicFields == PublicFields.NONE ? 0 : bits;
+    }
+
+    private static PublicFields choosePublicFields(int length, boolean isNumber, boolean hasSign) {
+        if (length == 1) {
+            return hasSign ? PublicFields.WITH_WORD_OR_EQUAL : PublicFields.NONE;
+        }
+        if (!isNumber || length >= ValueMatcher.MIN_DIGITS) {
+            return PublicFields.ALL;
+        }
+        return length == 2 ? PublicFields.WITH_WORD : PublicFields.WITH_WORD_OR_EQUAL;
     }
 
     /** Summarizes a text for {@link #mayOccurIn}, with one bit for the start of each token. */
     static long computeSignature(NormalizedText text) {
         long bits = text.countDigits(0, text.getTokenCount()) > NormalizedText.IDENTIFIER_DIGITS ? LONG_NUMBER_BIT : 0;
         for (int token = 0; token < text.getTokenCount(); token++) {
-            bits |= 1L << getFilterBit(text, token);
+            bits |= 1L << getFilterBit(text.getBigram(text.getTokenStart(token))) | 1L << getTailBit(text, token);
         }
         return bits;
     }
@@ -81,10 +135,13 @@ final class OwnValues {
     boolean occursIn(NormalizedText text, boolean isPublic) {
         int runStart = 0;
         for (int token = 0; token < text.getTokenCount(); token++) {
-            int bit = getFilterBit(text, token);
-            if ((filter[bit >> 6] & (1L << bit)) != 0) {
+            if (hasFilterBit(getFilterBit(text.getBigram(text.getTokenStart(token))))
+                    || hasFilterBit(getTailBit(text, token))) {
                 for (Value value : values) {
-                    if (!(isPublic && value.isAmount) && text.matchesAt(token, value.bytes)) {
+                    if ((text.matchesAt(token, value.bytes)
+                                    || (text.isPadded(token)
+                                            && Arrays.equals(text.copyUnpaddedToken(token), value.bytes)))
+                            && (!isPublic || value.countsIn(text, token))) {
                         return true;
                     }
                 }
@@ -107,7 +164,17 @@ final class OwnValues {
         return longNumbers.stream().anyMatch(number -> Bytes.indexOf(digits, number) >= 0);
     }
 
-    private static int getFilterBit(NormalizedText text, int token) {
-        return (text.getBigram(token) * 0x9E3779B1) >>> 20;
+    private boolean hasFilterBit(int bit) {
+        return (filter[bit >> 6] & (1L << bit)) != 0;
+    }
+
+    /** The bit of a value that is the token without its leading zeros, which may be a single byte. */
+    private static int getTailBit(NormalizedText text, int token) {
+        int start = text.isPadded(token) ? text.getUnpaddedStart(token) : text.getTokenStart(token);
+        return getFilterBit(text.getBigram(start) & (text.getTokenStart(token + 1) - start == 1 ? 0xFF : 0xFFFF));
+    }
+
+    private static int getFilterBit(int bigram) {
+        return (bigram * 0x9E3779B1) >>> 20;
     }
 }

@@ -22,8 +22,14 @@ final class ValueMatcher {
     /** A subject key that matches the own values of every subject. */
     static final long ANY_SUBJECT = 1;
 
-    /** A number with exactly this many digits matches only an unbroken run of digits. A shorter own value is an amount. */
+    /** A number with exactly this many digits matches only an unbroken run of digits. A shorter one may be an amount. */
     static final int MIN_DIGITS = 5;
+
+    /** A shorter own value of another record does not count in a public field. */
+    private static final int MIN_CODE_DIGITS = 3;
+
+    /** A shorter plural of another person's value is too often a word of its own, as with Doe and Thi. */
+    private static final int MIN_PLURAL_LENGTH = 5;
 
     /** A longer number is found within a run of digits by this many of its first digits. */
     private static final int MAX_WINDOW_DIGITS = 32;
@@ -61,13 +67,16 @@ final class ValueMatcher {
 
     /** Gives the entry of a value with {@code flags}, and the markers through which a search reaches it. */
     static void addEntries(NormalizedText value, int firstToken, int endToken, int flags, LongConsumer entries) {
-        int start = value.getTokenStart(firstToken);
-        int size = value.getLength(firstToken, endToken);
+        addByteRange(value, value.getTokenStart(firstToken), value.getLength(firstToken, endToken), flags, entries);
+    }
+
+    /** As {@link #addEntries}, for {@code size} bytes from {@code start}. */
+    static void addByteRange(NormalizedText value, int start, int size, int flags, LongConsumer entries) {
         entries.accept(value.computeKey(start, size) | flags);
         for (int prefix = DISTINCTIVE_LENGTH; prefix <= size; prefix *= 2) {
             entries.accept(value.computeMarkerKey(start, prefix) | Entries.MARKER);
         }
-        if (size >= IDENTIFIER_DIGITS && value.isNumber(firstToken, endToken)) {
+        if (size >= IDENTIFIER_DIGITS && value.hasOnlyDigits(start, size)) {
             int window = Math.min(size, MAX_WINDOW_DIGITS);
             entries.accept(computeLengthKey(window) | Entries.MARKER);
             if (window < size) {
@@ -82,9 +91,7 @@ final class ValueMatcher {
 
     /** Returns the key of the subject that {@code value} names. */
     static long computeSubjectKey(NormalizedText value) {
-        while (value.decodeEscapes()) {
-            // Exporters may spell one subject differently.
-        }
+        value.decodeSubject();
         return value.getTokenCount() == 0 ? NO_SUBJECT : value.computeUnpaddedKey();
     }
 
@@ -96,6 +103,9 @@ final class ValueMatcher {
         do {
             findReason(text, codeScope, NO_SUBJECT, 0);
         } while (text.decodeEscapes());
+        if (text.isUndecodable()) {
+            found.add(code);
+        }
         List<String> items = LIST_SEPARATOR.splitToList(code);
         if (codeScope == Scope.CONSTANT && items.size() > 1) {
             items.forEach(item -> found.addAll(listValues(item, codeScope)));
@@ -115,7 +125,7 @@ final class ValueMatcher {
         values.clear();
         markers.clear();
         for (int token = 0; token < text.getTokenCount(); token++) {
-            if (text.isNumber(token) && containsLongNumber(token)) {
+            if (text.isNumber(token) && (containsLongNumber(token) || isPaddedSubjectValue(token))) {
                 return reason;
             }
             addShortProbes(token);
@@ -148,12 +158,13 @@ final class ValueMatcher {
         boolean skipsAmounts = scope == Scope.PUBLIC;
         for (int end = token + 1; end <= text.getTokenCount(); end++) {
             int size = text.getTokenStart(end) - start;
+            addStemProbes(token, end, 0, DISTINCTIVE_LENGTH);
             if (size >= DISTINCTIVE_LENGTH) {
                 markers.addProbe(text.computeMarkerKey(start, DISTINCTIVE_LENGTH), token, end);
                 return;
             }
             skipsAmounts = skipsAmounts && text.isNumber(end - 1);
-            if (size > 1 && !(skipsAmounts && size < MIN_DIGITS)) {
+            if (scope == Scope.SCAN || (size > 1 && !(skipsAmounts && size < MIN_CODE_DIGITS))) {
                 values.addProbe(text.computeKey(start, size), token, end);
             }
         }
@@ -164,12 +175,39 @@ final class ValueMatcher {
         int start = text.getTokenStart(token);
         for (int end = firstEnd; end <= text.getTokenCount(); end++) {
             int size = text.getTokenStart(end) - start;
+            addStemProbes(token, end, nextPrefix / 2, nextPrefix);
             if (size >= nextPrefix) {
                 markers.addProbe(text.computeMarkerKey(start, nextPrefix), token, end);
                 return;
             }
             values.addProbe(text.computeKey(start, size), token, end);
         }
+    }
+
+    /** Adds the singulars of the tokens that have at least {@code minLength} and fewer than {@code endLength} bytes. */
+    private void addStemProbes(int token, int endToken, int minLength, int endLength) {
+        for (int count = scope == Scope.NAME ? 0 : text.countSuffixBytes(token, endToken); count > 0; count--) {
+            int size = text.getLength(token, endToken) - count;
+            if (size >= minLength && size < endLength) {
+                values.addProbe(text.computeKey(text.getTokenStart(token), size), token, endToken);
+            }
+        }
+    }
+
+    private boolean isPaddedSubjectValue(int token) {
+        if (!text.isPadded(token)) {
+            return false;
+        }
+        int start = text.getUnpaddedStart(token);
+        int size = text.getTokenStart(token + 1) - start;
+        if (scope == Scope.PUBLIC && size < MIN_CODE_DIGITS) {
+            return false;
+        }
+        long key = text.computeKey(start, size);
+        int flags = dictionary.getFlags(key);
+        hasFoundEntry |= flags != 0;
+        reason = isSubjectValue(key, flags, size < MIN_DIGITS) ? WithholdingReason.OWN_SUBJECT : null;
+        return reason != null;
     }
 
     /** Looks up and removes the pending values. Returns whether the search ends. */
@@ -215,7 +253,8 @@ final class ValueMatcher {
             return false;
         }
         hasFoundEntry = true;
-        if (isSubjectValue(key, flags, firstToken, endToken)) {
+        boolean isAmount = text.getLength(firstToken, endToken) < MIN_DIGITS && text.isNumber(firstToken, endToken);
+        if (isSubjectValue(key, flags, isAmount)) {
             reason = WithholdingReason.OWN_SUBJECT;
         } else if (isDictionaryValue(key, flags, firstToken, endToken)) {
             reason = WithholdingReason.DICTIONARY;
@@ -230,21 +269,25 @@ final class ValueMatcher {
         return matches == null;
     }
 
-    private boolean isSubjectValue(long key, int flags, int firstToken, int endToken) {
-        if ((flags & Entries.OWN_VALUE) == 0 || (scope == Scope.PUBLIC && isAmount(text, firstToken, endToken))) {
+    /** In a public field without a word, a short number is an amount or a part of a date, unless it is the subject. */
+    private boolean isSubjectValue(long key, int flags, boolean isAmount) {
+        if ((flags & Entries.OWN_VALUE) == 0 || subjectKey == NO_SUBJECT) {
             return false;
         }
         return subjectKey == ANY_SUBJECT
-                || (subjectKey != NO_SUBJECT && dictionary.getFlags(Entries.combineKeys(key, subjectKey)) != 0);
-    }
-
-    /** Whether the tokens are a number that is too short to count as an own value in a public field. */
-    static boolean isAmount(NormalizedText text, int firstToken, int endToken) {
-        return text.getLength(firstToken, endToken) < MIN_DIGITS && text.isNumber(firstToken, endToken);
+                || ((scope != Scope.PUBLIC || !isAmount || key == subjectKey || text.hasWord())
+                        && dictionary.getFlags(Entries.combineKeys(key, subjectKey)) != 0);
     }
 
     private boolean isDictionaryValue(long key, int flags, int firstToken, int endToken) {
         boolean isOneToken = endToken == firstToken + 1;
+        int size = text.getLength(firstToken, endToken);
+        boolean isPlural = !text.isNumber(endToken - 1) && key != text.computeKey(text.getTokenStart(firstToken), size);
+        if (isPlural) {
+            return size >= MIN_PLURAL_LENGTH
+                    && (flags & (scope == Scope.PUBLIC ? Entries.IDENTIFIER : Entries.VALUE | Entries.PUBLIC_VALUE))
+                            != 0;
+        }
         if ((flags & (Entries.VALUE | Entries.PUBLIC_VALUE)) == 0) {
             // Two letters, such as the surname On, are a word of too many phrases.
             return scope == Scope.CONSTANT

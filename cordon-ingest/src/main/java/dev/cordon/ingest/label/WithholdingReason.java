@@ -6,7 +6,8 @@ public enum WithholdingReason {
     OWN_RECORD,
     OWN_SUBJECT,
     DICTIONARY,
-    PATTERN;
+    PATTERN,
+    UNDECODABLE;
 
     private static final int ORDINAL_BITS = 3;
 

@@ -281,7 +281,7 @@ class IngestTest {
     }
 
     @Test
-    void relabelingUnderACorrectedPolicyRemovesTheValuesOfEveryVersion() throws IOException {
+    void relabelingUnderACorrectedPolicyRemovesTheValuesThatItStopsLabeling() throws IOException {
         Policy wrong = PolicyParser.parse("format: csv\ncolumns: {name: sensitive, note: sensitive}");
         for (String note : List.of("yesterday phrase", "today phrase")) {
             Source source = createSource("/corrected/a.csv", () -> "Kept Person," + note + "\n");
@@ -298,7 +298,7 @@ class IngestTest {
         ingester.relabelFiles("/affected", null);
 
         assertThat(readWithheldNotes("/corrected/a.csv")).isEmpty();
-        assertThat(readWithheldNotes("/affected/a.csv")).containsExactly(2);
+        assertThat(readWithheldNotes("/affected/a.csv")).containsExactly(0, 2);
     }
 
     @Test

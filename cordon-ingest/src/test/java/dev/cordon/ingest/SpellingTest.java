@@ -1,0 +1,190 @@
+package dev.cordon.ingest;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cordon.ingest.label.Labeler;
+import dev.cordon.ingest.label.ValueCollector;
+import dev.cordon.ingest.policy.PolicyParser;
+import dev.cordon.ingest.table.Records;
+import dev.cordon.ingest.table.TableReader;
+import dev.cordon.protocol.ingest.RecordLabels;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A labeled value in the notations that exporters, mail programs and wrong encodings give it. */
+class SpellingTest {
+    private static final String POLICY =
+            "{format: csv, subject: id, columns: {reference: public, note: scan}, common_values: [own]}";
+
+    private static String formatRow(String... fields) {
+        return Stream.of(fields)
+                .map(field -> "\"" + field.replace("\"", "\"\"") + "\"")
+                .collect(Collectors.joining(",", "", "\n"));
+    }
+
+    /** Whether the last of {@code rows} loses its reference or its note. */
+    private static boolean isWithheld(String... rows) throws IOException {
+        byte[] file = ("id,value,own,reference,note\n" + String.join("", rows)).getBytes(UTF_8);
+        Records records = Objects.requireNonNull(
+                new TableReader(new ByteArrayInputStream(file), PolicyParser.parse(POLICY), UTF_8, 1 << 20)
+                        .readBatch());
+        RecordLabels labels = Labeler.labelRecords(records, ValueCollector.collectDictionary(List.of(records)));
+        return labels.getWithheldCountsList().getLast() > 0
+                || labels.getWeightsList().getLast() <= 0;
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            Zelda Quill | <b>Zelda</b> <b>Quill</b>
+            Zelda Quill | Zelda<br/>Quill
+            Zelda Quill | Zelda<span style="a:b"><!-- x -->Quill
+            Zelda Quill | &lt;b&gt;Zelda&lt;/b&gt;&amp;nbsp;Quill
+            Zelda Quill | [b]Zelda[/b] Quill
+            Zelda Quill | <a href="?q=Zelda%20Quill">link</a>
+            Zelda Quill | Zelda=20Quill
+            Zelda Quill | Zelda_x0020_Quill
+            Zelda Quill | Zelda_x000D_ Quill
+            Zelda Quill | {\\b Zelda\\b0  Quill\\par}
+            Zelda Quill | Zelda%2525252520Quill
+            <b>Zelda</b> <b>Quill</b> | met Zelda Quill
+            Müller | M=C3=BCller
+            Müller | =?ISO-8859-1?Q?M=FCller?=
+            Müller | M\\'fcller
+            Müller | M&UUML;LLER
+            Müller | M&uumlller
+            Żukow | \\u379?ukow
+            Żukow | &Zdot;ukow
+            Šimek | &#138;imek
+            Жуков | &ZHcy;&ucy;&kcy;&ocy;&vcy;
+            Παπας | &Pi;&alpha;&pi;&alpha;&sigmaf;
+            𠮷田 | \\U00020BB7\\u{7530}
+            ADA KING | name=ADA%20KING
+            Regina King | a&regina%20King
+            Pemberwick | the Pemberwicks
+            Smith | the Smiths
+            Jones | the Joneses
+            Zelda Quillfe | two Zelda Quillfes
+            1961-03-11 00:00:00+00:00 | born 1961-03-11
+            1961-03-11T00:00:00.000-05:00[America/New_York] | born 1961-03-11
+            1961-03-11 00:00:00 UTC | born 1961-03-11
+            3/1/1961 0:00 | born 3/1/1961
+            3/11/1961 12:00:00 AM | born 3/11/1961
+            11.03.1961 00:00 | born 11.03.1961
+            11MAR1961:00:00:00 | born 11 Mar 1961
+            11-MAR-61 12.00.00.000000 AM | born 11-Mar-61
+            Mar 11 1961 12:00AM | born Mar 11, 1961
+            19610311000000-0500 | born 1961-03-11
+            19610311T000000Z | born 19610311
+            """)
+    void findsAValueOfAnotherRecord(String value, String note) throws IOException {
+        assertThat(isWithheld(formatRow("P-1", value, "", "", ""), formatRow("P-2", "", "", "", note)))
+                .isTrue();
+        assertThat(isWithheld(formatRow("P-1", "Unrelated", "", "", ""), formatRow("P-2", "", "", "", note)))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            Thistlewick | Thistlewick’s daughter
+            Thistlewick | “Thistlewick”called
+            O'Zrien | Mr O’Zrien—stable
+            Nguyễn | Ms Nguyễn
+            MARTÍNOZ | MARTÍNOZ called
+            Łukasz | Łukasz called
+            Жуковар | Жуковар called
+            田中太郎 | 田中太郎 called
+            """)
+    void findsAValueInMisdecodedText(String value, String note) throws IOException {
+        for (Charset charset : List.of(ISO_8859_1, Charset.forName("windows-1252"))) {
+            String once = new String(note.getBytes(UTF_8), charset);
+            for (String damaged : List.of(once, new String(once.getBytes(UTF_8), charset))) {
+                assertThat(isWithheld(formatRow("P-1", value, "", "", ""), formatRow("P-2", "", "", "", damaged)))
+                        .as(damaged)
+                        .isTrue();
+            }
+        }
+    }
+
+    @Test
+    void joinsTheLinesOfQuotedPrintableText() throws IOException {
+        assertThat(isWithheld(formatRow("P-1", "", "Müller", "", "Ms M=C3=\r\n=BCller")))
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"Mu\uFFFDoz", "MARTÃ?NOZ", "Mu&unknown;oz", "=?utf-8?B?TXXDsW96?=", "{\\ansicpg1251 \\'c6}"})
+    void withholdsTextThatItCannotDecode(String note) throws IOException {
+        assertThat(isWithheld(formatRow("P-1", "", "", "", note))).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SpO2=90 and HR=81bpm", "a < b > c & d; 5% [x]", "he does this", "Â¿quÃ©? â€œsÃ\u00ADâ€"})
+    void letsOrdinaryTextLeave(String note) throws IOException {
+        assertThat(isWithheld(
+                        formatRow("P-1", "Doe", "", "", ""),
+                        formatRow("P-2", "Thi", "", "", ""),
+                        formatRow("P-3", "", "", note, note)))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1042 | 1042.0
+            00000977 | 977.0
+            7 | 7.0000000000
+            1042 | 1.042E3
+            1042 | 1042,00
+            """)
+    void equatesTheSpellingsOfASubject(String subject, String otherSpelling) throws IOException {
+        String person = formatRow(subject, "", "Vornquist", "", "");
+
+        assertThat(isWithheld(person, formatRow(otherSpelling, "", "", "", "Ms Vornquist")))
+                .isTrue();
+        assertThat(isWithheld(person, formatRow(subject + "0", "", "", "", "Ms Vornquist")))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            # The value, the text, and whether a public field loses it in the value's record and in the subject's others.
+            97 | aged 97 years | true | false
+            97 | 97 | false | false
+            O+ | group O+ confirmed | true | false
+            F | sex F | false | false
+            7 | stage 7 | false | false
+            2139.0 | zip 2139 | true | true
+            2139.0 | zip 02139 | true | true
+            02139 | zip 2139 | true | true
+            1961 | 1961 | true | false
+            1961 | 1961-05-06 | false | false
+            Lee | the Lees | true | true
+            """)
+    void withholdsShortValuesFromTheirSubject(
+            String value, String text, boolean expectedInRecord, boolean expectedInSubject) throws IOException {
+        String person = formatRow("PERSON", "", value, "", "");
+
+        assertThat(isWithheld(formatRow("", "", value, "", text))).isTrue();
+        assertThat(isWithheld(person, formatRow("PERSON", "", "", "", text))).isTrue();
+        assertThat(isWithheld(formatRow("", "", value, text, ""))).isEqualTo(expectedInRecord);
+        assertThat(isWithheld(person, formatRow("PERSON", "", "", text, ""))).isEqualTo(expectedInSubject);
+        assertThat(isWithheld(person, formatRow("OTHER", "", "", text, text))).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4711, scans/4711/letter.pdf", "4711, 4711", "47, 2027/47", "47.0, 00047"})
+    void withholdsAShortSubjectFromItsPublicFields(String subject, String reference) throws IOException {
+        assertThat(isWithheld(formatRow(subject, "", "", reference, ""))).isTrue();
+    }
+}

@@ -1,0 +1,274 @@
+package dev.cordon.tests.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cordon.ingest.block.OriginalBlock;
+import dev.cordon.ingest.policy.PolicyParser;
+import dev.cordon.loader.Ingester;
+import dev.cordon.loader.Progress;
+import dev.cordon.loader.Source;
+import dev.cordon.protocol.catalog.ChangeDictionary;
+import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.node.Role;
+import dev.cordon.storage.DictionaryPaths;
+import dev.cordon.storage.VersionConflictException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What replacements, corrections and overlapping or interrupted commands do to the dictionary and to skipped files. */
+class DictionaryChangeTest {
+    private static final String STRICT = "{format: csv, columns: {name: sensitive, ward: sensitive}}";
+    private static final String NAMES = "{format: csv, columns: {name: sensitive, ward: public}}";
+    private static final String LAX = "{format: csv, columns: {name: public, ward: public}}";
+    private static final String NOTES = "{format: csv, columns: {visit: public, note: scan}}";
+    private static final Ingester.Options REPLACE = new Ingester.Options(false, true, "");
+
+    private static EmbeddedCluster cluster;
+
+    private interface Action {
+        void run() throws IOException;
+    }
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        cluster = new EmbeddedCluster(directory, 1, 3);
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    /** Runs {@code action} once, when the ingester first reports {@code phase}. */
+    private static Ingester createIngester(String phase, Action action) {
+        AtomicBoolean hasRun = new AtomicBoolean();
+        return new Ingester(cluster.transport, 1, new Progress() {
+            @Override
+            public void reportProgress(double fraction, String reportedPhase) {}
+
+            @Override
+            public void reportWarning(String message) {}
+
+            @Override
+            public LongConsumer startPass(String startedPhase, long expectedBytes) {
+                try {
+                    if (startedPhase.equals(phase) && !hasRun.getAndSet(true)) {
+                        action.run();
+                    }
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+                return _ -> {};
+            }
+        });
+    }
+
+    private static Source createSource(String path, String policy, String content) throws IOException {
+        return new Source(
+                path,
+                path,
+                1,
+                PolicyParser.parse(policy),
+                UTF_8,
+                () -> new ByteArrayInputStream(content.getBytes(UTF_8)));
+    }
+
+    private static Ingester.Result ingest(String path, String policy, String content) throws IOException {
+        try (Ingester ingester = createIngester("", () -> {})) {
+            return ingester.ingestFiles(List.of(createSource(path, policy, content)), REPLACE);
+        }
+    }
+
+    private static void relabel(String path, @Nullable String policy) throws IOException {
+        try (Ingester ingester = createIngester("", () -> {})) {
+            ingester.relabelFiles(path, policy == null ? null : PolicyParser.parse(policy));
+        }
+    }
+
+    private static boolean isSecondFieldWithheld(String path) throws IOException {
+        Block block = cluster.catalog.getFile(path).getBlocks(0);
+        return OriginalBlock.open(cluster.storage.blobs().readBlob(block))
+                        .getSanitizedView()
+                        .getWithheldRows(1)
+                        .length
+                > 0;
+    }
+
+    private static boolean isInDictionary(String value) throws IOException {
+        ingest("/probe", NOTES, "visit,note\n" + System.nanoTime() + ",met " + value + "\n");
+        return isSecondFieldWithheld("/probe");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Anna | {name: sensitive, ward: public, bed: public} | name,ward,bed | Other Person,x,Anna Discharged
+            Bert | {name: sensitive, ward: public}, label_column: labels | name,ward,labels | Other Person,x,
+            Cleo | {name: sensitive, unit: public} | name,unit | Other Person,x
+            Dirk | {ward: public}, default: public | ward | x
+            Edna | {name: sensitive, ward: public}, common_values: [name] | name,ward | Other Person,x
+            """)
+    void aNewPolicyKeepsTheValuesOfEarlierVersions(String name, String columns, String header, String row)
+            throws IOException {
+        ingest("/columns/" + name, NAMES, "name,ward\n" + name + " Discharged,x\n");
+
+        ingest("/columns/" + name, "{format: csv, columns: " + columns + "}", header + "\n" + row + "\n");
+
+        assertThat(isInDictionary(name + " Discharged")).isTrue();
+    }
+
+    @Test
+    void aCorrectionRemovesOnlyTheValuesOfItsColumnAlsoFromTheBases() throws IOException {
+        ingest("/corrected", STRICT, "name,ward\nHarbor Viewer,Harbor View\n");
+        ingest("/corrected", STRICT, "name,ward\nLater Patient,Harbor View\n");
+
+        relabel("/corrected", NAMES);
+
+        assertThat(isSecondFieldWithheld("/corrected")).isFalse();
+        assertThat(isInDictionary("Harbor View")).isFalse();
+        assertThat(isInDictionary("Harbor Viewer")).isTrue();
+        assertThat(isInDictionary("Later Patient")).isTrue();
+    }
+
+    @Test
+    void anInterruptedCorrectionRemovesNothing() throws IOException {
+        ingest("/interrupted", NAMES, "name,ward\nIvy Interrupted,x\n");
+
+        try (Ingester ingester = createIngester("sanitizing", () -> {
+            throw new IOException("stopped");
+        })) {
+            assertThatThrownBy(() -> ingester.relabelFiles("/interrupted", PolicyParser.parse(LAX)))
+                    .hasMessageContaining("stopped");
+        }
+
+        assertThat(isInDictionary("Ivy Interrupted")).isTrue();
+    }
+
+    @Test
+    void aRelabelKeepsTheValuesOfAConcurrentStricterOne() throws IOException {
+        ingest("/concurrent", LAX, "name,ward\nCora Concurrent,x\n");
+
+        try (Ingester ingester = createIngester("reading labeled values", () -> relabel("/concurrent", NAMES))) {
+            assertThatThrownBy(() -> ingester.relabelFiles("/concurrent", null))
+                    .isInstanceOf(VersionConflictException.class);
+        }
+
+        assertThat(isInDictionary("Cora Concurrent")).isTrue();
+    }
+
+    @Test
+    void aCorrectionKeepsTheValuesOfARunningIngestAndOfADeletedFile() throws IOException {
+        String content = "name,ward\nRuth Running,x\n";
+        ingest("/trial", NAMES, content);
+        try (Ingester ingester = createIngester("sanitizing", () -> relabel("/trial", LAX))) {
+            ingester.ingestFiles(List.of(createSource("/running", NAMES, content)), REPLACE);
+        }
+        assertThat(isInDictionary("Ruth Running")).isTrue();
+
+        cluster.catalog.deletePath("/running", false);
+        relabel("/trial", NAMES);
+        relabel("/trial", LAX);
+        assertThat(isInDictionary("Ruth Running")).isTrue();
+    }
+
+    @Test
+    void aRelabelKeepsALabeledValueThatAnotherFileHoldsUnlabeled() throws IOException {
+        String policy = "{format: csv, label_column: labels, columns: {contact: public}}";
+        ingest("/public/1", policy, "contact,labels\nPaula Public,\n");
+        ingest("/public/2", policy, "contact,labels\nPaula Public,contact\n");
+
+        relabel("/public", null);
+
+        assertThat(isInDictionary("Paula Public")).isTrue();
+    }
+
+    @Test
+    void anIngestFailsWhenItsSegmentsAreGone() throws IOException {
+        Set<String> earlierPaths = Set.copyOf(cluster.catalog.listFilePaths(DictionaryPaths.CONTENTS));
+        try (Ingester ingester = createIngester("sanitizing", () -> {
+            List<String> paths = new ArrayList<>(cluster.catalog.listFilePaths(DictionaryPaths.CONTENTS));
+            paths.removeAll(earlierPaths);
+            cluster.catalog.changeDictionary(ChangeDictionary.newBuilder().addAllRemovedSegmentPaths(paths));
+        })) {
+            List<Source> sources = List.of(createSource("/restored", NAMES, "name,ward\nRita Restored,x\n"));
+            assertThatThrownBy(() -> ingester.ingestFiles(sources, REPLACE)).hasMessageContaining("repeat the command");
+        }
+
+        assertThat(cluster.catalog.findStatus("/restored")).isEmpty();
+    }
+
+    @Test
+    void aReleaseSanitizesEveryFileAgainstTheLastDictionary() throws IOException {
+        Ingester.Options hold = new Ingester.Options(true, false, "");
+        try (Ingester ingester = createIngester("", () -> {})) {
+            ingester.ingestFiles(List.of(createSource("/held/outdated", NOTES, "visit,note\n1,fine\n")), hold);
+            ingest("/labels/1", NAMES, "name,ward\nFirst Label,x\n");
+            ingester.ingestFiles(List.of(createSource("/held/current", NOTES, "visit,note\n1,Lena Late\n")), hold);
+        }
+
+        try (Ingester ingester =
+                createIngester("sanitizing", () -> ingest("/labels/2", NAMES, "name,ward\nLena Late,x\n"))) {
+            ingester.releaseFiles("/held");
+        }
+
+        assertThat(isSecondFieldWithheld("/held/current")).isTrue();
+    }
+
+    @Test
+    void anIngestFailsWhenASkippedFileChanges() throws IOException {
+        String content = "visit,note\n1,first\n";
+        ingest("/skipped/a", NOTES, content);
+        List<Source> sources =
+                List.of(createSource("/skipped/a", NOTES, content), createSource("/skipped/b", NOTES, content));
+
+        try (Ingester ingester =
+                createIngester("sanitizing", () -> ingest("/skipped/a", NOTES, "visit,note\n1,second\n"))) {
+            assertThatThrownBy(() -> ingester.ingestFiles(sources, REPLACE)).hasMessageContaining("/skipped/a");
+        }
+
+        assertThat(cluster.catalog.findStatus("/skipped/b")).isEmpty();
+    }
+
+    @Test
+    void aRepeatedIngestStoresALostBlockAndALostSegmentAgain() throws IOException {
+        String content = "name,ward\nLouis Lost,x\n";
+        FileEntry file = ingest("/lost", NAMES, content).ingested().getFirst();
+        String segmentDirectory = DictionaryPaths.getContentDirectory(file.getContentHash());
+        for (Block block : List.of(
+                file.getBlocks(0),
+                cluster.catalog.listFiles(segmentDirectory).getFirst().getBlocks(0))) {
+            EmbeddedCluster.waitUntil("3 replicas", () -> cluster.countReplicas(block.getBlobId()) == 3);
+            for (String workerId : cluster.listIds(Role.TRUSTED_WORKER)) {
+                Files.delete(cluster.getReplicaPath(workerId, block.getBlobId()));
+            }
+        }
+        for (String workerId : cluster.listIds(Role.TRUSTED_WORKER)) {
+            cluster.stopNode(workerId);
+            cluster.startNode(workerId);
+        }
+
+        assertThat(ingest("/lost", NAMES, content).ingested()).hasSize(1);
+
+        assertThat(cluster.readFile(cluster.catalog.getFile("/lost")))
+                .asString(UTF_8)
+                .isEqualTo(content);
+        assertThat(isInDictionary("Louis Lost")).isTrue();
+    }
+}
