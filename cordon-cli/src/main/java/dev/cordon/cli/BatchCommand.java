@@ -89,18 +89,18 @@ final class BatchCommand implements Callable<Integer> {
             }
             try (Transport transport = cluster.openTransport()) {
                 RunOptions runOptions = createRunOptions();
+                JobProgress progress = new JobProgress(bar, manifest.entries().size());
+                ClusterRunner runner = new ClusterRunner(transport, runOptions, progress);
                 // This also reports an outage once, and before any driver starts.
                 try (RunRecorder recorder = new RunRecorder(
-                        new CatalogClient(transport.getCoordinator()), runOptions, manifestPath, manifest)) {
+                        new CatalogClient(transport.getCoordinator()),
+                        runOptions,
+                        runner.getClient(),
+                        manifestPath,
+                        manifest)) {
                     System.out.println(runOptions.runId());
-                    JobProgress progress =
-                            new JobProgress(bar, manifest.entries().size()).listRunningJobsAtExit();
-                    return runBatch(
-                            batch,
-                            new ClusterRunner(transport, runOptions, progress),
-                            Integer.MAX_VALUE,
-                            bar,
-                            recorder);
+                    progress.listRunningJobsAtExit();
+                    return runBatch(batch, runner, Integer.MAX_VALUE, bar, recorder);
                 }
             }
         }

@@ -3,6 +3,7 @@ package dev.cordon.cli;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import java.io.IOException;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.Options;
@@ -10,18 +11,28 @@ import org.apache.hadoop.fs.Path;
 
 /**
  * Makes {@code -put -f} and {@code -cp -f} atomic. Hadoop's shell writes a temporary file, deletes the target and
- * renames; this skips the deletion, and lets the rename replace the target.
+ * renames; this skips the deletion, and lets the rename replace the target. Each command has temporary names of its
+ * own, so it never publishes what a concurrent one wrote.
  */
 final class ShellFileSystem extends CordonFileSystem {
     private static final String TEMPORARY_SUFFIX = "._COPYING_";
 
     private final Set<Path> temporaryFiles = ConcurrentHashMap.newKeySet();
     private final Set<Path> replacedFiles = ConcurrentHashMap.newKeySet();
+    private final Set<String> privatePaths = ConcurrentHashMap.newKeySet();
+    private final String privateSuffix = "." + UUID.randomUUID() + TEMPORARY_SUFFIX;
+
+    @Override
+    public String resolveCatalogPath(Path path) {
+        String resolved = super.resolveCatalogPath(path);
+        return privatePaths.contains(resolved) ? resolved + privateSuffix : resolved;
+    }
 
     @Override
     protected FSDataOutputStream createOutput(Path path, boolean overwrite) throws IOException {
         if (path.getName().endsWith(TEMPORARY_SUFFIX)) {
             temporaryFiles.add(makeQualified(path));
+            privatePaths.add(super.resolveCatalogPath(path));
         }
         return super.createOutput(path, overwrite);
     }

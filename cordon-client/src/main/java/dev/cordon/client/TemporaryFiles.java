@@ -27,12 +27,29 @@ public final class TemporaryFiles {
     private TemporaryFiles() {}
 
     public static synchronized Path createFile(String suffix) throws IOException {
+        Path file = Files.createTempFile(getDirectory(), null, suffix);
+        file.toFile().deleteOnExit();
+        return file;
+    }
+
+    /** Returns a copy of {@code source} with the same name. */
+    public static Path copyFile(Path source) throws IOException {
+        Path parent = Files.createTempDirectory(getDirectory(), null);
+        parent.toFile().deleteOnExit();
+        Path copy = parent.resolve(source.getFileName());
+        copy.toFile().deleteOnExit();
+        return Files.copy(source, copy);
+    }
+
+    public static synchronized boolean contains(String path) {
+        return directory != null && path.startsWith(directory.path() + "/");
+    }
+
+    private static synchronized Path getDirectory() throws IOException {
         if (directory == null) {
             directory = createDirectory();
         }
-        Path file = Files.createTempFile(directory.path(), null, suffix);
-        file.toFile().deleteOnExit();
-        return file;
+        return directory.path();
     }
 
     private static LockedDirectory createDirectory() throws IOException {

@@ -3,13 +3,15 @@ package dev.cordon.jvm;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One driver's hold on the {@link ProcessState} of a JVM that runs several. Drivers share the lock until one replaces
  * some of the state. That driver holds it exclusively from then on, and the original state is restored whenever it
- * releases the lock: while it waits for a job, and at its end.
+ * releases the lock: while all of its threads sleep or wait for a job, and at its end.
  */
 public final class ProcessStateLock implements ProcessStateGuard.Listener, AutoCloseable {
     private static final int ALL_PERMITS = Integer.MAX_VALUE;
@@ -20,6 +22,10 @@ public final class ProcessStateLock implements ProcessStateGuard.Listener, AutoC
     /** Null while the lock is shared. */
     private @Nullable ProcessState original;
 
+    /** The driver's state while its exclusive hold is suspended. */
+    private @Nullable ProcessState suspendedState;
+
+    private final Set<Thread> waitingThreads = new HashSet<>();
     private int heldPermitCount;
     private boolean closed;
 
@@ -36,14 +42,14 @@ public final class ProcessStateLock implements ProcessStateGuard.Listener, AutoC
 
     /** Lets other drivers run until the scope ends, unless the current driver has another thread that could run meanwhile. */
     public static Scope releaseWhileWaiting() {
-        Thread current = Thread.currentThread();
-        Thread[] threads = new Thread[current.getThreadGroup().activeCount() + 1];
-        int threadCount = current.getThreadGroup().enumerate(threads);
-        boolean isOnlyThread =
-                Arrays.stream(threads, 0, threadCount).allMatch(thread -> thread == current || thread.isDaemon());
-        return isOnlyThread && ProcessStateGuard.findListener() instanceof ProcessStateLock lock
-                ? lock.suspendHold()
-                : () -> {};
+        return ProcessStateGuard.findListener() instanceof ProcessStateLock lock ? lock.startWait() : () -> {};
+    }
+
+    /** Replaces {@code Thread.sleep} in a driver's classes. */
+    public static void sleep(long millis) throws InterruptedException {
+        try (var _ = releaseWhileWaiting()) {
+            Thread.sleep(millis);
+        }
     }
 
     /** Gives a task on the current driver's thread the original state, and discards its changes when the scope ends. */
@@ -80,19 +86,29 @@ public final class ProcessStateLock implements ProcessStateGuard.Listener, AutoC
         releasePermits();
     }
 
-    private synchronized Scope suspendHold() {
-        ProcessState driverState = restoreOriginal();
-        original = null;
-        releasePermits();
-        return () -> resumeHold(driverState);
+    private synchronized Scope startWait() {
+        Thread current = Thread.currentThread();
+        waitingThreads.add(current);
+        Thread[] threads = new Thread[current.getThreadGroup().activeCount() + 1];
+        int threadCount = current.getThreadGroup().enumerate(threads);
+        if (heldPermitCount > 0
+                && !current.isDaemon()
+                && Arrays.stream(threads, 0, threadCount)
+                        .allMatch(thread -> thread.isDaemon() || waitingThreads.contains(thread))) {
+            suspendedState = restoreOriginal();
+            original = null;
+            releasePermits();
+        }
+        return () -> endWait(current);
     }
 
-    private synchronized void resumeHold(@Nullable ProcessState driverState) {
-        if (!closed && heldPermitCount == 0) {
-            acquirePermits(driverState == null ? 1 : ALL_PERMITS);
-            if (driverState != null) {
+    private synchronized void endWait(Thread thread) {
+        waitingThreads.remove(thread);
+        if (!closed && heldPermitCount == 0 && !thread.isDaemon()) {
+            acquirePermits(suspendedState == null ? 1 : ALL_PERMITS);
+            if (suspendedState != null) {
                 original = ProcessState.capture();
-                driverState.restore();
+                suspendedState.restore();
             }
         }
     }

@@ -31,6 +31,7 @@ import dev.cordon.protocol.catalog.ListWorkersRequest;
 import dev.cordon.protocol.catalog.MakeDirectory;
 import dev.cordon.protocol.catalog.ManifestChunk;
 import dev.cordon.protocol.catalog.MembershipServiceGrpc;
+import dev.cordon.protocol.catalog.PathState;
 import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.catalog.PathStatuses;
 import dev.cordon.protocol.catalog.Publish;
@@ -39,7 +40,9 @@ import dev.cordon.protocol.catalog.PurgeState;
 import dev.cordon.protocol.catalog.Rename;
 import dev.cordon.protocol.catalog.ReplicaCounts;
 import dev.cordon.protocol.catalog.ResolvedManifest;
+import dev.cordon.protocol.catalog.RunClient;
 import dev.cordon.protocol.catalog.SetHeld;
+import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.catalog.Voters;
 import dev.cordon.protocol.catalog.WithdrawBlocks;
 import dev.cordon.protocol.catalog.WithdrawnBlock;
@@ -86,7 +89,8 @@ public final class CatalogClient {
     private final Supplier<Duration> leaderTimeout;
     private final LeaseRenewer leaseRenewer;
     private final AtomicBoolean unavailabilityReported;
-    private final long viewJobId;
+    /** The fields that name this client's job and writer in each change. */
+    private final Change writer;
 
     public CatalogClient(CoordinatorCaller coordinator) {
         this(coordinator, () -> CoordinatorCaller.DEFAULT_TIMEOUT);
@@ -98,15 +102,15 @@ public final class CatalogClient {
         this.coordinator = coordinator;
         leaseRenewer = new LeaseRenewer(coordinator);
         unavailabilityReported = new AtomicBoolean();
-        viewJobId = 0;
+        writer = Change.getDefaultInstance();
     }
 
-    private CatalogClient(CatalogClient shared, long jobId) {
+    private CatalogClient(CatalogClient shared, Change.Builder writer) {
         coordinator = shared.coordinator;
         leaderTimeout = shared.leaderTimeout;
         leaseRenewer = shared.leaseRenewer;
         unavailabilityReported = shared.unavailabilityReported;
-        viewJobId = jobId;
+        this.writer = writer.build();
     }
 
     /**
@@ -114,7 +118,23 @@ public final class CatalogClient {
      * submitted, except the paths that were changed through such a client. Job 0 sees the current state.
      */
     public CatalogClient getJobView(long jobId) {
-        return new CatalogClient(this, jobId);
+        return new CatalogClient(this, writer.toBuilder().setJobId(jobId));
+    }
+
+    /** Returns a client of this job view whose changes fail once {@code attempt} is superseded. */
+    public CatalogClient getAttemptView(TaskAttempt attempt) {
+        return new CatalogClient(this, writer.toBuilder().setAttempt(attempt));
+    }
+
+    /** Returns a client whose changes fail once another batch command has resumed the run. */
+    public CatalogClient getRunView(RunClient client) {
+        return new CatalogClient(this, writer.toBuilder().setRunClient(client));
+    }
+
+    public List<PathState> listJobPathStates(long jobId) throws IOException {
+        return call(stub -> stub.listJobPathStates(
+                        GetJobInputsRequest.newBuilder().setJobId(jobId).build()))
+                .getStatesList();
     }
 
     /** The status without blocks and table, or empty when the path does not exist. */
@@ -130,7 +150,7 @@ public final class CatalogClient {
         GetStatusRequest request = GetStatusRequest.newBuilder()
                 .setPath(path)
                 .setIncludeBlocks(includeBlocks)
-                .setJobId(viewJobId)
+                .setJobId(writer.getJobId())
                 .build();
         return call(stub -> stub.getStatus(request));
     }
@@ -150,7 +170,7 @@ public final class CatalogClient {
                 .setPath(path)
                 .setRecursive(recursive)
                 .setIncludeBlocks(includeBlocks)
-                .setJobId(viewJobId)
+                .setJobId(writer.getJobId())
                 .build());
     }
 
@@ -394,7 +414,7 @@ public final class CatalogClient {
             builder.setRequestId(UUID.randomUUID().toString());
         }
         Change change =
-                builder.setJobId(viewJobId).setIssuedMillis(getCatalogMillis()).build();
+                builder.mergeFrom(writer).setIssuedMillis(getCatalogMillis()).build();
         Change encoded = TableReferences.encodeChange(change);
         return call(stub -> stub.withDeadlineAfter(CoordinatorCaller.computeAttemptTimeout(encoded))
                 .applyChange(encoded));

@@ -3,6 +3,7 @@ package dev.cordon.client.batch;
 import com.google.common.base.Ascii;
 import dev.cordon.client.driver.DriverResult;
 import dev.cordon.client.submit.RunOptions;
+import dev.cordon.protocol.catalog.RunClient;
 import dev.cordon.protocol.run.DriverState;
 import dev.cordon.protocol.run.DriverStatus;
 import dev.cordon.protocol.run.Run;
@@ -12,7 +13,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -38,12 +38,13 @@ public final class RunRecorder implements Batch.Listener, AutoCloseable {
     private long sentNanos = System.nanoTime();
 
     /** Returns once the run and its manifest are recorded. */
-    public RunRecorder(CatalogClient catalog, RunOptions options, Path manifestPath, Manifest manifest)
+    public RunRecorder(
+            CatalogClient catalog, RunOptions options, RunClient client, Path manifestPath, Manifest manifest)
             throws IOException {
-        this.catalog = catalog;
+        this.catalog = catalog.getRunView(client);
         identity = Run.newBuilder()
                 .setId(options.runId())
-                .setClientId(UUID.randomUUID().toString())
+                .setClientId(client.getClientId())
                 .build();
         Run.Builder run = identity.toBuilder()
                 .setManifestPath(manifestPath.toAbsolutePath().normalize().toString())

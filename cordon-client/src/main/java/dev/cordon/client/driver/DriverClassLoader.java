@@ -55,7 +55,7 @@ public final class DriverClassLoader extends URLClassLoader {
 
     @Override
     protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-        if (!HadoopClassPath.isDefinedPerLoader(name.replace('.', '/'))
+        if (!isDefinedPerLoader(name.replace('.', '/'))
                 && (SHARED_PREFIXES.stream().anyMatch(name::startsWith) || !jar.containsClass(name))) {
             return super.loadClass(name, resolve);
         }
@@ -68,18 +68,30 @@ public final class DriverClassLoader extends URLClassLoader {
     @Override
     protected Class<?> findClass(String name) throws ClassNotFoundException {
         String internalName = name.replace('.', '/');
-        if (HadoopClassPath.isDefinedPerLoader(internalName)
+        if (isDefinedPerLoader(internalName)
                 && HadoopClassPath.readClassFile(internalName) instanceof byte[] classFile) {
-            return defineClass(name, classFile, 0, classFile.length);
+            byte[] bytecode = ExitRewriter.rewrite(classFile);
+            return defineClass(name, bytecode, 0, bytecode.length);
         }
         if (!jar.containsClass(name)) {
             throw new ClassNotFoundException(name);
         }
         try {
             byte[] bytecode = jar.readRewrittenClass(name);
-            return defineClass(name, bytecode, 0, bytecode.length, new CodeSource(getURLs()[0], (CodeSigner[]) null));
+            return defineClass(
+                    name,
+                    bytecode,
+                    0,
+                    bytecode.length,
+                    new CodeSource(jar.getPath().toUri().toURL(), (CodeSigner[]) null));
         } catch (IOException | IllegalArgumentException e) {
             throw new ClassNotFoundException(name + " in " + jar.getPath() + " is unreadable: " + e.getMessage(), e);
         }
+    }
+
+    /** JobControl is rewritten as the driver's own classes are, so that its sleeps let other drivers run. */
+    private static boolean isDefinedPerLoader(String internalName) {
+        return HadoopClassPath.isDefinedPerLoader(internalName)
+                || internalName.matches("org/apache/hadoop/mapred(uce/lib)?/jobcontrol/.*");
     }
 }

@@ -1,15 +1,18 @@
 package dev.cordon.client.driver;
 
+import java.lang.StackWalker.Option;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
+import org.apache.hadoop.util.ToolRunner;
 
 /**
  * Replaces {@code System.exit} in a driver's classes: it ends that driver, and not the JVM. As with the original, the
- * call never returns, so no {@code catch} or {@code finally} block runs after it. The thread ends
- * where it can unwind without reaching an exception handler of the driver, and otherwise stays parked.
+ * call never returns, so no {@code catch} or {@code finally} block runs after it. The main thread ends, and so
+ * frees the driver's memory, where it can unwind without reaching a library's exception handler. Others stay parked.
  */
 public final class DriverExit {
     /** Unwinds a driver's main thread to {@link Driver}. */
-    private static final class ExitError extends Error {
+    public static final class ExitError extends Error {
         private static final long serialVersionUID = 1;
     }
 
@@ -17,20 +20,27 @@ public final class DriverExit {
 
     public static void exit(int status) {
         completeDriver(status);
+        if (canUnwind()) {
+            throw new ExitError();
+        }
+        parkThread();
+    }
+
+    public static void parkThread() {
         new Semaphore(0).acquireUninterruptibly();
     }
 
-    /** Replaces {@code System.exit} in a method without exception handlers. */
-    public static void exitOrUnwind(int status) {
-        completeDriver(status);
-        boolean isCalledByMain = StackWalker.getInstance()
-                .walk(frames -> frames.skip(2).findFirst())
-                .filter(frame -> frame.getClassName().equals(Driver.class.getName()))
+    /** A reflective call would wrap the error, so only the one that {@link Driver} makes may be on the stack. */
+    private static boolean canUnwind() {
+        return StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_REFLECT_FRAMES))
+                .walk(frames -> frames.<Class<?>>map(StackWalker.StackFrame::getDeclaringClass)
+                        .dropWhile(type -> type == DriverExit.class
+                                || type == ToolRunner.class
+                                || type.getClassLoader() instanceof DriverClassLoader)
+                        .dropWhile(type -> type.getPackageName().endsWith(".reflect") && type.getClassLoader() == null)
+                        .findFirst())
+                .filter(type -> type == Driver.class)
                 .isPresent();
-        if (isCalledByMain) {
-            throw new ExitError();
-        }
-        exit(status);
     }
 
     private static void completeDriver(int status) {

@@ -1,43 +1,38 @@
 package dev.cordon.client.driver;
 
+import dev.cordon.jvm.ProcessStateLock;
 import dev.cordon.jvm.ProcessStateRewriter;
 import org.objectweb.asm.Handle;
-import org.objectweb.asm.Label;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
-/** Redirects calls and method references that would end the JVM to {@link DriverExit}. */
+/** Redirects calls and method references that would end the JVM to {@link DriverExit}, and sleeps to the lock that they release. */
 final class ExitRewriter extends MethodVisitor {
     private static final String TARGET = Type.getInternalName(DriverExit.class);
-
-    private boolean hasHandlers;
 
     private ExitRewriter(MethodVisitor next) {
         super(Opcodes.ASM9, next);
     }
 
     static byte[] rewrite(byte[] bytecode) {
-        return ProcessStateRewriter.rewriteClass(bytecode, ExitRewriter::new);
-    }
-
-    @Override
-    public void visitTryCatchBlock(Label start, Label end, Label handler, String type) {
-        hasHandlers = true;
-        super.visitTryCatchBlock(start, end, handler, type);
+        return ProcessStateRewriter.rewriteClass(
+                bytecode, next -> new AccessRewriter(new HandlerBypass(new ExitRewriter(next))));
     }
 
     @Override
     public void visitMethodInsn(int opcode, String owner, String name, String descriptor, boolean isInterface) {
         if (isExit(owner, name)) {
-            String targetName = hasHandlers || opcode != Opcodes.INVOKESTATIC ? "exit" : "exitOrUnwind";
-            super.visitMethodInsn(Opcodes.INVOKESTATIC, TARGET, targetName, getTargetDescriptor(owner), false);
+
+            super.visitMethodInsn(Opcodes.INVOKESTATIC, TARGET, "exit", getTargetDescriptor(owner), false);
         } else if (owner.equals("org/apache/hadoop/util/ExitUtil") && descriptor.startsWith("(I")) {
             // Its terminate and halt take a status, and optionally a message or a cause.
             if (Type.getArgumentCount(descriptor) == 2) {
                 super.visitInsn(Opcodes.POP);
             }
             super.visitMethodInsn(Opcodes.INVOKESTATIC, TARGET, "exit", "(I)V", false);
+        } else if ((owner + "." + name + descriptor).equals("java/lang/Thread.sleep(J)V")) {
+            super.visitMethodInsn(opcode, Type.getInternalName(ProcessStateLock.class), name, descriptor, false);
         } else {
             super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
         }

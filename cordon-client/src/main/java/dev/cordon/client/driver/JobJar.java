@@ -22,13 +22,14 @@ import java.util.jar.JarFile;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
-/** An open jar. Its drivers share the rewritten bytecode, but no classes. */
+/** A jar as it was when it was opened, however long its drivers run. They share the rewritten bytecode, but no classes. */
 public final class JobJar implements Closeable {
     private static final String CLASSES_DIRECTORY = "classes/";
 
     private record ClassEntry(JarFile jar, JarEntry entry) {}
 
     private final Path path;
+    private final Path copy;
     private final JarFile file;
     private final List<JarFile> libraries = new ArrayList<>();
     private final List<URL> classPath = new ArrayList<>();
@@ -36,17 +37,23 @@ public final class JobJar implements Closeable {
 
     public JobJar(Path path) throws IOException {
         this.path = path.toAbsolutePath().normalize();
-        file = openJar(this.path, path.toString());
-        classPath.add(this.path.toUri().toURL());
+        copy = TemporaryFiles.copyFile(this.path);
+        file = openJar(copy, path.toString());
+        classPath.add(copy.toUri().toURL());
         if (file.stream().anyMatch(entry -> entry.getName().startsWith(CLASSES_DIRECTORY))) {
-            classPath.add(URI.create("jar:" + this.path.toUri() + "!/" + CLASSES_DIRECTORY)
-                    .toURL());
+            classPath.add(
+                    URI.create("jar:" + copy.toUri() + "!/" + CLASSES_DIRECTORY).toURL());
         }
         unpackLibraries();
     }
 
     public Path getPath() {
         return path;
+    }
+
+    /** The private copy from which the classes are loaded. */
+    public Path getCopy() {
+        return copy;
     }
 
     public boolean containsClass(String className) {
@@ -80,6 +87,7 @@ public final class JobJar implements Closeable {
     @Override
     public void close() throws IOException {
         file.close();
+        Files.delete(copy);
         for (JarFile library : libraries) {
             library.close();
             Files.delete(Path.of(library.getName()));
@@ -92,12 +100,12 @@ public final class JobJar implements Closeable {
                         entry.getName().startsWith("lib/") && entry.getName().matches("lib/[^/]+\\.jar"))
                 .sorted(Comparator.comparing(JarEntry::getName))
                 .toList()) {
-            Path copy = TemporaryFiles.createFile(".jar");
+            Path library = TemporaryFiles.createFile(".jar");
             try (InputStream input = file.getInputStream(entry)) {
-                Files.copy(input, copy, StandardCopyOption.REPLACE_EXISTING);
+                Files.copy(input, library, StandardCopyOption.REPLACE_EXISTING);
             }
-            libraries.add(openJar(copy, path + "!/" + entry.getName()));
-            classPath.add(copy.toUri().toURL());
+            libraries.add(openJar(library, path + "!/" + entry.getName()));
+            classPath.add(library.toUri().toURL());
         }
     }
 

@@ -1,26 +1,20 @@
 package dev.cordon.client.submit;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import dev.cordon.client.JobClient;
 import dev.cordon.client.driver.Driver;
 import dev.cordon.client.driver.DriverResult;
 import dev.cordon.client.driver.DriverRunner;
+import dev.cordon.protocol.catalog.RunClient;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.StorageClient;
 import dev.cordon.storage.hadoop.AccessListener;
 import dev.cordon.storage.hadoop.CordonFileSystem;
-import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.Properties;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.fs.Path;
 
 /** Runs drivers against a cluster. They share its connections and uploaded jars. */
 public final class ClusterRunner implements DriverRunner {
@@ -32,6 +26,8 @@ public final class ClusterRunner implements DriverRunner {
 
     private final RunOptions options;
     private final JobListener listener;
+    private final RunClient client;
+    private final String platform;
     private final StorageClient storage;
     private final JobClient jobs;
     private final FileSystem files;
@@ -43,7 +39,15 @@ public final class ClusterRunner implements DriverRunner {
     public ClusterRunner(Transport transport, RunOptions options, JobListener listener) throws IOException {
         this.options = options;
         this.listener = listener;
-        storage = StorageClient.createForDrivers(transport);
+        client = RunClient.newBuilder()
+                .setRunId(options.runId())
+                .setClientId(UUID.randomUUID().toString())
+                .build();
+        platform = transport.getConfig().regionalSettings().toString();
+        StorageClient shared = StorageClient.createForDrivers(transport);
+        storage = options.runId().isEmpty()
+                ? shared
+                : new StorageClient(shared.catalog().getRunView(client), shared.blobs());
         jobs = new JobClient(transport.getCoordinator());
         files = CordonFileSystem.create(storage, AccessListener.NONE);
         uploader = new ContentUploader(files, storage.catalog());
@@ -55,19 +59,14 @@ public final class ClusterRunner implements DriverRunner {
     @Override
     public DriverResult run(Driver driver) throws InterruptedException {
         try {
-            if (options.mode() == RunOptions.Mode.RESUME && isComplete(driver)) {
+            CompletionMarker marker = new CompletionMarker(this, driver);
+            if (options.mode() == RunOptions.Mode.RESUME && marker.validateOrDelete()) {
                 return DriverResult.SUCCESS;
             }
             DriverSession session = new DriverSession(this, driver);
             DriverResult result = session.finish(driver.run(session));
-            // A chain may delete its intermediate output, after which its stages cannot be matched one by one.
-            if (result.isSuccess()
-                    && !options.runId().isEmpty()
-                    && session.getReports().size() != 1) {
-                Properties states = session.getInputs().listStates();
-                try (OutputStream marker = files.create(getCompletionMarker(driver))) {
-                    states.store(marker, null);
-                }
+            if (result.isSuccess() && !options.runId().isEmpty()) {
+                marker.writeIfNeeded(session);
             }
             return result;
         } catch (IOException e) {
@@ -118,23 +117,13 @@ public final class ClusterRunner implements DriverRunner {
         return rowLayouts;
     }
 
-    /** Whether the driver has succeeded in this run, and the files that it saw or wrote are still the same. */
-    private boolean isComplete(Driver driver) throws IOException {
-        Properties states = new Properties();
-        try (InputStream marker = files.open(getCompletionMarker(driver))) {
-            states.load(marker);
-        } catch (FileNotFoundException e) {
-            return false;
-        }
-        return new DriverSession(this, driver).getInputs().areCurrent(states);
+    /** Identifies this command within its run. */
+    public RunClient getClient() {
+        return client;
     }
 
-    private Path getCompletionMarker(Driver driver) throws IOException {
-        Hasher hasher = Hashing.sha256().newHasher();
-        hasher.putString(uploader.uploadLocalJar(driver.jar().getPath()), StandardCharsets.UTF_8);
-        hasher.putUnencodedChars(driver.name() + '\0' + driver.className());
-        driver.arguments().forEach(argument -> hasher.putUnencodedChars('\0' + argument));
-        return new Path(
-                RunOptions.RUNS_DIRECTORY + "/" + options.runId(), hasher.hash().toString());
+    /** What the results of all jobs depend on, apart from their own code, settings and input. */
+    String getPlatform() {
+        return platform;
     }
 }

@@ -61,6 +61,7 @@ final class CordonProtocol extends TasklessProtocol {
 
     @Override
     public void killJob(JobID jobId) throws IOException {
+        session.checkRunning();
         session.getRunner().getJobs().killJob(session.getLastReport(jobId).getId());
     }
 

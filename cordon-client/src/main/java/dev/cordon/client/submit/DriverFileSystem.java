@@ -1,11 +1,14 @@
 package dev.cordon.client.submit;
 
+import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.transport.ClusterUnavailableException;
 import dev.cordon.storage.hadoop.ClusterFileSystem;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
@@ -24,6 +27,9 @@ import org.apache.hadoop.util.functional.CallableRaisingIOE;
 public final class DriverFileSystem extends ClusterFileSystem {
     @SuppressWarnings("NullAway.Init")
     private DriverSession session;
+
+    private final Set<DriverStream> openStreams = ConcurrentHashMap.newKeySet();
+    private final Set<Path> pathsToDelete = ConcurrentHashMap.newKeySet();
 
     @Override
     public void initialize(URI uri, Configuration configuration) throws IOException {
@@ -66,7 +72,51 @@ public final class DriverFileSystem extends ClusterFileSystem {
             return new FSDataOutputStream(OutputStream.nullOutputStream(), null);
         }
         recordWrite(path);
-        return call(() -> getCluster().create(makeQualified(path), overwrite));
+        DriverStream stream =
+                new DriverStream(call(() -> getCluster().create(makeQualified(path), overwrite)), openStreams::remove);
+        openStreams.add(stream);
+        session.closeAtExit(this);
+        return new FSDataOutputStream(stream, null);
+    }
+
+    @Override
+    public boolean deleteOnExit(Path path) throws IOException {
+        if (isExplaining() || !exists(path)) {
+            return false;
+        }
+        pathsToDelete.add(makeQualified(path));
+        session.closeAtExit(this);
+        return true;
+    }
+
+    /** Hadoop's cache would have given the driver one instance. */
+    @Override
+    public boolean cancelDeleteOnExit(Path path) {
+        return session.getUnclosedFileSystems().stream()
+                        .filter(other -> other.pathsToDelete.remove(makeQualified(path)))
+                        .count()
+                > 0;
+    }
+
+    @Override
+    public void close() throws IOException {
+        closeStreams(true);
+        deleteMarkedPaths();
+        super.close();
+    }
+
+    void closeStreams(boolean hasSucceeded) throws IOException {
+        for (DriverStream stream : openStreams) {
+            stream.closeAtExit(hasSucceeded);
+        }
+    }
+
+    void deleteMarkedPaths() throws IOException {
+        for (Path path : pathsToDelete) {
+            pathsToDelete.remove(path);
+            recordWrite(path);
+            getCluster().delete(path, true);
+        }
     }
 
     @Override
@@ -103,6 +153,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
             session.getStaging().createDirectory(getAbsolutePath(path));
             return true;
         }
+        session.getInputs().recordCreation(getAbsolutePath(path));
         return isExplaining() || call(() -> getCluster().mkdirs(makeQualified(path), permission));
     }
 
@@ -130,21 +181,26 @@ public final class DriverFileSystem extends ClusterFileSystem {
             return session.getStaging().getStatus(makeQualified(path));
         }
         FileStatus status = lookUp(path, () -> getCluster().getFileStatus(makeQualified(path)));
-        if (status.isFile()) {
-            session.getInputs().recordListing(getAbsolutePath(path), status);
-        }
+        session.getInputs().recordStatuses(getAbsolutePath(path), PathDepth.PATH_DEPTH_STATUS, status);
         return status;
     }
 
     /** Hadoop's output check precedes the submission, and would refuse a job that may reuse or replace its output. */
     @Override
     public boolean exists(Path path) throws IOException {
-        boolean isHidden = session.getOptions().allowsExistingOutput() && Callers.include("checkOutputSpecs");
-        return !isHidden && super.exists(path);
+        boolean exists = super.exists(path);
+        if (!Callers.include("checkOutputSpecs")) {
+            return exists;
+        }
+        boolean isHidden = session.getOptions().allowsExistingOutput();
+        if (isHidden || !exists) {
+            session.recordOutputCheck(getAbsolutePath(path), exists);
+        }
+        return exists && !isHidden;
     }
 
     private void recordWrite(Path path) {
-        session.getInputs().recordWrite(getAbsolutePath(path));
+        session.recordWrite(getAbsolutePath(path));
     }
 
     private <T> T lookUp(Path path, CallableRaisingIOE<T> operation) throws IOException {
@@ -157,6 +213,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
     }
 
     private <T> T call(CallableRaisingIOE<T> operation) throws IOException {
+        session.checkRunning();
         try {
             return operation.apply();
         } catch (ClusterUnavailableException e) {
@@ -177,6 +234,6 @@ public final class DriverFileSystem extends ClusterFileSystem {
     }
 
     private String getAbsolutePath(Path path) {
-        return makeQualified(path).toUri().getPath();
+        return session.getFiles().resolveCatalogPath(makeQualified(path));
     }
 }

@@ -1,71 +1,101 @@
 package dev.cordon.client.submit;
 
-import java.io.File;
+import dev.cordon.protocol.catalog.PathDepth;
+import dev.cordon.protocol.catalog.PathState;
+import dev.cordon.protocol.catalog.PathStatus;
+import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.storage.CatalogClient;
+import dev.cordon.storage.PathDigests;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileStatus;
-import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import org.jspecify.annotations.Nullable;
 
-/** The state in which a driver found the paths that it looked at, so that a resumed run can tell whether any changed. */
+/**
+ * The state in which a driver and its tasks found the cluster paths that they looked at, so that a resumed run can tell
+ * whether any changed. A state's key is the digit of a {@link PathDepth}, followed by a path.
+ */
 final class DriverInputs {
-    private static final String LOCAL_PREFIX = "file:";
-    private static final String ABSENT = "absent";
-
-    private final FileSystem files;
+    private final CatalogClient catalog;
     private final Map<String, Long> versionsByPath;
-    private final Map<String, String> statesByPath = new ConcurrentHashMap<>();
+    private final Map<String, String> statesByKey = new ConcurrentHashMap<>();
     private final ThreadLocal<@Nullable Map<String, String>> capturedStates = new ThreadLocal<>();
     /** Those of {@link SplitCache}, of which each of 500 drivers would otherwise hold a copy. */
     private final List<Map<String, String>> sharedStates = new CopyOnWriteArrayList<>();
 
-    private final Set<String> writtenPaths = ConcurrentHashMap.newKeySet();
+    private final Set<String> writtenTrees = ConcurrentHashMap.newKeySet();
+    private final Set<String> createdPaths = ConcurrentHashMap.newKeySet();
 
-    /** Listing a file through {@code files} must put its version in {@code versionsByPath}. */
-    DriverInputs(FileSystem files, Map<String, Long> versionsByPath) {
-        this.files = files;
+    /** {@code versionsByPath} must have the version of each file whose status is recorded. */
+    DriverInputs(CatalogClient catalog, Map<String, Long> versionsByPath) {
+        this.catalog = catalog;
         this.versionsByPath = versionsByPath;
     }
 
-    /** {@code statuses} are the entries of a directory, or the file itself. */
-    void recordListing(String path, FileStatus... statuses) {
-        recordState(path, describeListing(statuses));
+    /** {@code statuses} are the path's own status, or its listing. */
+    void recordStatuses(String path, PathDepth depth, FileStatus... statuses) {
+        recordState(
+                createKey(path, depth),
+                PathDigests.computeDigest(
+                        Stream.of(statuses).map(this::convertStatus).toList()));
     }
 
-    void recordVersion(String path, long version) {
-        recordState(path, new Path(path).getName() + "@" + version);
+    private PathStatus convertStatus(FileStatus status) {
+        String path = status.getPath().toUri().getPath();
+        return PathStatus.newBuilder()
+                .setDirectory(status.isDirectory())
+                .setEntry(FileEntry.newBuilder().setPath(path).setVersion(versionsByPath.getOrDefault(path, 0L)))
+                .build();
+    }
+
+    void recordFile(FileEntry file) {
+        recordState(
+                createKey(file.getPath(), PathDepth.PATH_DEPTH_STATUS),
+                PathDigests.computeDigest(
+                        List.of(PathStatus.newBuilder().setEntry(file).build())));
     }
 
     void recordAbsence(String path) {
-        recordState(path, ABSENT);
+        recordState(createKey(path, PathDepth.PATH_DEPTH_STATUS), PathDigests.ABSENT);
     }
 
-    void recordLocalFile(String path) throws IOException {
-        recordState(LOCAL_PREFIX + path, readState(LOCAL_PREFIX + path));
+    /** Records and returns the current state of all that is at or below {@code path}. */
+    String recordTree(String path) throws IOException {
+        String key = createKey(path, PathDepth.PATH_DEPTH_TREE);
+        String state = readState(catalog, key);
+        recordState(key, state);
+        return state;
+    }
+
+    void recordTaskAccesses(long jobId) throws IOException {
+        for (PathState state : catalog.listJobPathStates(jobId)) {
+            if (state.getWritten()) {
+                recordCreation(state.getPath());
+            } else {
+                recordState(createKey(state.getPath(), state.getDepth()), state.getDigest());
+            }
+        }
     }
 
     void addSharedStates(Map<String, String> states) {
         sharedStates.add(states);
     }
 
-    private void recordState(String path, String state) {
-        if (sharedStates.stream().noneMatch(states -> states.containsKey(path))) {
-            statesByPath.putIfAbsent(path, state);
+    private void recordState(String key, String state) {
+        if (sharedStates.stream().noneMatch(states -> states.containsKey(key))) {
+            statesByKey.putIfAbsent(key, state);
         }
         Map<String, String> captured = capturedStates.get();
         if (captured != null) {
-            captured.putIfAbsent(path, state);
+            captured.putIfAbsent(key, state);
         }
     }
 
@@ -79,54 +109,46 @@ final class DriverInputs {
         }
     }
 
+    /** A change of anything at or below {@code path}. */
     void recordWrite(String path) {
-        writtenPaths.add(path);
+        writtenTrees.add(path);
+    }
+
+    /** A change of {@code path} alone. */
+    void recordCreation(String path) {
+        createdPaths.add(path);
     }
 
     /** After the driver has ended: its inputs as it found them, and what it wrote as it left it. */
-    Properties listStates() throws IOException {
-        Properties states = new Properties();
-        Map<String, String> firstStates = new HashMap<>(statesByPath);
-        sharedStates.forEach(shared -> shared.forEach(firstStates::putIfAbsent));
-        firstStates.forEach((path, state) -> {
-            if (writtenPaths.stream().noneMatch(written -> (path + "/").startsWith(written + "/"))) {
-                states.setProperty(path, state);
-            }
-        });
-        for (String path : writtenPaths) {
-            states.setProperty(path, readState(path));
+    Map<String, String> listStates() throws IOException {
+        Map<String, String> states = new HashMap<>(statesByKey);
+        sharedStates.forEach(shared -> shared.forEach(states::putIfAbsent));
+        states.keySet()
+                .removeIf(key -> writtenTrees.stream().anyMatch(written -> (key + "/").startsWith(written + "/", 1)));
+        for (String key : Stream.concat(
+                        writtenTrees.stream().map(path -> createKey(path, PathDepth.PATH_DEPTH_TREE)),
+                        createdPaths.stream().map(path -> createKey(path, PathDepth.PATH_DEPTH_STATUS)))
+                .toList()) {
+            states.put(key, readState(catalog, key));
         }
         return states;
     }
 
-    boolean areCurrent(Properties states) throws IOException {
-        for (String path : states.stringPropertyNames()) {
-            if (!readState(path).equals(states.getProperty(path))) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private String readState(String path) throws IOException {
-        if (path.startsWith(LOCAL_PREFIX)) {
-            File file = new File(path.substring(LOCAL_PREFIX.length()));
-            return file.length() + "@" + file.lastModified();
-        }
+    /** The current state for a key of {@link #listStates}. */
+    static String readState(CatalogClient catalog, String key) throws IOException {
+        String path = key.substring(1);
+        int depth = key.charAt(0) - '0';
         try {
-            return describeListing(files.listStatus(new Path(path)));
+            return PathDigests.computeDigest(
+                    depth == PathDepth.PATH_DEPTH_STATUS_VALUE
+                            ? List.of(catalog.getStatus(path, false))
+                            : catalog.listStatus(path, depth == PathDepth.PATH_DEPTH_TREE_VALUE, false));
         } catch (FileNotFoundException e) {
-            return ABSENT;
+            return PathDigests.ABSENT;
         }
     }
 
-    private String describeListing(FileStatus[] statuses) {
-        return Stream.of(statuses)
-                .map(status -> status.getPath().getName() + "@"
-                        + (status.isFile()
-                                ? versionsByPath.get(status.getPath().toUri().getPath())
-                                : "directory"))
-                .sorted()
-                .collect(Collectors.joining("/"));
+    private static String createKey(String path, PathDepth depth) {
+        return depth.getNumber() + path;
     }
 }

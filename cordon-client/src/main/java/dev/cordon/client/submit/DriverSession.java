@@ -1,30 +1,41 @@
 package dev.cordon.client.submit;
 
+import com.google.common.base.Splitter;
 import dev.cordon.client.driver.Driver;
 import dev.cordon.client.driver.DriverClassLoader;
 import dev.cordon.client.driver.DriverEnvironment;
 import dev.cordon.client.driver.DriverExit;
 import dev.cordon.client.driver.DriverResult;
+import dev.cordon.client.driver.ExternalAccesses;
 import dev.cordon.protocol.InputManifest;
+import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
+import dev.cordon.protocol.job.OutputRule;
+import dev.cordon.protocol.run.Run;
 import dev.cordon.protocol.transport.ClusterUnavailableException;
 import dev.cordon.protocol.transport.Failures;
 import dev.cordon.storage.VersionConflictException;
 import dev.cordon.storage.hadoop.AccessListener;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import dev.cordon.storage.hadoop.ReadSet;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
@@ -60,18 +71,39 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     private final Map<JobID, SplitListing> listingsByJob = new ConcurrentHashMap<>();
     private final AtomicInteger lastJobNumber = new AtomicInteger();
     private final ThreadLocal<DirectoryPrefetcher> prefetchers = ThreadLocal.withInitial(this::createPrefetcher);
+    private final ExternalAccesses external = new ExternalAccesses(this::checkExternalWrite);
+    /** The submissions for which a running job was adopted. Its tasks may yet read a file that has changed. */
+    private final Map<JobID, Submission> unverifiedSubmissions = new ConcurrentHashMap<>();
+    /** For each directory whose absence an output format has asked for, the rule of the next job that writes it. */
+    private final Map<String, OutputRule> outputRulesByPath = new ConcurrentHashMap<>();
+    /** Those with open streams, or with paths to delete at the end. */
+    private final Set<DriverFileSystem> unclosedFileSystems = ConcurrentHashMap.newKeySet();
+    /** Shared by submissions, so that the end of the driver waits for them. */
+    private final ReadWriteLock submissionLock = new ReentrantReadWriteLock();
+
+    private volatile boolean hasEnded;
+    private volatile boolean hasChangedFiles;
     private volatile Path workingDirectory;
     private volatile @Nullable ClusterUnavailableException unavailability;
     private boolean hasReadData;
     private Map<String, String> settingsBeforeRead = Map.of();
+
+    private record Submission(JobSpec spec, InputManifest manifest) {}
 
     DriverSession(ClusterRunner runner, Driver driver) throws IOException {
         this.runner = runner;
         this.driver = driver;
         files = CordonFileSystem.create(runner.getStorage(), this);
         readSet = new ReadSet(runner.getStorage().catalog());
-        inputs = new DriverInputs(files, versionsByPath);
+        inputs = new DriverInputs(runner.getStorage().catalog(), versionsByPath);
         workingDirectory = files.getHomeDirectory();
+        // Hadoop's own classes read the files of options such as -conf.
+        for (String argument : driver.arguments()) {
+            Splitter.onPattern("[=,#]")
+                    .omitEmptyStrings()
+                    .split(argument)
+                    .forEach(word -> external.recordFileRead(word, PathDepth.PATH_DEPTH_STATUS));
+        }
     }
 
     static DriverSession find(Configuration configuration) throws IOException {
@@ -90,6 +122,75 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     @Override
     public Map<String, String> getSiteSettings() {
         return SITE_SETTINGS;
+    }
+
+    @Override
+    public Optional<ExternalAccesses> findExternalAccesses() {
+        return getOptions().runId().isEmpty() ? Optional.empty() : Optional.of(external);
+    }
+
+    ExternalAccesses getExternalAccesses() {
+        return external;
+    }
+
+    /** A driver's other threads outlive its {@code System.exit} while the command runs other drivers. */
+    void checkRunning() throws IOException {
+        if (hasEnded) {
+            throw new IOException("Driver " + driver.name() + " has ended, so its threads cannot use the cluster");
+        }
+    }
+
+    /** The catalog cannot refuse a change of another system, but it refuses this update once the run was resumed elsewhere. */
+    private void checkExternalWrite() {
+        if (isShuttingDown()) {
+            return;
+        }
+        try {
+            checkRunning();
+            runner.getStorage()
+                    .catalog()
+                    .updateRun(Run.newBuilder()
+                            .setId(getOptions().runId())
+                            .setClientId(runner.getClient().getClientId())
+                            .build());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A driver's shutdown hook runs after its end. */
+    private static boolean isShuttingDown() {
+        try {
+            return Runtime.getRuntime().removeShutdownHook(Thread.currentThread());
+        } catch (IllegalStateException e) {
+            return true;
+        }
+    }
+
+    void recordWrite(String path) {
+        hasChangedFiles = true;
+        inputs.recordWrite(path);
+    }
+
+    /** Whether the driver itself has written, renamed or deleted a cluster path. */
+    boolean hasChangedFiles() {
+        return hasChangedFiles;
+    }
+
+    void closeAtExit(DriverFileSystem fileSystem) {
+        unclosedFileSystems.add(fileSystem);
+    }
+
+    Set<DriverFileSystem> getUnclosedFileSystems() {
+        return unclosedFileSystems;
+    }
+
+    void recordOutputCheck(String path, boolean exists) {
+        outputRulesByPath.put(path, exists ? OutputRule.OUTPUT_RULE_RESUME : OutputRule.OUTPUT_RULE_CREATE);
+    }
+
+    private OutputRule takeOutputRule(String path) {
+        return Objects.requireNonNullElse(outputRulesByPath.remove(path), OutputRule.OUTPUT_RULE_ADD);
     }
 
     ClusterRunner getRunner() {
@@ -144,9 +245,19 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     }
 
     FileStatus[] listStatus(Path path) throws IOException {
-        return isComputingSplits()
-                ? files.convertListing(prefetchers.get().listEntries(files.resolveCatalogPath(path)))
-                : files.listStatus(path);
+        if (!isComputingSplits()) {
+            return files.listStatus(path);
+        }
+        String catalogPath = files.resolveCatalogPath(path);
+        try {
+            return files.convertListing(prefetchers.get().listEntries(catalogPath));
+        } catch (FileNotFoundException e) {
+            // The submission finds the listing of its parent outdated, and computes the splits again.
+            if (listingsByJob.values().stream().anyMatch(listing -> listing.hasListed(catalogPath))) {
+                return new FileStatus[0];
+            }
+            throw e;
+        }
     }
 
     /** Call before this thread computes splits. */
@@ -159,7 +270,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     }
 
     void recordListing(String path, FileStatus[] statuses) {
-        inputs.recordListing(path, statuses);
+        inputs.recordStatuses(path, PathDepth.PATH_DEPTH_LISTING, statuses);
         listingsByJob.values().forEach(listing -> listing.recordDirectory(path, statuses));
     }
 
@@ -196,7 +307,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
             readSet.onFileOpened(file);
         }
         listingsByJob.values().forEach(listing -> listing.recordFile(file));
-        inputs.recordVersion(file.getPath(), file.getVersion());
+        inputs.recordFile(file);
         recordDataRead();
     }
 
@@ -225,13 +336,15 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     JobReport submitJob(JobID jobId, String directory, Configuration driverConfiguration) throws IOException {
         SplitListing listing = Objects.requireNonNull(listingsByJob.get(jobId));
         try {
+            OutputRule outputRule = null;
             for (int attempt = 1; ; attempt++) {
                 try {
                     StagedJob staged = new StagedJob(this, directory, driverConfiguration);
+                    outputRule = outputRule != null ? outputRule : takeOutputRule(staged.getOutputPath());
                     InputManifest manifest = listing.endDeferral()
                             ? staged.loadCachedSplits(listing)
                             : staged.readSplits(jobId, listing, attempt > 1);
-                    JobSpec spec = staged.createSpec(jobId, manifest);
+                    JobSpec spec = staged.createSpec(jobId, manifest, outputRule);
                     return submitSpec(jobId, withholdSettings(spec), manifest, driverConfiguration);
                 } catch (VersionConflictException e) {
                     if (attempt == MAX_SUBMISSION_ATTEMPTS) {
@@ -258,7 +371,17 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         if (!spec.getOutputPath().isEmpty()) {
             inputs.recordWrite(spec.getOutputPath());
         }
-        return recordReport(jobId, runner.getJobs().submitJob(spec, manifest));
+        submissionLock.readLock().lock();
+        try {
+            checkRunning();
+            JobReport report = runner.getJobs().submitJob(spec, manifest);
+            if (report.getAdopted() && report.getState() == JobState.JOB_STATE_RUNNING) {
+                unverifiedSubmissions.put(jobId, new Submission(spec, manifest));
+            }
+            return recordReport(jobId, report);
+        } finally {
+            submissionLock.readLock().unlock();
+        }
     }
 
     /** Reports that the driver is about to run a job with another framework. An explanation ends the driver instead. */
@@ -298,14 +421,47 @@ final class DriverSession implements DriverEnvironment, AccessListener {
             return report;
         }
         try {
-            return recordReport(jobId, runner.waitForJob(report.getId()));
+            return recordReport(jobId, verifyAdoptedJob(jobId, runner.waitForJob(report.getId())));
         } catch (ClusterUnavailableException e) {
             throw recordFailure(e);
         }
     }
 
+    /** Submits an adopted job again once it has succeeded. The catalog starts another only if what it read has changed. */
+    private JobReport verifyAdoptedJob(JobID jobId, JobReport report) throws IOException {
+        Submission submission = unverifiedSubmissions.get(jobId);
+        if (submission == null || report.getState() != JobState.JOB_STATE_SUCCEEDED) {
+            return report;
+        }
+        // The ID is the same on each thread that polls the job.
+        JobSpec repeated = submission.spec.toBuilder()
+                .setSubmissionId(submission.spec.getSubmissionId() + "/repeated")
+                .setStageJobId(report.getId())
+                .build();
+        return report.getAdopted() ? runner.getJobs().submitJob(repeated, submission.manifest) : report;
+    }
+
+    /** Ends the driver's use of the cluster, waits for its jobs, and closes its file systems. */
+    DriverResult finish(DriverResult driverResult) {
+        submissionLock.writeLock().lock();
+        hasEnded = true;
+        submissionLock.writeLock().unlock();
+        try {
+            for (DriverFileSystem fileSystem : unclosedFileSystems) {
+                fileSystem.closeStreams(driverResult.isSuccess());
+            }
+            DriverResult result = waitForJobs(driverResult);
+            for (DriverFileSystem fileSystem : unclosedFileSystems) {
+                fileSystem.deleteMarkedPaths();
+            }
+            return result;
+        } catch (IOException e) {
+            return driverResult.isSuccess() ? DriverResult.fromException(e) : driverResult;
+        }
+    }
+
     /** Waits for the jobs that a successful driver left running, and lets a job's failure override its result. */
-    DriverResult finish(DriverResult driverResult) throws IOException {
+    private DriverResult waitForJobs(DriverResult driverResult) throws IOException {
         ClusterUnavailableException outage = unavailability;
         if (outage != null && !driverResult.isSuccess()) {
             return DriverResult.fromException(outage);

@@ -68,6 +68,10 @@ final class SplitListing {
         directories.add(new Directory(path, collectPaths(entries)));
     }
 
+    synchronized boolean hasListed(String path) {
+        return directories.stream().anyMatch(directory -> directory.entryPaths().contains(path));
+    }
+
     synchronized void clear() {
         firstVersionsByPath.clear();
         changedPaths.clear();

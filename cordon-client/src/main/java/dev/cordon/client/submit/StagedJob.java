@@ -8,8 +8,11 @@ import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import dev.cordon.api.RowInputFormat;
 import dev.cordon.client.driver.HadoopResources;
+import dev.cordon.client.driver.JobJar;
 import dev.cordon.protocol.InputManifest;
+import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.job.JobSpec;
+import dev.cordon.protocol.job.OutputRule;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.AccessibleObject;
@@ -142,14 +145,19 @@ final class StagedJob {
         configuration.forEach(setting -> job.set(setting.getKey(), setting.getValue()));
     }
 
-    JobSpec createSpec(JobID jobId, InputManifest manifest) throws IOException {
-        RunOptions options = session.getOptions();
+    /** Empty if the job has no output directory. */
+    String getOutputPath() throws IOException {
         String output = job.get(FileOutputFormat.OUTDIR);
+        return output == null ? "" : getClusterPath(session, new Path(output));
+    }
+
+    JobSpec createSpec(JobID jobId, InputManifest manifest, OutputRule outputRule) throws IOException {
+        RunOptions options = session.getOptions();
         JobSpec.Builder spec = JobSpec.newBuilder()
                 .setName(job.get(MRJobConfig.JOB_NAME, session.getDriver().name()))
                 .addAllJarPaths(uploadJars())
                 .setReduceCount(job.getInt(MRJobConfig.NUM_REDUCES, 1))
-                .setOutputPath(output == null ? "" : getClusterPath(session, new Path(output)));
+                .setOutputPath(getOutputPath());
         recordLocalFiles();
         uploadCacheFiles(MRJobConfig.CACHE_FILES);
         uploadCacheFiles(MRJobConfig.CACHE_ARCHIVES);
@@ -157,15 +165,19 @@ final class StagedJob {
         addRowLayouts(manifest);
         Map<String, String> settings = collectSettings();
         if (!options.runId().isEmpty()) {
-            stageKey.putBytes(spec.build().toByteArray());
+            stageKey.putBytes(spec.build().toByteArray())
+                    .putUnencodedChars(session.getRunner().getPlatform());
             settings.forEach((name, value) -> stageKey.putUnencodedChars('\0' + name + '\0' + value));
             spec.setRunId(options.runId())
+                    .setClientId(session.getRunner().getClient().getClientId())
+                    .setRepeatsSideEffects(session.getExternalAccesses().mayHaveDeleted())
                     .setStageName(session.getDriver().name() + "/" + jobId.getId())
                     .setStageKey(stageKey.hash().toString());
         }
         return manifest.attach(spec.putAllSettings(settings)
                 .setSubmissionId(UUID.randomUUID().toString())
                 .setReplaceOutput(options.replacesOutput())
+                .setOutputRule(outputRule)
                 .setPlacement(options.placement())
                 .setAllowsReuse(options.allowsReuse())
                 .setPriority(session.getDriver().priority())
@@ -199,28 +211,33 @@ final class StagedJob {
     /** The driver's own jar comes last, so a job that names no jar still finds its classes. */
     private Set<String> uploadJars() throws IOException {
         ContentUploader uploader = session.getRunner().getUploader();
+        JobJar driverJar = session.getDriver().jar();
         Set<String> jarPaths = new LinkedHashSet<>();
         String jobJar = job.get(MRJobConfig.JAR);
         if (jobJar != null) {
             Path path = new Path(jobJar);
-            Optional<java.nio.file.Path> localJar =
-                    session.getStaging().findLocalFile(path.toUri().getPath());
+            Optional<java.nio.file.Path> localJar = session.getStaging()
+                    .findLocalFile(path.toUri().getPath())
+                    .map(jar -> jar.normalize().equals(driverJar.getPath()) ? driverJar.getCopy() : jar);
+            localJar.ifPresent(
+                    jar -> session.getExternalAccesses().recordFileRead(jar.toString(), PathDepth.PATH_DEPTH_STATUS));
             jarPaths.add(
                     localJar.isPresent() ? uploader.uploadLocalJar(localJar.get()) : uploader.uploadJar(read(path)));
         }
         for (String libraryJar : job.getStringCollection(MRJobConfig.CLASSPATH_FILES)) {
             jarPaths.add(uploader.uploadJar(read(new Path(libraryJar))));
         }
-        jarPaths.add(uploader.uploadLocalJar(session.getDriver().jar().getPath()));
+        jarPaths.add(uploader.uploadLocalJar(driverJar.getCopy()));
         return jarPaths;
     }
 
-    private void recordLocalFiles() throws IOException {
+    private void recordLocalFiles() {
         for (String setting :
                 List.of("tmpfiles", "tmpjars", "tmparchives", MRJobConfig.CACHE_FILES, MRJobConfig.CACHE_ARCHIVES)) {
             for (String entry : job.getStringCollection(setting)) {
                 if (entry.startsWith("file:")) {
-                    session.getInputs().recordLocalFile(URI.create(entry).getPath());
+                    session.getExternalAccesses()
+                            .recordFileRead(URI.create(entry).getPath(), PathDepth.PATH_DEPTH_TREE);
                 }
             }
         }
@@ -237,7 +254,7 @@ final class StagedJob {
                 clusterPath = session.getRunner().getUploader().uploadFile(path.getName(), read(path));
             } else {
                 clusterPath = getClusterPath(session, path);
-                stageKey.putLong(session.getVersion(clusterPath));
+                stageKey.putUnencodedChars(session.getInputs().recordTree(clusterPath));
             }
             String link = uri.getRawFragment() == null ? "" : "#" + uri.getRawFragment();
             uris.add(new Path(session.getWorkingDirectory(), clusterPath).toUri() + link);
@@ -267,6 +284,7 @@ final class StagedJob {
         if (StagingArea.contains(absolutePath)) {
             return session.getStaging().getContent(absolutePath);
         }
+        session.getInputs().recordTree(getClusterPath(session, path));
         try (InputStream input = session.getRunner().getFiles().open(new Path(getClusterPath(session, path)))) {
             return ByteSource.wrap(input.readAllBytes());
         }

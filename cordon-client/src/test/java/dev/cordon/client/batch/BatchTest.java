@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntConsumer;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
@@ -25,7 +26,7 @@ class BatchTest {
     void writeJar(@TempDir Path directory) throws IOException {
         jar = directory.resolve("jobs.jar");
         try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar))) {
-            for (Class<?> driver : List.of(ExitingDriver.class, PlainDriver.class)) {
+            for (Class<?> driver : List.of(ExitingDriver.class, PlainDriver.class, CatchingDriver.class)) {
                 String entryName = driver.getName().replace('.', '/') + ".class";
                 try (InputStream bytecode = getClass().getClassLoader().getResourceAsStream(entryName)) {
                     output.putNextEntry(new JarEntry(entryName));
@@ -77,6 +78,17 @@ class BatchTest {
         }
     }
 
+    @Test
+    void exitWithinHandlersEndsTheDriversThreadAndRunsNone() throws Exception {
+        var entry = new Manifest.Entry("catching", jar, CatchingDriver.class.getName(), List.of(), List.of(), 0);
+        assertThat(run(entry).get("catching").failure()).endsWith("exited with status 7");
+        for (Thread thread : Thread.getAllStackTraces().keySet()) {
+            if (thread.getName().equals("catching")) {
+                assertThat(thread.join(Duration.ofMinutes(1))).isTrue();
+            }
+        }
+    }
+
     private Manifest.Entry createEntry(String behavior, int priority, String... after) {
         return new Manifest.Entry(
                 behavior, jar, ExitingDriver.class.getName(), List.of(behavior), List.of(after), priority);
@@ -115,6 +127,25 @@ class BatchTest {
                     }
                 }
                 default -> throw new IllegalStateException(arguments[0]);
+            }
+        }
+    }
+
+    /** A handler that ran would keep its thread alive. */
+    public static final class CatchingDriver {
+        public static void main(String[] arguments) {
+            try {
+                new CatchingDriver();
+            } catch (Throwable e) {
+                new Semaphore(0).acquireUninterruptibly();
+            }
+        }
+
+        private CatchingDriver() {
+            try {
+                System.exit(7);
+            } finally {
+                new Semaphore(0).acquireUninterruptibly();
             }
         }
     }

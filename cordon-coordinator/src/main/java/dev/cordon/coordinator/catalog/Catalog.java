@@ -15,9 +15,12 @@ import dev.cordon.protocol.catalog.ClusterSetting;
 import dev.cordon.protocol.catalog.FindFilesRequest;
 import dev.cordon.protocol.catalog.GetStatusRequest;
 import dev.cordon.protocol.catalog.ListStatusRequest;
+import dev.cordon.protocol.catalog.PathState;
 import dev.cordon.protocol.catalog.PathStatus;
+import dev.cordon.protocol.catalog.Publish;
 import dev.cordon.protocol.catalog.PurgeState;
 import dev.cordon.protocol.cataloglog.EndJob;
+import dev.cordon.protocol.cataloglog.JobRead;
 import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.cataloglog.LogResult;
 import dev.cordon.protocol.cataloglog.RetiredFile;
@@ -47,6 +50,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,6 +145,7 @@ public final class Catalog {
                                 record.toBuilder().mergeFrom(whole).build()))
                         .orElse(LogResult.getDefaultInstance());
             }
+            case JOB_READ -> jobs.recordRead(record.getJobRead());
             case PADDING -> {}
             case RECORD_NOT_SET ->
                 throw new IllegalStateException("A log record has a type that this release does not know");
@@ -150,13 +155,22 @@ public final class Catalog {
 
     private ChangeResult applyChange(Change change, long timeMillis, String user) {
         ChangeResult.Builder result = ChangeResult.newBuilder();
+        if (change.hasAttempt()) {
+            jobs.admitAttempt(change.getJobId(), change.getAttempt());
+        } else if (change.hasRunClient()) {
+            runs.admitClient(
+                    change.getRunClient().getRunId(), change.getRunClient().getClientId());
+        }
         namespace.getHistory().setWriter(jobs.isRunning(change.getJobId()) ? change.getJobId() : 0);
         switch (change.getChangeCase()) {
             case PUBLISH -> {
                 if (change.getPublish().getStages()) {
                     publisher.stageFiles(change.getPublish().getFilesList(), timeMillis);
                 } else {
-                    result.mergeFrom(publisher.publishFiles(change.getPublish(), timeMillis, user));
+                    Publish publish = change.hasAttempt()
+                            ? new SideOutputs(namespace).markFiles(change.getPublish(), change.getJobId())
+                            : change.getPublish();
+                    result.mergeFrom(publisher.publishFiles(publish, timeMillis, user));
                 }
             }
             case MAKE_DIRECTORY -> {
@@ -180,8 +194,11 @@ public final class Catalog {
                 }
                 settings.put(setting.getName(), setting);
             }
-            case START_RUN -> runs.startRun(change.getStartRun(), namespace.getWallMillis(), timeMillis, user);
-            case UPDATE_RUN -> runs.updateRun(change.getUpdateRun(), namespace.getWallMillis(), timeMillis);
+            case START_RUN -> {
+                validateOwner(change, change.getStartRun().getId(), user);
+                runs.startRun(change.getStartRun(), namespace.getWallMillis(), timeMillis, user);
+            }
+            case UPDATE_RUN -> updateRun(change, timeMillis, user);
             case CHANGE_NOT_SET -> throw reject(Status.INVALID_ARGUMENT, "the change has no known type");
         }
         return result.build();
@@ -205,16 +222,48 @@ public final class Catalog {
         return result;
     }
 
+    /** A run belongs to the user who started or resumed it last. Once its record is evicted, its jobs name that user. */
+    private void validateOwner(Change change, String runId, String user) {
+        if (!change.getRequiresOwnership()) {
+            return;
+        }
+        runs.findUser(runId)
+                .map(Stream::of)
+                .orElseGet(() -> jobs.streamUsers(runId))
+                .filter(owner -> !owner.equals(user))
+                .findFirst()
+                .ifPresent(owner -> {
+                    throw reject(Status.PERMISSION_DENIED, "run %s belongs to user %s", runId, owner);
+                });
+    }
+
+    private void updateRun(Change change, long timeMillis, String user) {
+        Run update = change.getUpdateRun();
+        validateOwner(change, update.getId(), user);
+        runs.updateRun(update, namespace.getWallMillis(), timeMillis);
+        if (update.getEnded() && change.hasRunClient()) {
+            jobs.listAbandonedJobs(update.getId(), update.getClientId())
+                    .forEach(job -> killJob(job, "the run was resumed without this job", timeMillis));
+        }
+    }
+
+    private void killJob(JobReport job, String reason, long timeMillis) {
+        endJob(
+                EndJob.newBuilder()
+                        .setReport(job.toBuilder()
+                                .setState(JobState.JOB_STATE_KILLED)
+                                .setFailure(reason))
+                        .build(),
+                timeMillis);
+    }
+
     private JobReport submitJob(JobSpec spec, long timeMillis) {
+        if (!spec.getClientId().isEmpty()) {
+            runs.admitClient(spec.getRunId(), spec.getClientId());
+        }
         jobs.findSupersededJob(spec)
-                .ifPresent(superseded -> endJob(
-                        EndJob.newBuilder()
-                                .setReport(superseded.toBuilder()
-                                        .setState(JobState.JOB_STATE_KILLED)
-                                        .setFailure(
-                                                "the run was resumed with other code, settings or input for this job"))
-                                .build(),
-                        timeMillis));
+                .ifPresent(superseded -> killJob(
+                        superseded, "the run was resumed with other code, settings or input for this job", timeMillis));
         long earlierJobId = jobs.getLastJobId();
         JobReport report = jobs.submitJob(spec, timeMillis);
         if (leadership != null && report.getId() > earlierJobId) {
@@ -319,6 +368,14 @@ public final class Catalog {
     /** The supplier is thread-safe, and slow on its first call for a manifest. */
     public Supplier<ByteString> getCompressedManifest(long jobId) {
         return jobs.getManifest(jobId).getCompressedManifest();
+    }
+
+    public boolean isUnrecorded(JobRead read) {
+        return jobs.isUnrecorded(read);
+    }
+
+    public List<PathState> listPathStates(long jobId) {
+        return jobs.getJob(jobId).getPathStatesList();
     }
 
     public long getChangeStamp(String path) {

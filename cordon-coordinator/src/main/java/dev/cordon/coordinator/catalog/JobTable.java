@@ -5,9 +5,10 @@ import static dev.cordon.coordinator.catalog.Rejections.reject;
 import dev.cordon.coordinator.JobCatalog.RunningJob;
 import dev.cordon.protocol.InputManifest;
 import dev.cordon.protocol.catalog.DerivedOutput;
-import dev.cordon.protocol.catalog.ExistingFileRule;
-import dev.cordon.protocol.catalog.Publish;
+import dev.cordon.protocol.catalog.PathState;
+import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.cataloglog.JobLinkBytes;
+import dev.cordon.protocol.cataloglog.JobRead;
 import dev.cordon.protocol.cataloglog.StoredJob;
 import dev.cordon.protocol.cataloglog.StoredJobOrBuilder;
 import dev.cordon.protocol.files.FileEntry;
@@ -25,27 +26,30 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Running jobs with their pinned inputs and reserved outputs, and a bounded history of ended jobs. */
 final class JobTable {
     static final int HISTORY_LIMIT = 5_000;
 
+    /** Its jars and side files are named by their content, which the stage key covers. */
+    private static final String INTERNAL_DIRECTORY = "/.cordon";
+
     private final NavigableMap<Long, StoredJob> jobs = new TreeMap<>();
     private final Map<Long, Pins> pinsByJobId = new TreeMap<>();
     private final Map<String, Long> jobIdsBySubmission = new HashMap<>();
-    private final Map<Stage, Long> jobIdsByStage = new HashMap<>();
+
     private final Namespace namespace;
     private final Publisher publisher;
+    private final JobOutputs outputs;
     private final ManifestTable manifests;
     private long lastJobId;
 
     /** A running job's inputs and jars, by the paths under which it submitted them. */
-    private record Pins(PinnedManifest inputs, Map<String, FileVersion> jarsByPath) {}
-
-    private record Stage(String runId, String stageName) {
-        Stage(JobSpec spec) {
-            this(spec.getRunId(), spec.getStageName());
+    private record Pins(PinnedManifest inputs, Map<String, FileVersion> jarsByPath, TaskAccesses accesses) {
+        Pins(PinnedManifest inputs) {
+            this(inputs, new HashMap<>(), new TaskAccesses());
         }
     }
 
@@ -53,6 +57,7 @@ final class JobTable {
         this.manifests = manifests;
         this.namespace = namespace;
         this.publisher = publisher;
+        outputs = new JobOutputs(namespace, publisher);
     }
 
     JobReport submitJob(JobSpec spec, long timeMillis) {
@@ -67,13 +72,13 @@ final class JobTable {
         StoredJob stageJob = findStageJob(spec);
         if (stageJob != null) {
             if (isReusable(stageJob, spec)) {
-                return stageJob.getReport();
+                return adoptJob(stageJob, spec);
             }
             job.setFirstOutputVersion(stageJob.getFirstOutputVersion())
                     .setOutputFileCount(stageJob.getOutputFileCount());
         }
         validateOutput(job);
-        Pins pins = new Pins(manifests.resolveManifest(spec), new HashMap<>());
+        Pins pins = new Pins(manifests.resolveManifest(spec));
         for (String jarPath : spec.getJarPathsList()) {
             job.addJarVersions(
                     pins.jarsByPath.computeIfAbsent(jarPath, namespace::getFile).getVersion());
@@ -102,12 +107,117 @@ final class JobTable {
                 .filter(report -> isRunning(report.getId()));
     }
 
-    /** The latest job of the run's stage, unless it had another output path. */
+    /**
+     * The job of an earlier batch command that {@code spec} repeats or replaces. A driver may submit its jobs in another
+     * order each time, so a job that creates a directory is identified by it, and any other by its key before its number.
+     */
     private @Nullable StoredJob findStageJob(JobSpec spec) {
-        Long jobId = jobIdsByStage.get(new Stage(spec));
-        return jobId != null && getJob(jobId).getReport().getOutputPath().equals(spec.getOutputPath())
-                ? getJob(jobId)
-                : null;
+        if (spec.getRunId().isEmpty() || spec.getStageName().isEmpty()) {
+            return null;
+        }
+        List<StoredJob> driverJobs = jobs.descendingMap().values().stream()
+                .filter(job -> job.getSpec().getRunId().equals(spec.getRunId())
+                        && getDriverName(job.getSpec()).equals(getDriverName(spec)))
+                .toList();
+        if (spec.getStageJobId() != 0) {
+            return driverJobs.stream()
+                    .filter(job -> job.getReport().getId() == spec.getStageJobId())
+                    .findFirst()
+                    .orElse(null);
+        }
+        List<StoredJob> sameOutputJobs = driverJobs.stream()
+                .filter(job -> job.getReport().getOutputPath().equals(spec.getOutputPath())
+                        && JobOutputs.addsFiles(job.getSpec()) == JobOutputs.addsFiles(spec))
+                .toList();
+        Optional<StoredJob> sameNumberJob = driverJobs.stream()
+                .filter(job -> job.getSpec().getStageName().equals(spec.getStageName()))
+                .findFirst()
+                .filter(sameOutputJobs::contains);
+        if (spec.getClientId().isEmpty()) {
+            // The records of formats 2 and 3 replay as they were applied.
+            return sameNumberJob.orElse(null);
+        }
+        if (!spec.getOutputPath().isEmpty() && !JobOutputs.addsFiles(spec)) {
+            // A driver's retry of a failed job takes its place, as a resume does.
+            return sameOutputJobs.stream()
+                    .findFirst()
+                    .filter(job -> !hasClient(job, spec.getClientId()) || hasFailed(job))
+                    .orElse(null);
+        }
+        return Stream.concat(sameOutputJobs.stream().filter(job -> isReusable(job, spec)), sameNumberJob.stream())
+                .filter(job -> !hasClient(job, spec.getClientId()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static String getDriverName(JobSpec spec) {
+        return spec.getStageName().replaceFirst("/[^/]*$", "");
+    }
+
+    private static boolean hasClient(StoredJob job, String clientId) {
+        return job.getSpec().getClientId().equals(clientId);
+    }
+
+    private static boolean hasFailed(StoredJob job) {
+        JobState state = job.getReport().getState();
+        return state == JobState.JOB_STATE_FAILED || state == JobState.JOB_STATE_KILLED;
+    }
+
+    /** Makes an earlier job stand for the submission of {@code spec}, and for no other of its batch command. */
+    private JobReport adoptJob(StoredJob job, JobSpec spec) {
+        if (spec.getClientId().isEmpty()) {
+            return job.getReport();
+        }
+        jobIdsBySubmission.remove(job.getSpec().getSubmissionId());
+        StoredJob.Builder adopted = job.toBuilder();
+        adopted.getSpecBuilder().setSubmissionId(spec.getSubmissionId()).setClientId(spec.getClientId());
+        adopted.getReportBuilder().setAdopted(true);
+        addJob(adopted.build());
+        return adopted.getReport();
+    }
+
+    /** The run's running jobs that its batch command {@code clientId} has neither submitted nor adopted. */
+    List<JobReport> listAbandonedJobs(String runId, String clientId) {
+        return pinsByJobId.keySet().stream()
+                .map(this::getJob)
+                .filter(job -> job.getSpec().getRunId().equals(runId) && !hasClient(job, clientId))
+                .map(StoredJob::getReport)
+                .toList();
+    }
+
+    Stream<String> streamUsers(String runId) {
+        return jobs.values().stream()
+                .map(StoredJob::getReport)
+                .filter(job -> job.getRunId().equals(runId))
+                .map(JobReport::getUser);
+    }
+
+    void admitAttempt(long jobId, TaskAttempt attempt) {
+        if (!isRunning(jobId)) {
+            throw reject(Status.ABORTED, "job %d has ended, so its tasks can change nothing", jobId);
+        }
+        getPins(jobId).accesses.admitAttempt(attempt);
+    }
+
+    /** Whether a resume would miss a change of what {@code read} is about to show. */
+    boolean isUnrecorded(JobRead read) {
+        long jobId = read.getJobId();
+        return isRunning(jobId)
+                && !getJob(jobId).getSpec().getClientId().isEmpty()
+                && !CatalogPaths.isWithin(CatalogPaths.validatePath(read.getPath()), INTERNAL_DIRECTORY)
+                && findPinnedFile(jobId, read.getPath()) == null
+                && !getPins(jobId).accesses.hasRead(read.getPath(), read.getDepth());
+    }
+
+    void recordRead(JobRead read) {
+        if (isUnrecorded(read)) {
+            getPins(read.getJobId()).accesses.recordRead(read.getPath(), read.getDepth());
+        }
+    }
+
+    private List<PathState> listPathStates(StoredJob job) {
+        long jobId = job.getReport().getId();
+        return isRunning(jobId) ? getPins(jobId).accesses.listStates(namespace, jobId) : job.getPathStatesList();
     }
 
     private void addRunningJob(StoredJob.Builder job, Pins pins) {
@@ -123,34 +233,24 @@ final class JobTable {
         long jobId = job.getReport().getId();
         jobs.put(jobId, job);
         jobIdsBySubmission.put(job.getSpec().getSubmissionId(), jobId);
-        if (!job.getSpec().getRunId().isEmpty() && !job.getSpec().getStageName().isEmpty()) {
-            jobIdsByStage.put(new Stage(job.getSpec()), jobId);
-        }
     }
 
-    /** A stage is reused while it runs, and after a success for as long as all of its output files are in place. */
+    /** A stage is reused while it runs, and after a success for as long as all of its output files are in place.
+     * What its tasks have read and written must be unchanged too. */
     private boolean isReusable(StoredJob job, JobSpec spec) {
         String outputPath = job.getReport().getOutputPath();
-        if (job.getRedacted() || !job.getSpec().getStageKey().equals(spec.getStageKey())) {
+        if (job.getRedacted()
+                || !job.getSpec().getStageKey().equals(spec.getStageKey())
+                || (spec.getRepeatsSideEffects() && !job.getReport().getSideEffectFree())
+                || (!spec.getClientId().isEmpty() && !TaskAccesses.areCurrent(namespace, listPathStates(job)))) {
             return false;
         }
         return switch (job.getReport().getState()) {
             case JOB_STATE_RUNNING -> true;
             case JOB_STATE_SUCCEEDED ->
-                outputPath.isEmpty() || listStageFiles(job, outputPath).size() == job.getOutputFileCount();
+                outputPath.isEmpty() || outputs.listStageFiles(job, outputPath).size() == job.getOutputFileCount();
             default -> false;
         };
-    }
-
-    /** The paths of the files in {@code outputPath} that remain from the last success of the job's stage. */
-    private List<String> listStageFiles(StoredJobOrBuilder job, String outputPath) {
-        long firstVersion = job.getFirstOutputVersion();
-        return namespace
-                .streamCurrentFiles(outputPath)
-                .filter(file -> file.getVersion() >= firstVersion
-                        && file.getVersion() < firstVersion + job.getOutputFileCount())
-                .map(FileVersion::getPath)
-                .toList();
     }
 
     private void validateOutput(StoredJobOrBuilder job) {
@@ -159,21 +259,15 @@ final class JobTable {
         if (path.isEmpty()) {
             return;
         }
-        CatalogPaths.validateOutsideDictionary(CatalogPaths.validatePath(path));
-        // A driver may write side files into the directory before it submits, so only an earlier output conflicts.
-        if (!spec.getReplaceOutput()
-                && namespace.findNode(path + "/_SUCCESS") != null
-                && !listStageFiles(job, path).contains(path + "/_SUCCESS")) {
-            throw reject(Status.ALREADY_EXISTS, "Output directory %s already exists", path);
-        }
-        namespace.validateDirectoryPath(path);
+        outputs.validateDirectory(job);
         for (long jobId : pinsByJobId.keySet()) {
             JobSpec other = getJob(jobId).getSpec();
             boolean replacing = spec.getReplaceOutput() || other.getReplaceOutput();
-            if (path.equals(other.getOutputPath())
+            boolean conflicts = path.equals(other.getOutputPath())
                     || (replacing
                             && !other.getOutputPath().isEmpty()
-                            && CatalogPaths.isOverlapping(path, other.getOutputPath()))) {
+                            && CatalogPaths.isOverlapping(path, other.getOutputPath()));
+            if (conflicts && !(JobOutputs.addsFiles(spec) && JobOutputs.addsFiles(other))) {
                 throw reject(Status.ALREADY_EXISTS, "Output directory %s is reserved by running job %d", path, jobId);
             }
         }
@@ -218,14 +312,16 @@ final class JobTable {
                         .setSubmissionId(spec.getSubmissionId())
                         .setRunId(spec.getRunId())
                         .setStageKey(spec.getStageKey())
+                        .setClientId(spec.getClientId())
+                        .setOutputRule(spec.getOutputRule())
                         .setStageName(spec.getStageName()));
         if (report.getState() == JobState.JOB_STATE_SUCCEEDED
                 && !spec.getOutputPath().isEmpty()) {
             outputFiles.forEach(publisher::validateBlocks);
             long firstVersion = namespace.getLastVersion() + 1;
             try {
-                publishOutput(job, outputFiles, timeMillis);
-                ended.setFirstOutputVersion(firstVersion).setOutputFileCount(outputFiles.size());
+                ended.setOutputFileCount(outputs.publishOutput(job, outputFiles, timeMillis))
+                        .setFirstOutputVersion(firstVersion);
             } catch (StatusRuntimeException conflict) {
                 // The blocks are valid, so the paths conflict, and no further attempt can succeed.
                 finalReport
@@ -233,6 +329,11 @@ final class JobTable {
                         .setFailure("Cannot commit the output: "
                                 + conflict.getStatus().getDescription());
             }
+        }
+        if (finalReport.getState() != JobState.JOB_STATE_SUCCEEDED) {
+            new SideOutputs(namespace).rollBackFiles(jobId, timeMillis);
+        } else if (!spec.getClientId().isEmpty()) {
+            ended.addAllPathStates(listPathStates(job));
         }
         jobs.put(jobId, ended.setReport(finalReport).build());
         Pins pins = Objects.requireNonNull(pinsByJobId.remove(jobId));
@@ -243,22 +344,6 @@ final class JobTable {
         return ended.getReport();
     }
 
-    private void publishOutput(StoredJob job, List<FileEntry> outputFiles, long timeMillis) {
-        JobSpec spec = job.getSpec();
-        String directory = spec.getOutputPath();
-        namespace.validateDirectoryPath(directory);
-        Publish.Builder publish = Publish.newBuilder();
-        if (spec.getReplaceOutput()) {
-            publish.setReplacedDirectory(directory).setExistingFileRule(ExistingFileRule.EXISTING_FILE_RULE_REPLACE);
-        } else if (!listStageFiles(job, directory).isEmpty()) {
-            publish.setExistingFileRule(ExistingFileRule.EXISTING_FILE_RULE_REPLACE);
-        }
-        outputFiles.forEach(file -> publish.addFiles(file.toBuilder().setPath(directory + "/" + file.getPath())));
-        publisher.publishFiles(publish.build(), timeMillis, spec.getUser());
-        listStageFiles(job, directory).forEach(path -> namespace.removeSubtree(path, Set.of(), timeMillis));
-        namespace.createDirectories(directory, timeMillis, spec.getUser());
-    }
-
     private void trimHistory(long keptJobId) {
         var iterator = jobs.entrySet().iterator();
         while (jobs.size() - pinsByJobId.size() > HISTORY_LIMIT) {
@@ -266,7 +351,7 @@ final class JobTable {
             Long jobId = entry.getKey();
             if (!isRunning(jobId) && jobId != keptJobId) {
                 jobIdsBySubmission.remove(entry.getValue().getSpec().getSubmissionId());
-                jobIdsByStage.remove(new Stage(entry.getValue().getSpec()), jobId);
+
                 iterator.remove();
             }
         }
@@ -341,7 +426,9 @@ final class JobTable {
     List<StoredJob> listSnapshotJobs() {
         return jobs.values().stream()
                 .map(job -> isRunning(job.getReport().getId())
-                        ? job.toBuilder()
+                        ? getPins(job.getReport().getId())
+                                .accesses
+                                .writeSnapshot(job.toBuilder())
                                 .addAllOwnPaths(namespace
                                         .getHistory()
                                         .listOwnPaths(job.getReport().getId()))
@@ -368,13 +455,14 @@ final class JobTable {
             addJob(job);
             return;
         }
-        Pins pins = new Pins(manifests.restoreManifest(job.getSpec(), filesByVersion), new HashMap<>());
+        Pins pins = new Pins(manifests.restoreManifest(job.getSpec(), filesByVersion));
+        pins.accesses.restoreSnapshot(job);
         for (int index = 0; index < job.getJarVersionsCount(); index++) {
             pins.jarsByPath.put(
                     job.getSpec().getJarPaths(index),
                     Objects.requireNonNull(filesByVersion.get(job.getJarVersions(index))));
         }
         namespace.getHistory().restoreOwnPaths(job.getReport().getId(), job.getOwnPathsList());
-        addRunningJob(job.toBuilder().clearOwnPaths(), pins);
+        addRunningJob(job.toBuilder().clearOwnPaths().clearPathStates().clearAttemptNumbersByTask(), pins);
     }
 }

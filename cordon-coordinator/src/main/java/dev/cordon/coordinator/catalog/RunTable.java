@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** A bounded history of batch runs. */
 final class RunTable {
@@ -37,6 +38,20 @@ final class RunTable {
         }
         addRun(run.build());
         trimHistory(request.getId());
+    }
+
+    /** Refuses a batch command whose run another one has resumed. */
+    void admitClient(String runId, String clientId) {
+        if (runsById.get(runId) instanceof Run run && !run.getClientId().equals(clientId)) {
+            throw reject(
+                    Status.FAILED_PRECONDITION,
+                    "another batch command has resumed run %s, so this one changes nothing more",
+                    runId);
+        }
+    }
+
+    Optional<String> findUser(String runId) {
+        return Optional.ofNullable(runsById.get(runId)).map(Run::getUser);
     }
 
     void updateRun(Run update, long wallMillis, long catalogMillis) {

@@ -62,6 +62,7 @@ final class StoredJobs {
                 .setUser(submitted.getUser())
                 .setRunId(submitted.getRunId())
                 .setStageName(submitted.getStageName())
+                .setAdopted(submitted.getAdopted())
                 .clearInputPaths()
                 .addAllInputPaths(submitted.getInputPathsList());
     }

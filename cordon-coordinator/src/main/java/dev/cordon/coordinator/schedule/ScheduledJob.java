@@ -237,6 +237,7 @@ final class ScheduledJob {
         JobReport.Builder built = report.clone()
                 .setElapsedSeconds(Math.max(0, nowMillis - report.getSubmittedMillis()) / 1e3)
                 .setReducerDecomposed(plan.getReducerDecomposed())
+                .setSideEffectFree(plan.getPartitionCount() > 0 && !plan.getHasSideEffects())
                 .clearRowsMappedUntrusted()
                 .clearRowsMappedTrusted()
                 .clearRowsDeferred()

@@ -33,6 +33,8 @@ import dev.cordon.protocol.catalog.ListSanitizedIdsRequest;
 import dev.cordon.protocol.catalog.ListStatusRequest;
 import dev.cordon.protocol.catalog.ListWorkersRequest;
 import dev.cordon.protocol.catalog.ManifestChunk;
+import dev.cordon.protocol.catalog.PathDepth;
+import dev.cordon.protocol.catalog.PathStates;
 import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.catalog.PathStatuses;
 import dev.cordon.protocol.catalog.PurgeState;
@@ -41,6 +43,8 @@ import dev.cordon.protocol.catalog.RenewLeaseResponse;
 import dev.cordon.protocol.catalog.ReplicaCounts;
 import dev.cordon.protocol.catalog.SanitizedIdBatch;
 import dev.cordon.protocol.catalog.WorkerStatuses;
+import dev.cordon.protocol.cataloglog.JobRead;
+import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.run.Runs;
@@ -93,6 +97,7 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
     @Override
     public void getStatus(GetStatusRequest request, StreamObserver<PathStatus> response) {
         sendResponse(response, () -> {
+            recordJobRead(request.getJobId(), request.getPath(), PathDepth.PATH_DEPTH_STATUS);
             PathStatus status = catalog.read(state -> state.getStatus(request)).join();
             accessLog.recordReads(Identity.getCaller(), List.of(status));
             return status;
@@ -101,10 +106,36 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
 
     @Override
     public void listStatus(ListStatusRequest request, StreamObserver<PathStatuses> response) {
-        sendResponses(
+        sendResponses(response, () -> {
+            recordJobRead(
+                    request.getJobId(),
+                    request.getPath(),
+                    request.getRecursive() ? PathDepth.PATH_DEPTH_TREE : PathDepth.PATH_DEPTH_LISTING);
+            return discloseStatuses(
+                    catalog.read(state -> state.listStatus(request)).join());
+        });
+    }
+
+    /** A resume reuses a job only if all that its tasks read is unchanged, so a task sees nothing before that is recorded. */
+    private void recordJobRead(long jobId, String path, PathDepth depth) {
+        JobRead read = JobRead.newBuilder()
+                .setJobId(jobId)
+                .setPath(path)
+                .setDepth(depth)
+                .build();
+        if (jobId != 0 && catalog.read(state -> state.isUnrecorded(read)).join()) {
+            catalog.appendRecord(LogRecord.newBuilder().setJobRead(read)).join();
+        }
+    }
+
+    @Override
+    public void listJobPathStates(GetJobInputsRequest request, StreamObserver<PathStates> response) {
+        sendResponse(
                 response,
-                () -> discloseStatuses(
-                        catalog.read(state -> state.listStatus(request)).join()));
+                () -> PathStates.newBuilder()
+                        .addAllStates(catalog.read(state -> state.listPathStates(request.getJobId()))
+                                .join())
+                        .build());
     }
 
     @Override
@@ -155,7 +186,9 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
     public void applyChange(Change request, StreamObserver<ChangeResult> response) {
         Identity caller = Identity.getCaller();
         sendResponse(response, () -> {
-            Change change = decodeChange(request);
+            Change change = decodeChange(request).toBuilder()
+                    .setRequiresOwnership(caller.role() != Role.ADMINISTRATOR)
+                    .build();
             if (caller.role() == Role.ANALYST && !isAllowedForAnalyst(change)) {
                 throw Status.PERMISSION_DENIED
                         .withDescription(

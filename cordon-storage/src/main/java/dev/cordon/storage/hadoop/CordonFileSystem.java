@@ -3,6 +3,7 @@ package dev.cordon.storage.hadoop;
 import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.catalog.PathStatus;
+import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.catalog.WorkerStatus;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.storage.BlobOutputStream;
@@ -51,8 +52,23 @@ public class CordonFileSystem extends ClusterFileSystem {
 
     private long jobId;
     private @Nullable Installation ownInstallation;
+    private @Nullable AttemptWriter attempt;
 
     private record Installation(StorageClient storage, AccessListener listener) {}
+
+    /** The task attempt that changes files. It throws instead once it may change nothing more. */
+    public interface AttemptWriter {
+        TaskAttempt identifyAttempt() throws IOException;
+    }
+
+    /** Returns this job view for one attempt. A file that another attempt of the same task wrote does not count as existing. */
+    public CordonFileSystem getAttemptView(AttemptWriter writer) throws IOException {
+        CordonFileSystem view = new CordonFileSystem();
+        view.initialize(ROOT_URI, getConf());
+        view.ownInstallation = ownInstallation;
+        view.attempt = writer;
+        return view;
+    }
 
     /** Returns a file system that needs no {@link #install}, with a listener of its own. */
     public static CordonFileSystem create(StorageClient storage, AccessListener listener) throws IOException {
@@ -89,6 +105,10 @@ public class CordonFileSystem extends ClusterFileSystem {
 
     private CatalogClient getCatalog() throws IOException {
         return getInstallation().storage.catalog().getJobView(jobId);
+    }
+
+    private CatalogClient getWritingCatalog() throws IOException {
+        return attempt == null ? getCatalog() : getCatalog().getAttemptView(attempt.identifyAttempt());
     }
 
     @Override
@@ -186,13 +206,12 @@ public class CordonFileSystem extends ClusterFileSystem {
 
     @Override
     protected FSDataOutputStream createOutput(Path path, boolean overwrite) throws IOException {
-        return createOutput(path, overwrite, "");
-    }
-
-    /** For one attempt of a task. A file that another attempt of the same task wrote does not count as existing. */
-    public FSDataOutputStream createForTask(Path path, boolean overwrite, String taskId, long attemptNumber)
-            throws IOException {
-        String creator = taskId + "/" + attemptNumber;
+        if (attempt == null) {
+            return createOutput(path, overwrite, "");
+        }
+        TaskAttempt writer = attempt.identifyAttempt();
+        String taskId = writer.getTaskId();
+        String creator = taskId + "/" + writer.getNumber();
         boolean isRetry = !overwrite
                 && getCatalog()
                         .findStatus(resolveCatalogPath(path))
@@ -226,7 +245,7 @@ public class CordonFileSystem extends ClusterFileSystem {
                         if (!closed) {
                             closed = true;
                             try (blobs) {
-                                getCatalog()
+                                getWritingCatalog()
                                         .publishFiles(
                                                 List.of(blobs.finishFile(catalogPath).toBuilder()
                                                         .setCreator(creator)
@@ -270,7 +289,7 @@ public class CordonFileSystem extends ClusterFileSystem {
     }
 
     private void renamePath(String source, String target, boolean replace) throws IOException {
-        getCatalog().renamePath(source, target, replace);
+        getWritingCatalog().renamePath(source, target, replace);
         getInstallation().listener.onPathChanged(source);
         getInstallation().listener.onPathChanged(target);
     }
@@ -278,7 +297,7 @@ public class CordonFileSystem extends ClusterFileSystem {
     @Override
     public boolean delete(Path path, boolean recursive) throws IOException {
         try {
-            getCatalog().deletePath(resolveCatalogPath(path), recursive);
+            getWritingCatalog().deletePath(resolveCatalogPath(path), recursive);
             getInstallation().listener.onPathChanged(resolveCatalogPath(path));
             return true;
         } catch (FileNotFoundException e) {
@@ -288,7 +307,7 @@ public class CordonFileSystem extends ClusterFileSystem {
 
     @Override
     public boolean mkdirs(Path path, FsPermission permission) throws IOException {
-        getCatalog().makeDirectory(resolveCatalogPath(path));
+        getWritingCatalog().makeDirectory(resolveCatalogPath(path));
         return true;
     }
 

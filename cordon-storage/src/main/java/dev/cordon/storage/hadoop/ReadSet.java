@@ -6,7 +6,6 @@ import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.VersionConflictException;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,15 +19,19 @@ import java.util.TreeSet;
  * The file versions that one reader has listed or opened. It refuses to open a file when that would mix two versions of
  * a directory tree, such as a job's output from before and after its replacement. Thread-safe.
  *
- * <p>Only paths that share a directory other than the root are compared. Versions increase, so a file that is no newer
- * than the last validation of its tree needs no call to the catalog.
+ * <p>Only paths that share a directory other than the root are compared. A rename keeps version numbers, so
+ * only the catalog's change stamp shows that a tree needs no new validation.
  */
 public final class ReadSet implements AccessListener {
     private final CatalogClient catalog;
     private final NavigableMap<String, Long> versionsByPath = new TreeMap<>();
     private final NavigableSet<String> openedPaths = new TreeSet<>();
-    /** For each top-level directory, the newest version that existed when the versions below it were last current. */
-    private final Map<String, Long> validatedVersionsByTree = new HashMap<>();
+    /** The paths whose versions were current together with all others that were recorded then. */
+    private final NavigableSet<String> validatedPaths = new TreeSet<>();
+    /** For each directory, its change stamp before the listing that validated it last, and that listing. */
+    private final Map<String, Listing> listingsByDirectory = new HashMap<>();
+
+    private record Listing(long stamp, Map<String, Long> versionsByPath) {}
 
     public ReadSet(CatalogClient catalog) {
         this.catalog = catalog;
@@ -52,7 +55,7 @@ public final class ReadSet implements AccessListener {
         }
         versionsByPath.put(path, file.getVersion());
         openedPaths.add(path);
-        if (file.getVersion() > validatedVersionsByTree.getOrDefault(getTree(path), 0L)) {
+        if (!validatedPaths.contains(path)) {
             validateTree(getTree(path));
         }
     }
@@ -72,7 +75,7 @@ public final class ReadSet implements AccessListener {
 
     /** Starts a new read of {@code path} and of everything below it. */
     public synchronized void forgetSubtree(String path) {
-        for (NavigableSet<String> paths : List.of(versionsByPath.navigableKeySet(), openedPaths)) {
+        for (NavigableSet<String> paths : List.of(versionsByPath.navigableKeySet(), openedPaths, validatedPaths)) {
             paths.remove(path);
             paths.subSet(getChildPrefix(path), getSubtreeEnd(path)).clear();
         }
@@ -85,16 +88,27 @@ public final class ReadSet implements AccessListener {
             return;
         }
         String prefix = Strings.commonPrefix(recorded.firstKey(), recorded.lastKey());
-        Map<String, Long> current = new HashMap<>();
-        for (PathStatus status : catalog.listStatus(prefix.substring(0, prefix.lastIndexOf('/')), true, false)) {
-            current.put(status.getEntry().getPath(), status.getEntry().getVersion());
-        }
+        Map<String, Long> current = listVersions(prefix.substring(0, prefix.lastIndexOf('/')));
         for (Map.Entry<String, Long> file : recorded.entrySet()) {
             if (!file.getValue().equals(current.get(file.getKey()))) {
                 throw reportConflict(file.getKey());
             }
         }
-        validatedVersionsByTree.put(tree, Collections.max(current.values()));
+        validatedPaths.addAll(recorded.keySet());
+    }
+
+    private Map<String, Long> listVersions(String directory) throws IOException {
+        long stamp = catalog.getChangeStamp(directory);
+        Listing listing = listingsByDirectory.get(directory);
+        if (listing == null || listing.stamp != stamp) {
+            listing = new Listing(stamp, new HashMap<>());
+            for (PathStatus status : catalog.listStatus(directory, true, false)) {
+                listing.versionsByPath.put(
+                        status.getEntry().getPath(), status.getEntry().getVersion());
+            }
+            listingsByDirectory.put(directory, listing);
+        }
+        return listing.versionsByPath;
     }
 
     private static VersionConflictException reportConflict(String path) {

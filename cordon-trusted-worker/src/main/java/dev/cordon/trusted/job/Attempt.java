@@ -1,12 +1,13 @@
 package dev.cordon.trusted.job;
 
+import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.trusted.TaskException;
 import java.io.Closeable;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ public final class Attempt {
     private final @Nullable AttemptOutput output;
     private final JobExecution execution;
     private final AtomicReference<@Nullable TaskException> abortReason = new AtomicReference<>();
-    private final long number = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+    private volatile long number;
     private volatile String taskId = "";
     private long progressNanos;
     private long silentNanos;
@@ -41,14 +42,17 @@ public final class Attempt {
         return resources;
     }
 
-    /** Tells this attempt from the others of its task. */
-    long getNumber() {
-        return number;
+    /** {@code number} is the scheduler's task ID, which is higher for a later attempt. */
+    void setNumber(long number) {
+        this.number = number;
     }
 
-    /** Hadoop's ID of the task whose code runs now. */
-    String getTaskId() {
-        return taskId;
+    /** Refuses an aborted attempt, whose code closes its streams while it unwinds. They would publish partial files. */
+    TaskAttempt identifyAttempt() throws InterruptedIOException {
+        if (abortReason.get() != null) {
+            throw new InterruptedIOException("The attempt was aborted, so it changes no file");
+        }
+        return TaskAttempt.newBuilder().setTaskId(taskId).setNumber(number).build();
     }
 
     void setTaskId(String taskId) {

@@ -63,6 +63,7 @@ public abstract class Task {
     }
 
     public final <T> T callAttempt(Attempt attempt, Callable<T> body) {
+        attempt.setNumber(getTaskId());
         runningAttempt = attempt;
         try {
             throwIfCancelled();

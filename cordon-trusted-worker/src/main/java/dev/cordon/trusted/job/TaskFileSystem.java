@@ -61,6 +61,9 @@ public final class TaskFileSystem extends ClusterFileSystem {
             throw new IOException("Only a task's thread, and the threads that it starts, can open " + name);
         }
         cluster = attempt.getResources().getClusterFileSystem();
+        if (cluster instanceof CordonFileSystem files) {
+            cluster = files.getAttemptView(attempt::identifyAttempt);
+        }
         barrier = new FaultBarrier(attempt);
         output = attempt.getOutput();
         setWorkingDirectory(attempt.getResources().getWorkingDirectory());
@@ -98,15 +101,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
     protected FSDataOutputStream createOutput(Path path, boolean overwrite) throws IOException {
         java.nio.file.Path local = findLocalPath(path);
         if (local == null) {
-            return bufferOutput(
-                    barrier.call(() -> cluster instanceof CordonFileSystem files
-                            ? files.createForTask(
-                                    makeQualified(path),
-                                    overwrite,
-                                    barrier.attempt().getTaskId(),
-                                    barrier.attempt().getNumber())
-                            : cluster.create(makeQualified(path), overwrite)),
-                    0);
+            return bufferOutput(barrier.call(() -> cluster.create(makeQualified(path), overwrite)), 0);
         }
         if (Files.isDirectory(local) || (!overwrite && Files.exists(local))) {
             throw new FileAlreadyExistsException(path + " already exists");

@@ -1,0 +1,86 @@
+package dev.cordon.client.driver;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.IntInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/** Makes a method show {@link DriverCalls} each call that may reach beyond the cluster, with its operands. */
+final class AccessRewriter extends MethodNode implements Opcodes {
+    /** The method's name, the array and its copy, an index and an element. */
+    private static final int EXTRA_STACK_SIZE = 5;
+
+    private final MethodVisitor next;
+
+    AccessRewriter(MethodVisitor next) {
+        super(ASM9, 0, "", "()V", null, null);
+        this.next = next;
+    }
+
+    @Override
+    public void visitEnd() {
+        int firstFreeLocal = maxLocals;
+        int instructionCount = instructions.size();
+        for (AbstractInsnNode instruction : instructions.toArray()) {
+            if (instruction instanceof MethodInsnNode call
+                    && DriverCalls.isObserved(call.owner, call.name, call.desc)) {
+                instructions.insertBefore(call, reportCall(call, firstFreeLocal));
+            } else if (instruction instanceof InvokeDynamicInsnNode lambda) {
+                for (Object argument : lambda.bsmArgs) {
+                    if (argument instanceof Handle target
+                            && DriverCalls.isObservedReference(target.getOwner(), target.getName())) {
+                        instructions.insertBefore(lambda, createCall("beforeReference", "()V"));
+                    }
+                }
+            }
+        }
+        maxStack += instructions.size() == instructionCount ? 0 : EXTRA_STACK_SIZE;
+        accept(next);
+    }
+
+    /** Moves the operands to new locals and back. No branch target lies in between, so the frames stay valid. */
+    private InsnList reportCall(MethodInsnNode call, int firstFreeLocal) {
+        List<Type> operands = new ArrayList<>(List.of(Type.getArgumentTypes(call.desc)));
+        if (call.getOpcode() != INVOKESTATIC && !call.name.equals("<init>")) {
+            operands.addFirst(Type.getObjectType(call.owner));
+        }
+        InsnList code = new InsnList();
+        InsnList reloads = new InsnList();
+        code.add(new LdcInsnNode(call.owner + "." + call.name));
+        code.add(new IntInsnNode(SIPUSH, operands.size()));
+        code.add(new TypeInsnNode(ANEWARRAY, "java/lang/Object"));
+        int local = firstFreeLocal;
+        for (int index = 0; index < operands.size(); index++) {
+            Type type = operands.get(index);
+            code.insert(new VarInsnNode(type.getOpcode(ISTORE), local));
+            reloads.add(new VarInsnNode(type.getOpcode(ILOAD), local));
+            if (type.getSort() >= Type.ARRAY) {
+                code.add(new InsnNode(DUP));
+                code.add(new IntInsnNode(SIPUSH, index));
+                code.add(new VarInsnNode(ALOAD, local));
+                code.add(new InsnNode(AASTORE));
+            }
+            local += type.getSize();
+        }
+        maxLocals = Math.max(maxLocals, local);
+        code.add(createCall("beforeCall", "(Ljava/lang/String;[Ljava/lang/Object;)V"));
+        code.add(reloads);
+        return code;
+    }
+
+    private static MethodInsnNode createCall(String name, String descriptor) {
+        return new MethodInsnNode(INVOKESTATIC, Type.getInternalName(DriverCalls.class), name, descriptor, false);
+    }
+}

@@ -1,0 +1,180 @@
+package dev.cordon.client.driver;
+
+import dev.cordon.protocol.catalog.PathDepth;
+import java.io.File;
+import java.net.URL;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.apache.hadoop.fs.LocalFileSystem;
+import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.jspecify.annotations.Nullable;
+
+/** Classifies the calls by which a driver's classes reach beyond the cluster. {@link AccessRewriter} inserts the reports. */
+public final class DriverCalls {
+    private static final StackWalker WALKER = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+    private static final Pattern PATH_TYPE =
+            Pattern.compile("L(java/io/File|java/nio/file/Path|org/apache/hadoop/fs/Path);");
+    /** These only build or print a path. */
+    private static final Pattern PATH_METHOD = Pattern.compile(
+            "(java/nio/file/Path|org/apache/hadoop/fs/Path)\\..*|java/io/File\\.(<init>|get(?!\\w+Space).*|to.*|equals|hashCode|compareTo)");
+    /** Their first operand is a file's name, if it is a string. */
+    private static final Pattern NAMED_FILE_METHOD = Pattern.compile(
+            "(java/io/(File(Reader|Writer|InputStream|OutputStream)|RandomAccessFile|Print(Writer|Stream))|java/util/(zip/ZipFile|jar/JarFile)|org/apache/hadoop/mapred/JobConf)\\.<init>");
+    /** Their Hadoop paths are local without saying so. */
+    private static final Pattern LOCAL_PATH_METHOD = Pattern.compile(".*(Local\\w*|\\.addResource|JobConf\\.<init>)");
+
+    private static final Pattern VARIABLE_METHOD = Pattern.compile(
+            "java/lang/(System\\.(getenv|[gs]etProperty|clearProperty)|Integer\\.getInteger|Long\\.getLong|Boolean\\.getBoolean)");
+    private static final Pattern CALENDAR_METHOD = Pattern.compile(
+            "java/time/\\w+\\.(ofEpoch.*|ofInstant|atZone|atOffset|truncatedTo)|java/time/(?!Instant)\\w+\\.now"
+                    + "|java/util/((Date|GregorianCalendar)\\.<init>|\\w*Calendar\\.getInstance)|org/joda/time/\\w+\\.(now|<init>)");
+    private static final Pattern SQL_METHOD =
+            Pattern.compile("java/sql/(\\w*Statement\\.(execute\\w*|addBatch)|Connection\\.prepare\\w+)");
+    private static final Pattern COMMAND_METHOD = Pattern.compile(
+            "java/lang/(ProcessBuilder\\.start\\w*|Runtime\\.exec)|org/apache/hadoop/util/Shell\\S*\\.exec\\w*"
+                    + "|java/net/(http/HttpClient\\.send\\w*|HttpURLConnection\\.setRequestMethod|\\w*URLConnection\\.getOutputStream)");
+    private static final Pattern URL_METHOD = Pattern.compile("java/net/URL\\.open(Stream|Connection)");
+
+    private static final Pattern QUERY = Pattern.compile("(?is)\\s*(select|show|set|use|describe)\\b[^;]*;?\\s*");
+    private static final Pattern ADDITION =
+            Pattern.compile("(?is)\\s*(create(?!\\s+or\\b)|insert(?!\\s+overwrite\\b))\\b[^;]*;?\\s*");
+    private static final Pattern WRITING_NAME =
+            Pattern.compile("(?i).*(write|output|print|create|delete|mkdir|append|store|touch|toLocal).*");
+    private static final Pattern COPYING_NAME = Pattern.compile("(?i).*\\.(copy|move|rename).*");
+    private static final Pattern LISTING_NAME = Pattern.compile("(?i).*(\\.list|DirectoryStream).*");
+    private static final Pattern WALKING_NAME =
+            Pattern.compile("(?i).*\\.(walk|find|copy|move|glob|iterate|listFiles).*");
+
+    private DriverCalls() {}
+
+    static boolean isObserved(String owner, String name, String descriptor) {
+        String method = owner + "." + name;
+        if (owner.equals("java/io/File")
+                || PATH_TYPE
+                        .matcher(descriptor.substring(0, descriptor.indexOf(')')))
+                        .find()) {
+            return !PATH_METHOD.matcher(method).matches();
+        }
+        return (owner.startsWith("java/") || owner.startsWith("org/"))
+                && List.of(NAMED_FILE_METHOD, VARIABLE_METHOD, CALENDAR_METHOD, SQL_METHOD, COMMAND_METHOD, URL_METHOD)
+                        .stream()
+                        .anyMatch(pattern -> pattern.matcher(method).matches());
+    }
+
+    static boolean isObservedReference(String owner, String name) {
+        String method = owner + "." + name;
+        return owner.equals("java/nio/file/Files")
+                || NAMED_FILE_METHOD.matcher(method).matches()
+                || VARIABLE_METHOD.matcher(method).matches();
+    }
+
+    /** A method reference's operands are not seen. */
+    public static void beforeReference() {
+        findAccesses(WALKER.getCallerClass()).ifPresent(ExternalAccesses::recordUnverifiableRead);
+    }
+
+    /** {@code method} is OWNER.NAME. {@code operands} start with the receiver, and are null for primitive values. */
+    public static void beforeCall(String method, @Nullable Object[] operands) {
+        findAccesses(WALKER.getCallerClass())
+                .ifPresent(accesses -> recordCall(accesses, method, Arrays.asList(operands)));
+    }
+
+    private static Optional<ExternalAccesses> findAccesses(Class<?> caller) {
+        return DriverClassLoader.find(caller.getClassLoader())
+                .flatMap(loader -> loader.getEnvironment().findExternalAccesses());
+    }
+
+    private static void recordCall(ExternalAccesses accesses, String method, List<@Nullable Object> operands) {
+        Optional<String> text = operands.stream()
+                .filter(String.class::isInstance)
+                .map(String.class::cast)
+                .findFirst();
+        if (VARIABLE_METHOD.matcher(method).matches()) {
+            if (method.endsWith("getenv")) {
+                accesses.recordEnvironmentVariable(text.orElse(""));
+            } else {
+                text.filter(name -> !name.isEmpty())
+                        .ifPresent(name -> accesses.recordProperty(name, !method.contains(".get")));
+            }
+        } else if (CALENDAR_METHOD.matcher(method).matches()) {
+            accesses.recordDate();
+        } else if (SQL_METHOD.matcher(method).matches()) {
+            text.ifPresent(statement -> recordStatement(accesses, statement));
+        } else if (COMMAND_METHOD.matcher(method).matches()) {
+            accesses.recordUnverifiableRead();
+            accesses.recordWrite(true);
+        } else if (URL_METHOD.matcher(method).matches()) {
+            if (operands.getFirst() instanceof URL url && url.getProtocol().equals("file")) {
+                accesses.recordFileRead(url.getPath(), PathDepth.PATH_DEPTH_STATUS);
+            } else if (operands.getFirst() instanceof URL url
+                    && !url.getProtocol().equals("jar")) {
+                accesses.recordUnverifiableRead();
+            }
+        } else {
+            recordFiles(accesses, method, listLocalPaths(method, operands));
+        }
+    }
+
+    private static void recordStatement(ExternalAccesses accesses, String statement) {
+        if (QUERY.matcher(statement).matches()) {
+            accesses.recordUnverifiableRead();
+        } else {
+            accesses.recordWrite(!ADDITION.matcher(statement).matches());
+        }
+    }
+
+    private static List<String> listLocalPaths(String method, List<@Nullable Object> operands) {
+        if (NAMED_FILE_METHOD.matcher(method).matches()
+                && !operands.isEmpty()
+                && operands.getFirst() instanceof String name) {
+            return List.of(name);
+        }
+        boolean isLocalCall = LOCAL_PATH_METHOD.matcher(method).matches()
+                || operands.stream()
+                        .anyMatch(
+                                operand -> operand instanceof LocalFileSystem || operand instanceof RawLocalFileSystem);
+        List<String> paths = new ArrayList<>();
+        for (Object operand : operands) {
+            for (Object element : operand instanceof Object[] array ? array : new Object[] {operand}) {
+                switch (element) {
+                    case File file -> paths.add(file.getPath());
+                    case Path path
+                    when path.getFileSystem().equals(FileSystems.getDefault()) -> paths.add(path.toString());
+                    case org.apache.hadoop.fs.Path path
+                    when path.toUri().getScheme() == null
+                            ? isLocalCall
+                            : path.toUri().getScheme().equals("file") ->
+                        paths.add(path.toUri().getPath());
+                    case null, default -> {}
+                }
+            }
+        }
+        return paths;
+    }
+
+    private static void recordFiles(ExternalAccesses accesses, String method, List<String> paths) {
+        String name = method.endsWith("<init>")
+                ? method.substring(method.lastIndexOf('/') + 1)
+                : method.substring(method.indexOf('.'));
+        boolean copies = COPYING_NAME.matcher(name).matches() && !name.contains("ToLocal");
+        PathDepth depth = WALKING_NAME.matcher(name).matches() && !method.startsWith("java/io/File.")
+                ? PathDepth.PATH_DEPTH_TREE
+                : LISTING_NAME.matcher(name).matches() ? PathDepth.PATH_DEPTH_LISTING : PathDepth.PATH_DEPTH_STATUS;
+        for (int index = 0; index < paths.size(); index++) {
+            boolean isTarget = copies && index == paths.size() - 1 && index > 0 && !name.contains("FromLocal");
+            boolean writes = isTarget || WRITING_NAME.matcher(name).matches();
+            if (!writes) {
+                accesses.recordFileRead(paths.get(index), depth);
+            }
+            if (writes || (copies && !name.startsWith(".copy"))) {
+                accesses.recordFileWrite(paths.get(index));
+            }
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package dev.cordon.coordinator.catalog;
+
+import static dev.cordon.coordinator.catalog.Rejections.reject;
+
+import dev.cordon.protocol.catalog.ExistingFileRule;
+import dev.cordon.protocol.catalog.Publish;
+import dev.cordon.protocol.cataloglog.StoredJob;
+import dev.cordon.protocol.cataloglog.StoredJobOrBuilder;
+import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.job.JobSpec;
+import dev.cordon.protocol.job.OutputRule;
+import io.grpc.Status;
+import java.util.List;
+import java.util.Set;
+
+/** Checks and publishes the output directories of jobs. */
+record JobOutputs(Namespace namespace, Publisher publisher) {
+    private static final String SUCCESS_MARKER = "_SUCCESS";
+
+    static boolean addsFiles(JobSpec spec) {
+        return spec.getOutputRule() == OutputRule.OUTPUT_RULE_ADD;
+    }
+
+    /** The paths of the files in {@code outputPath} that remain from the last success of the job's stage. */
+    List<String> listStageFiles(StoredJobOrBuilder job, String outputPath) {
+        long firstVersion = job.getFirstOutputVersion();
+        return namespace
+                .streamCurrentFiles(outputPath)
+                .filter(file -> file.getVersion() >= firstVersion
+                        && file.getVersion() < firstVersion + job.getOutputFileCount())
+                .map(FileVersion::getPath)
+                .toList();
+    }
+
+    /** Refuses a directory that holds another job's output. */
+    void validateDirectory(StoredJobOrBuilder job) {
+        JobSpec spec = job.getSpec();
+        String path = spec.getOutputPath();
+        CatalogPaths.validateOutsideDictionary(CatalogPaths.validatePath(path));
+        if (!spec.getReplaceOutput() && !addsFiles(spec)) {
+            List<String> stageFiles = listStageFiles(job, path);
+            String marker = path + "/" + SUCCESS_MARKER;
+            // A driver may write files into the directory after the output format's check, and after the job.
+            boolean hasOtherFiles = spec.getOutputRule() == OutputRule.OUTPUT_RULE_RESUME
+                    && stageFiles.isEmpty()
+                    && namespace.streamCurrentFiles(path).findAny().isPresent();
+            if (hasOtherFiles || (namespace.findNode(marker) != null && !stageFiles.contains(marker))) {
+                throw reject(Status.ALREADY_EXISTS, "Output directory %s already exists", path);
+            }
+        }
+        namespace.validateDirectoryPath(path);
+    }
+
+    /** Returns the number of files published, which have consecutive versions. */
+    int publishOutput(StoredJob job, List<FileEntry> outputFiles, long timeMillis) {
+        JobSpec spec = job.getSpec();
+        String directory = spec.getOutputPath();
+        namespace.validateDirectoryPath(directory);
+        List<String> stageFiles = listStageFiles(job, directory);
+        Publish.Builder publish = Publish.newBuilder();
+        if (spec.getReplaceOutput() && !addsFiles(spec)) {
+            publish.setReplacedDirectory(directory);
+        }
+        if (spec.getReplaceOutput() || addsFiles(spec) || !stageFiles.isEmpty()) {
+            publish.setExistingFileRule(ExistingFileRule.EXISTING_FILE_RULE_REPLACE);
+        }
+        for (FileEntry file : outputFiles) {
+            String path = directory + "/" + file.getPath();
+            // An existing marker belongs to the output of the job that created the directory.
+            boolean keepsMarker = addsFiles(spec)
+                    && file.getPath().equals(SUCCESS_MARKER)
+                    && namespace.findNode(path) != null
+                    && !stageFiles.contains(path);
+            if (!keepsMarker) {
+                publish.addFiles(file.toBuilder().setPath(path));
+            }
+        }
+        publisher.publishFiles(publish.build(), timeMillis, spec.getUser());
+        for (String path : listStageFiles(job, directory)) {
+            namespace.removeSubtree(path, Set.of(), timeMillis);
+            if (!spec.getClientId().isEmpty()) {
+                removeEmptyDirectories(CatalogPaths.getParent(path), directory, timeMillis);
+            }
+        }
+        if (!addsFiles(spec) || !outputFiles.isEmpty()) {
+            namespace.createDirectories(directory, timeMillis, spec.getUser());
+        }
+        return publish.getFilesCount();
+    }
+
+    private void removeEmptyDirectories(String path, String outputPath, long timeMillis) {
+        if (!path.equals(outputPath) && namespace.listStatus(path, false, false).isEmpty()) {
+            namespace.removeSubtree(path, Set.of(), timeMillis);
+            removeEmptyDirectories(CatalogPaths.getParent(path), outputPath, timeMillis);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package dev.cordon.coordinator.catalog;
+
+import static dev.cordon.coordinator.catalog.Rejections.reject;
+
+import com.google.common.collect.Lists;
+import dev.cordon.protocol.catalog.PathDepth;
+import dev.cordon.protocol.catalog.PathState;
+import dev.cordon.protocol.catalog.PathStatus;
+import dev.cordon.protocol.catalog.TaskAttempt;
+import dev.cordon.protocol.cataloglog.StoredJob;
+import dev.cordon.storage.PathDigests;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** What one running job's tasks have done with cluster paths other than its input files and its output directory. */
+final class TaskAccesses {
+    /** From this many paths on, the status of a file is covered by the listing of its directory. */
+    private static final int MAX_SINGLE_PATHS = 1_000;
+
+    private final Map<String, PathDepth> depthsByPath = new TreeMap<>();
+    private final Map<String, Long> attemptNumbersByTask = new HashMap<>();
+
+    /** Refuses an attempt once a later one of its task has made a change. */
+    void admitAttempt(TaskAttempt attempt) {
+        if (attemptNumbersByTask.merge(attempt.getTaskId(), attempt.getNumber(), Math::max) != attempt.getNumber()) {
+            throw reject(Status.ABORTED, "a later attempt of %s has superseded this one", attempt.getTaskId());
+        }
+    }
+
+    boolean hasRead(String path, PathDepth depth) {
+        return hasDepth(path, depth)
+                || (depth == PathDepth.PATH_DEPTH_STATUS
+                        && hasDepth(CatalogPaths.getParent(path), PathDepth.PATH_DEPTH_LISTING));
+    }
+
+    private boolean hasDepth(String path, PathDepth depth) {
+        return depthsByPath.get(path) instanceof PathDepth recorded && recorded.getNumber() >= depth.getNumber();
+    }
+
+    void recordRead(String path, PathDepth depth) {
+        if (hasRead(path, depth)) {
+            return;
+        }
+        if (depth == PathDepth.PATH_DEPTH_STATUS && depthsByPath.size() >= MAX_SINGLE_PATHS) {
+            depthsByPath.put(CatalogPaths.getParent(path), PathDepth.PATH_DEPTH_LISTING);
+        } else {
+            depthsByPath.put(path, depth);
+        }
+    }
+
+    /** Each path that the job has read or changed, as the job sees it. */
+    List<PathState> listStates(Namespace namespace, long jobId) {
+        Set<String> ownPaths = Set.copyOf(namespace.getHistory().listOwnPaths(jobId));
+        Map<String, PathDepth> depths = new TreeMap<>(depthsByPath);
+        ownPaths.forEach(path -> depths.putIfAbsent(path, PathDepth.PATH_DEPTH_STATUS));
+        return depths.entrySet().stream()
+                .map(entry -> PathState.newBuilder()
+                        .setPath(entry.getKey())
+                        .setDepth(entry.getValue())
+                        .setDigest(computeDigest(namespace, entry.getKey(), entry.getValue(), jobId))
+                        .setWritten(ownPaths.contains(entry.getKey())
+                                && !(namespace.findNode(entry.getKey()) instanceof PathNode.Directory))
+                        .build())
+                .toList();
+    }
+
+    static boolean areCurrent(Namespace namespace, List<PathState> states) {
+        return states.stream()
+                .allMatch(state ->
+                        state.getDigest().equals(computeDigest(namespace, state.getPath(), state.getDepth(), 0)));
+    }
+
+    private static String computeDigest(Namespace namespace, String path, PathDepth depth, long jobId) {
+        try {
+            List<Supplier<PathStatus>> statuses = depth == PathDepth.PATH_DEPTH_STATUS
+                    ? List.of(Namespace.captureStatus(path, namespace.getNode(path, jobId), false))
+                    : namespace.listStatus(path, depth == PathDepth.PATH_DEPTH_TREE, false, jobId);
+            return PathDigests.computeDigest(Lists.transform(statuses, Supplier::get));
+        } catch (StatusRuntimeException e) {
+            // No current state has the digest of a purged version.
+            return e.getStatus().getCode() == Status.Code.NOT_FOUND ? PathDigests.ABSENT : "purged";
+        }
+    }
+
+    StoredJob.Builder writeSnapshot(StoredJob.Builder job) {
+        depthsByPath.forEach(
+                (path, depth) -> job.addPathStatesBuilder().setPath(path).setDepth(depth));
+        return job.putAllAttemptNumbersByTask(attemptNumbersByTask);
+    }
+
+    void restoreSnapshot(StoredJob job) {
+        job.getPathStatesList().forEach(state -> depthsByPath.put(state.getPath(), state.getDepth()));
+        attemptNumbersByTask.putAll(job.getAttemptNumbersByTaskMap());
+    }
+}

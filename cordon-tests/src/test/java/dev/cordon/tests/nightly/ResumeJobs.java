@@ -1,0 +1,286 @@
+package dev.cordon.tests.nightly;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.FileReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Arrays;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.conf.Configured;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.PathFilter;
+import org.apache.hadoop.io.LongWritable;
+import org.apache.hadoop.io.NullWritable;
+import org.apache.hadoop.io.Text;
+import org.apache.hadoop.mapreduce.Job;
+import org.apache.hadoop.mapreduce.Mapper;
+import org.apache.hadoop.mapreduce.Reducer;
+import org.apache.hadoop.mapreduce.lib.db.DBConfiguration;
+import org.apache.hadoop.mapreduce.lib.db.DBOutputFormat;
+import org.apache.hadoop.mapreduce.lib.db.DBWritable;
+import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
+import org.apache.hadoop.mapreduce.lib.jobcontrol.ControlledJob;
+import org.apache.hadoop.mapreduce.lib.jobcontrol.JobControl;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
+import org.apache.hadoop.mapreduce.lib.output.MultipleOutputs;
+import org.apache.hadoop.mapreduce.lib.output.NullOutputFormat;
+import org.apache.hadoop.util.Tool;
+import org.apache.hadoop.util.ToolRunner;
+
+/** Drivers that multiply the numbers below ROOT/days. Arguments: [GENERIC_OPTIONS] MODE ROOT. */
+public final class ResumeJobs extends Configured implements Tool {
+    /** Multiplies by the setting "factor", and by the number in the cluster file that "rate.path" names. */
+    public static final class ScaleMapper extends Mapper<LongWritable, Text, Text, LongWritable> {
+        private long factor;
+
+        @Override
+        protected void setup(Context context) throws IOException, InterruptedException {
+            Configuration configuration = context.getConfiguration();
+            passGate(configuration.get("task.gate"));
+            factor = configuration.getLong("factor", 1);
+            if (configuration.get("rate.path") != null) {
+                try (InputStream rate = FileSystem.get(configuration).open(new Path(configuration.get("rate.path")))) {
+                    factor *= Long.parseLong(new String(rate.readAllBytes(), UTF_8).strip());
+                }
+            }
+        }
+
+        @Override
+        protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
+            String[] fields = line.toString().split("\t");
+            context.write(new Text(fields[0]), new LongWritable(factor * Long.parseLong(fields[1])));
+        }
+    }
+
+    /** Also writes each value below "copy.path", or else to a subdirectory that is named after its key. */
+    public static final class CopyingReducer extends Reducer<Text, LongWritable, Text, LongWritable> {
+        private MultipleOutputs<Text, LongWritable> outputs;
+
+        @Override
+        protected void setup(Context context) {
+            outputs = new MultipleOutputs<>(context);
+        }
+
+        @Override
+        protected void reduce(Text key, Iterable<LongWritable> values, Context context)
+                throws IOException, InterruptedException {
+            for (LongWritable value : values) {
+                context.write(key, value);
+                outputs.write(key, value, context.getConfiguration().get("copy.path", key.toString()) + "/part");
+            }
+            if (context.getConfiguration().getBoolean("fails", false)) {
+                throw new IOException("The reducer fails");
+            }
+        }
+
+        @Override
+        protected void cleanup(Context context) throws IOException, InterruptedException {
+            outputs.close();
+        }
+    }
+
+    /** One row of the table. */
+    public record Row(long amount) implements DBWritable {
+        @Override
+        public void write(PreparedStatement statement) throws SQLException {
+            statement.setLong(1, amount);
+        }
+
+        @Override
+        public void readFields(ResultSet row) {}
+    }
+
+    /** Inserts each value. */
+    public static final class InsertingReducer extends Reducer<Text, LongWritable, Row, NullWritable> {
+        @Override
+        protected void reduce(Text key, Iterable<LongWritable> values, Context context)
+                throws IOException, InterruptedException {
+            for (LongWritable value : values) {
+                context.write(new Row(value.get()), NullWritable.get());
+            }
+        }
+    }
+
+    /** Waits at "listing.gate" between the listing of a directory and that of its entries. */
+    public static final class GatedFilter extends Configured implements PathFilter {
+        @Override
+        public boolean accept(Path path) {
+            try {
+                passGate(getConf().get("listing.gate"));
+                return true;
+            } catch (IOException | InterruptedException e) {
+                throw new IllegalStateException(e);
+            }
+        }
+    }
+
+    static void passGate(String directory) throws IOException, InterruptedException {
+        while (directory != null && Files.exists(java.nio.file.Path.of(directory, "closed"))) {
+            Files.writeString(java.nio.file.Path.of(directory, "reached"), "");
+            Thread.sleep(50);
+        }
+    }
+
+    private Job createJob(Path input, Path output) throws IOException {
+        Job job = Job.getInstance(getConf(), output.getName());
+        job.setJarByClass(ResumeJobs.class);
+        job.setMapperClass(ScaleMapper.class);
+        job.setReducerClass(CopyingReducer.class);
+        job.setOutputKeyClass(Text.class);
+        job.setOutputValueClass(LongWritable.class);
+        FileInputFormat.addInputPath(job, input);
+        FileOutputFormat.setOutputPath(job, output);
+        return job;
+    }
+
+    private static void runJob(Job job) throws Exception {
+        if (!job.waitForCompletion(false)) {
+            throw new IOException(job.getJobName() + " failed");
+        }
+    }
+
+    @Override
+    public int run(String[] arguments) throws Exception {
+        String mode = arguments[0];
+        FileSystem files = FileSystem.get(getConf());
+        Path root = new Path(arguments[1]);
+        Path input = new Path(root, "days/*");
+        Path output = new Path(root, "out/" + getConf().get("output.name", mode));
+        passGate(getConf().get("driver.gate"));
+        switch (mode) {
+            case "plain" -> runJob(createJob(input, output));
+            case "lookup" -> {
+                getConf().set("rate.path", root + "/rates/rate");
+                runJob(createJob(input, output));
+            }
+            case "cache" -> {
+                Job job = createJob(input, output);
+                job.addCacheFile(new Path(root, "rates").toUri());
+                job.getConfiguration().set("rate.path", root + "/rates/rate");
+                runJob(job);
+            }
+            case "side" -> {
+                files.delete(output, true);
+                files.delete(output.suffix("-copy"), true);
+                getConf().set("copy.path", output + "-copy");
+                runJob(createJob(input, output));
+            }
+            case "chain" -> runChain(files, root, output);
+            case "daily" -> {
+                FileStatus[] days = files.listStatus(new Path(root, "days"));
+                Arrays.sort(days);
+                for (FileStatus day : days) {
+                    runJob(createJob(
+                            day.getPath(), new Path(output, day.getPath().getName())));
+                }
+            }
+            case "count" -> {
+                runJob(createJob(input, output));
+                Job count = createJob(input, output);
+                count.setReducerClass(Reducer.class);
+                count.setOutputFormatClass(NullOutputFormat.class);
+                runJob(count);
+            }
+            case "reload", "append" -> loadTable(mode, input, output);
+            case "filtered" -> {
+                Job job = createJob(input, output);
+                FileInputFormat.setInputPathFilter(job, GatedFilter.class);
+                runJob(job);
+            }
+            case "controlled" -> runControlled(createJob(input, output));
+            case "unclosed" -> {
+                files.mkdirs(output.suffix("/temporary"));
+                files.deleteOnExit(output.suffix("/temporary"));
+                FSDataOutputStream report = files.create(output.suffix("/report"));
+                report.writeBytes("total");
+                report.hsync();
+            }
+            case "exit" -> {
+                Thread.ofPlatform().start(() -> System.exit(0));
+                java.nio.file.Path marker = java.nio.file.Path.of(getConf().get("marker"));
+                while (!Files.exists(marker)) {
+                    Thread.sleep(50);
+                }
+                try (OutputStream late = files.create(output)) {
+                    late.write(1);
+                } finally {
+                    Files.delete(marker);
+                }
+            }
+            case "after-exit" -> {
+                java.nio.file.Path marker =
+                        Files.createFile(java.nio.file.Path.of(getConf().get("marker")));
+                while (Files.exists(marker)) {
+                    Thread.sleep(50);
+                }
+            }
+            default -> throw new IllegalArgumentException(mode);
+        }
+        return 0;
+    }
+
+    /** Its factor comes from a local file and a cluster directory's existence, and it deletes its intermediate output. */
+    private void runChain(FileSystem files, Path root, Path output) throws Exception {
+        Path intermediate = new Path(root, "temporary");
+        Job second = createJob(new Path(intermediate, "part-*"), output);
+        second.getConfiguration().set("rate.path", root + "/rates/rate");
+        try (BufferedReader local = new BufferedReader(new FileReader("chain-factor", UTF_8))) {
+            getConf()
+                    .setLong(
+                            "factor",
+                            Long.parseLong(local.readLine()) + (files.exists(new Path(root, "flag")) ? 100 : 0));
+        }
+        runJob(createJob(new Path(root, "days/*"), intermediate));
+        runJob(second);
+        files.delete(intermediate, true);
+    }
+
+    /** Fails after its job while the local file "fails" exists. */
+    private void loadTable(String table, Path input, Path output) throws Exception {
+        DBConfiguration.configureDB(getConf(), "org.h2.Driver", getConf().get("database"));
+        try (Connection connection = new DBConfiguration(getConf()).getConnection();
+                Statement statement = connection.createStatement()) {
+            statement.execute("create table if not exists " + table + " (amount bigint)");
+            if (table.equals("reload")) {
+                statement.execute("delete from " + table);
+            }
+        }
+        Job job = createJob(input, output);
+        job.setReducerClass(InsertingReducer.class);
+        DBOutputFormat.setOutput(job, table, "amount");
+        runJob(job);
+        if (Files.exists(java.nio.file.Path.of("fails"))) {
+            throw new IOException("The driver fails");
+        }
+    }
+
+    private static void runControlled(Job job) throws Exception {
+        System.setProperty("report.environment", "test");
+        JobControl control = new JobControl("night");
+        control.addJob(new ControlledJob(job, null));
+        new Thread(control).start();
+        while (!control.allFinished()) {
+            Thread.sleep(200);
+            if (System.getProperty("report.environment") == null) {
+                throw new IllegalStateException("The driver has lost its property");
+            }
+        }
+        control.stop();
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        System.exit(ToolRunner.run(new Configuration(), new ResumeJobs(), arguments));
+    }
+}
