@@ -8,7 +8,7 @@ import picocli.CommandLine.Mixin;
 
 @Command(name = "pool", description = "Controls the untrusted pool.")
 final class PoolCommand extends PoolModeCommand {
-    private static final String ROW_FORMAT = "%-20s %5s  %-8s %s%n";
+    private static final String ROW_FORMAT = "%-20s %5s  %-12s %s%n";
 
     @Command(name = "suspend", description = "Stops using the untrusted pool, so that its machines can be shut down.")
     void suspendPool(@Mixin ClusterOption option) throws IOException {
@@ -47,7 +47,10 @@ final class PoolCommand extends PoolModeCommand {
         if (worker.getExcluded()) {
             return "excluded";
         }
-        if (worker.getLeader()) {
+        if (worker.getIncompatible()) {
+            return "incompatible";
+        }
+if (worker.getLeader()) {
             return "leader";
         }
         return worker.getLive() ? "live" : "absent";

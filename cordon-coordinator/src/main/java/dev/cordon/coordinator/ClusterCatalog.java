@@ -19,7 +19,10 @@ public interface ClusterCatalog extends JobCatalog {
     /** A small replicated value; empty when it was never set. */
     CompletableFuture<ByteString> getSetting(String name);
 
-    CompletableFuture<Void> putSetting(String name, ByteString value);
+    /** As {@link #getSetting}, from this coordinator's state. A leader's holds every change of the earlier terms. */
+    ByteString getLocalSetting(String name);
+
+CompletableFuture<Void> putSetting(String name, ByteString value);
 
     /** Raises the link bytes in the reports of running and ended jobs. */
     CompletableFuture<?> recordLinkBytes(JobLinkBytes bytes);

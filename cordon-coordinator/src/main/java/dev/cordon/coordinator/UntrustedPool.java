@@ -46,6 +46,9 @@ public interface UntrustedPool {
         /** The group's leader or gateway is gone, and with it every task and result of the group. */
         void onGroupLost(int group);
 
+        /** The worker has joined or left its group, so another process or machine may now have its ID. */
+        default void onWorkerChanged(String workerId) {}
+
         /** {@link UntrustedPool#findGroup} may now answer differently. */
         void onResidencyChanged();
 

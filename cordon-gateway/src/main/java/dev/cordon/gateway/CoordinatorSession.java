@@ -1,5 +1,6 @@
 package dev.cordon.gateway;
 
+import dev.cordon.protocol.ProtocolVersion;
 import dev.cordon.protocol.link.FailedTask;
 import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.pool.GatewayCommand;
@@ -56,7 +57,7 @@ final class CoordinatorSession {
                 if (System.nanoTime() >= nextHeartbeatNanos) {
                     nextHeartbeatNanos = System.nanoTime() + HEARTBEAT_INTERVAL.toNanos();
                     sendEvent(GatewayEvent.newBuilder()
-                            .setHeartbeat(GatewayHeartbeat.newBuilder()
+                            .setHeartbeat(GatewayHeartbeat.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT)
                                     .setIncarnation(resources.meter().getIncarnation())
                                     .setUsage(resources.meter().getUsage())));
                 }

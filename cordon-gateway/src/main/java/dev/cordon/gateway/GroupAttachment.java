@@ -92,8 +92,7 @@ final class GroupAttachment {
                 group,
                 epoch,
                 connections,
-                finished -> this.events.accept(GatewayEvent.newBuilder().setUploadFinished(finished)),
-                this::onLeaderFull);
+                finished -> this.events.accept(GatewayEvent.newBuilder().setUploadFinished(finished)));
         this.threads = Executors.newThreadPerTaskExecutor(Thread.ofPlatform()
                 .daemon()
                 .name("group-" + group.number() + "-", 0)
@@ -104,7 +103,7 @@ final class GroupAttachment {
         send(Outbound.Control.appointLeader(epoch, request.getRepairDelayMillis()));
         request.getExcludedWorkerIdsList().forEach(this::excludeWorker);
         startLoop(() ->
-                readEvents(LeaderFinder.findLeader(group, epoch, request.getExcludedWorkerIdsList(), connections)));
+                readEvents(LeaderFinder.findLeader(group, epoch, request.getExcludedWorkerIdsList(), connections, index -> events.accept(GatewayEvent.newBuilder().setIncompatibleMemberIndex(index)))));
     }
 
     /** Sends the task, after the code of those of {@code jobs} that the leader lacks. */
@@ -269,10 +268,5 @@ final class GroupAttachment {
         }
     }
 
-    /** Sends the next block while the group replicates the earlier ones. The coordinator bounds their number. */
-    private void onLeaderFull() {
-        if (tasks.isEmpty()) {
-            end("the leader cannot store blocks");
-        }
-    }
+    
 }

@@ -33,6 +33,8 @@ final class GroupUploads {
     private static final Duration LEADER_TIMEOUT = Duration.ofHours(1);
 
     private static final Duration MEMBER_TIMEOUT = Duration.ofSeconds(30);
+    /** For a member that stands in for a full leader, which it does on a slow link too. */
+    private static final Duration SUBSTITUTE_TIMEOUT = Duration.ofMinutes(10);
 
     private final BlockUploader uploader;
     private final WorkerGroup group;
@@ -40,7 +42,7 @@ final class GroupUploads {
     private final LinkConnections connections;
     private final UploadRouter router;
     private final Consumer<UploadFinished.Builder> onFinished;
-    private final Runnable onLeaderFull;
+    
     private final BlockingQueue<BlockUpload> queue = new LinkedBlockingQueue<>();
 
     /** The queued and running uploads that have not been cancelled. */
@@ -55,13 +57,12 @@ final class GroupUploads {
             WorkerGroup group,
             long epoch,
             LinkConnections connections,
-            Consumer<UploadFinished.Builder> onFinished,
-            Runnable onLeaderFull) {
+            Consumer<UploadFinished.Builder> onFinished) {
         this.group = group;
         this.epoch = epoch;
         this.connections = connections;
         this.onFinished = onFinished;
-        this.onLeaderFull = onLeaderFull;
+        
         uploader = resources.uploader();
         router = new UploadRouter(group.getSize(), resources.minSpreadBytesPerSecond());
     }
@@ -94,13 +95,13 @@ final class GroupUploads {
             sendUpload(
                     upload,
                     new BlockUploader.Destination(
-                            channel, member.id(), epoch, isLeader ? LEADER_TIMEOUT : MEMBER_TIMEOUT),
+                            channel, member.id(), epoch, isLeader ? LEADER_TIMEOUT : router.isFull(leaderIndex) ? SUBSTITUTE_TIMEOUT : MEMBER_TIMEOUT),
                     startNanos,
                     status -> {
-                        if (!isLeader) {
+                        if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
+                            router.recordFullDisk(memberIndex);
+                        } else if (!isLeader) {
                             router.avoidMember(memberIndex, System.nanoTime());
-                        } else if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
-                            onLeaderFull.run();
                         }
                     });
         }
@@ -120,7 +121,7 @@ final class GroupUploads {
                         status.getCode());
                 onRefused.accept(status);
             }
-            finishUpload(upload, startNanos, UploadFinished.newBuilder().setSucceeded(status.isOk()));
+            finishUpload(upload, startNanos, UploadFinished.newBuilder().setSucceeded(status.isOk()).setIsDiskFull(status.getCode() == Status.Code.RESOURCE_EXHAUSTED));
         };
         try {
             var unused = uploader.uploadBlock(upload, destination, isCancelled).thenAccept(onAnswered);

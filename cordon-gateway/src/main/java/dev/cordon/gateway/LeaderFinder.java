@@ -1,5 +1,7 @@
 package dev.cordon.gateway;
 
+import java.util.function.IntConsumer;
+import dev.cordon.protocol.ProtocolVersion;
 import dev.cordon.protocol.link.LinkServiceGrpc;
 import dev.cordon.protocol.link.ProbeRequest;
 import dev.cordon.protocol.link.WorkerGroup;
@@ -31,9 +33,13 @@ final class LeaderFinder {
 
     private LeaderFinder() {}
 
-    /** The order of the probes depends on {@code epoch}, so that a member that cannot lead is not chosen forever. */
+    /**
+     * The order of the probes depends on {@code epoch}, so that a member that cannot lead is not chosen forever.
+     *
+     * @param onIncompatible gets the index of each member that answers with another {@link ProtocolVersion}
+     */
     static Candidate findLeader(
-            WorkerGroup group, long epoch, Collection<String> excludedIds, LinkConnections connections)
+            WorkerGroup group, long epoch, Collection<String> excludedIds, LinkConnections connections, IntConsumer onIncompatible)
             throws IOException, InterruptedException {
         List<Integer> untried = new ArrayList<>(IntStream.range(0, group.getSize())
                 .filter(index -> !excludedIds.contains(group.getMemberId(index)))
@@ -46,7 +52,7 @@ final class LeaderFinder {
         for (int batchSize = 1; System.nanoTime() < deadlineNanos; batchSize *= BATCH_GROWTH) {
             for (int i = 0; i < batchSize && !untried.isEmpty(); i++) {
                 int index = untried.removeLast();
-                probed.add(probeMember(group, index, connections, answered));
+                probed.add(probeMember(group, index, connections, answered, onIncompatible));
             }
             Candidate leader = answered.poll(BATCH_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
             if (leader != null) {
@@ -65,7 +71,7 @@ final class LeaderFinder {
         BlockingQueue<Candidate> answered = new LinkedBlockingQueue<>();
         List<Candidate> probed = IntStream.range(0, group.getSize())
                 .filter(index -> (members >>> index & 1) != 0)
-                .mapToObj(index -> probeMember(group, index, connections, answered))
+                .mapToObj(index -> probeMember(group, index, connections, answered, _ -> {}))
                 .toList();
         Thread.sleep(REACHABILITY_TIMEOUT);
         probed.forEach(candidate -> connections.closeChannel(candidate.channel));
@@ -73,13 +79,19 @@ final class LeaderFinder {
     }
 
     private static Candidate probeMember(
-            WorkerGroup group, int index, LinkConnections connections, Queue<Candidate> answered) {
+            WorkerGroup group, int index, LinkConnections connections, Queue<Candidate> answered, IntConsumer onIncompatible) {
         Candidate candidate =
                 new Candidate(index, connections.openChannel(group.members().get(index), false));
         LinkServiceGrpc.newStub(candidate.channel)
                 .withWaitForReady()
                 .withDeadlineAfter(TIMEOUT)
-                .probe(ProbeRequest.getDefaultInstance(), new StreamReceiver<>(_ -> answered.add(candidate), _ -> {}));
+                .probe(ProbeRequest.getDefaultInstance(), new StreamReceiver<>(response -> {
+                    if (response.getProtocolVersion() == ProtocolVersion.CURRENT) {
+                        answered.add(candidate);
+                    } else {
+                        onIncompatible.accept(index);
+                    }
+                }, _ -> {}));
         return candidate;
     }
 }

@@ -14,6 +14,7 @@ final class UploadRouter {
     private final int groupSize;
     private final long minBytesPerSecond;
     private long avoidedMembers;
+    private long fullMembers;
     private int runningCount;
 
     /** The measurement starts when the first of overlapping uploads does, and again after a failure. */
@@ -31,16 +32,22 @@ final class UploadRouter {
         if (runningCount++ == 0) {
             restartMeasurement(nowNanos);
         }
-        if (measuredBytes < MIN_MEASURED_BYTES
+        long receivers = liveMembers & ~avoidedMembers & ~fullMembers;
+        if (isFull(leaderIndex) && receivers == 0) {
+            // Any of them may have room again. The coordinator's backoff limits the attempts.
+            fullMembers = 0;
+        }
+        int defaultIndex = isFull(leaderIndex) ? Long.numberOfTrailingZeros(receivers) : leaderIndex;
+if (measuredBytes < MIN_MEASURED_BYTES
                 || measuredBytes * 1e9 < (double) minBytesPerSecond * (nowNanos - measurementStartNanos)) {
-            return leaderIndex;
+            return defaultIndex;
         }
         return IntStream.range(1, groupSize)
                 .map(offset -> (leaderIndex + offset) % groupSize)
-                .filter(member -> ((liveMembers & ~avoidedMembers) >>> member & 1) != 0)
+                .filter(member -> (receivers >>> member & 1) != 0)
                 .skip(senderIndex)
                 .findFirst()
-                .orElse(leaderIndex);
+                .orElse(defaultIndex);
     }
 
     /** @param replicatedBytes zero unless the upload succeeded */
@@ -57,7 +64,16 @@ final class UploadRouter {
         restartMeasurement(nowNanos);
     }
 
-    private void restartMeasurement(long nowNanos) {
+    /** The member receives no further upload while another may have room, even if it leads. */
+    synchronized void recordFullDisk(int member) {
+        fullMembers |= 1L << member;
+    }
+
+    synchronized boolean isFull(int member) {
+        return (fullMembers >>> member & 1) != 0;
+    }
+
+private void restartMeasurement(long nowNanos) {
         measurementStartNanos = nowNanos;
         measuredBytes = 0;
     }

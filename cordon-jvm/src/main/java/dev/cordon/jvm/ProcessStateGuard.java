@@ -17,7 +17,11 @@ public final class ProcessStateGuard {
         /** It replaces part of the {@link ProcessState}. */
         REPLACES_STATE,
         /** It leaves something behind that only the end of the process removes, such as a thread. */
-        OUTLIVES_TASK
+        OUTLIVES_TASK,
+        /** It may change data outside the cluster, so the task must not run twice. */
+        WRITES_EXTERNALLY,
+        /** It closes record writers, which commits the rows of those that write to a database. */
+        CLOSES_WRITERS
     }
 
     /** It may block, or throw to prevent the operation. */
@@ -45,7 +49,15 @@ public final class ProcessStateGuard {
                     + "|org/apache/hadoop/fs/FileSystem\\.closeAll.*"
                     + "|org/apache/hadoop/security/UserGroupInformation\\.(set(LoginUser|Configuration)|login.*)"
                     + "|org/apache/hadoop/mapreduce/counters/Limits\\.(init|reset)"
+                    + "|org/apache/hadoop/util/Shell(\\$\\w+)?\\.(execCommand|execute)"
                     + "|org/apache/hadoop/io/WritableName\\.(set|add)Name");
+    private static final Pattern EXTERNAL_WRITE_METHODS =
+            Pattern.compile("java/sql/\\w*Statement\\.execute((Large)?(Update|Batch))?"
+                    + "|javax?/sql/\\w*(Result|Row)Set\\.(insert|update|delete)Row"
+                    + "|javax?/net/(ssl/)?\\w*URLConnection\\.getOutputStream"
+                    + "|java/net/http/HttpRequest\\$Builder\\.(POST|PUT|DELETE|method)");
+    private static final Pattern WRITER_CLOSING_METHODS =
+            Pattern.compile("org/apache/hadoop/mapred.*/MultipleOutputs\\.close");
 
     private ProcessStateGuard() {}
 
@@ -68,7 +80,13 @@ public final class ProcessStateGuard {
         if (REPLACING_METHODS.matcher(method).matches()) {
             return Effect.REPLACES_STATE;
         }
-        return OUTLIVING_METHODS.matcher(method).matches() ? Effect.OUTLIVES_TASK : null;
+        if (EXTERNAL_WRITE_METHODS.matcher(method).matches()) {
+            return Effect.WRITES_EXTERNALLY;
+        }
+        if (WRITER_CLOSING_METHODS.matcher(method).matches()) {
+            return Effect.CLOSES_WRITERS;
+        }
+return OUTLIVING_METHODS.matcher(method).matches() ? Effect.OUTLIVES_TASK : null;
     }
 
     /** {@code owner} is an internal name. */

@@ -9,6 +9,16 @@ import dev.cordon.protocol.task.SliceKind;
 public final class JobPlans {
     private JobPlans() {}
 
+    /** Whether a worker may keep its definition of a job, and the stores that it filled, under either plan. */
+    public static boolean areEquivalent(JobPlan first, JobPlan second) {
+        return removeUnusedFields(first).equals(removeUnusedFields(second));
+    }
+
+    /** No task reads the explanation, and {@code untrusted_code_digest} stands for the code. */
+    private static JobPlan removeUnusedFields(JobPlan plan) {
+        return plan.toBuilder().clearExplanation().clearUntrustedCode().build();
+    }
+
     /** A job's own process runs only unmodified classes, split by split, in the trusted pool. */
     public static JobPlan isolate(JobPlan plan, JobSpec spec, Isolation isolation) {
         return plan.toBuilder()

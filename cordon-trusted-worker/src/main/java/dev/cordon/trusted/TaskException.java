@@ -60,6 +60,20 @@ public final class TaskException extends RuntimeException {
 
     /** Decides the kind from the causes and suppressed exceptions of {@code error}, since job code may wrap any. */
     public static TaskException classify(Throwable error, FailureKind defaultKind) {
+        try {
+            return inspectError(error, defaultKind);
+        } catch (RuntimeException | StackOverflowError | LinkageError e) {
+            // A job's exception class may override getMessage or getCause.
+            return new TaskException(defaultKind, error.getClass().getName() + ", whose description failed with " + e.getClass().getName());
+        }
+    }
+
+    /** Returns a transient failure that fails the job once several workers have repeated it. */
+    public static TaskException forUnexplainedError(String message) {
+        return new TaskException(new TaskException(FailureKind.FAILURE_KIND_TRANSIENT, message).failure.toBuilder().setMayBePermanent(true).build());
+    }
+
+    private static TaskException inspectError(Throwable error, FailureKind defaultKind) {
         Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
         Deque<Throwable> pending = new ArrayDeque<>(List.of(error));
         while (!pending.isEmpty()) {
@@ -85,7 +99,9 @@ public final class TaskException extends RuntimeException {
                 }
             }
         }
-        return new TaskException(defaultKind, describe(error));
+        return defaultKind == FailureKind.FAILURE_KIND_TRANSIENT && !NodeFaults.isExplained(error)
+                ? forUnexplainedError(describe(error))
+                : new TaskException(defaultKind, describe(error));
     }
 
     public TaskFailure getFailure() {
@@ -112,14 +128,15 @@ public final class TaskException extends RuntimeException {
     /** The input record if it is known, the exception, its root cause, and the root cause's frames outside the engine. */
     private static String describe(Throwable error) {
         Throwable shown = error instanceof JobFailedException && error.getCause() != null ? error.getCause() : error;
-        Throwable root = Throwables.getRootCause(shown);
+        List<Throwable> causes = NodeFaults.listCauses(shown);
+        Throwable root = causes.getLast();
         String frames = Stream.of(root.getStackTrace())
                 .filter(frame -> !frame.getClassName()
                         .matches("(dev\\.cordon\\.(trusted|runtime)|java\\.util\\.concurrent)\\..*|java.lang.Thread"))
                 .limit(MAX_STACK_FRAMES)
                 .map(frame -> "\n\tat " + frame)
                 .collect(Collectors.joining());
-        String location = Throwables.getCausalChain(shown).stream()
+        String location = causes.stream()
                 .flatMap(cause -> Stream.of(cause.getSuppressed()))
                 .filter(RowLocation.class::isInstance)
                 .findFirst()

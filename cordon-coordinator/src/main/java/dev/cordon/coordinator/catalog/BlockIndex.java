@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.catalog;
 
+import dev.cordon.protocol.transport.Failures;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
 import com.google.common.collect.HashMultimap;
@@ -61,7 +62,7 @@ final class BlockIndex {
         if (isOrphan(blobId)) {
             throw reject(
                     Status.FAILED_PRECONDITION,
-                    "%s: blob %s was purged, or its writer's lease expired before publication; write it again",
+                    "%s: blob %s was purged, or its writer's lease expired before publication" + Failures.RETRY_ADVICE,
                     path,
                     blobId);
         }
@@ -69,7 +70,7 @@ final class BlockIndex {
         if (replicaCount < Replication.MINIMUM_REPLICA_COUNT) {
             throw reject(
                     Status.FAILED_PRECONDITION,
-                    "%s: blob %s has %d replicas; at least %d are required",
+                    "%s: blob %s has %d replicas; at least %d are required" + Failures.RETRY_ADVICE,
                     path,
                     blobId,
                     replicaCount,

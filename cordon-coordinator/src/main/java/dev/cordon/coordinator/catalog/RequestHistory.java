@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.catalog;
 
+import dev.cordon.protocol.transport.Failures;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
 import dev.cordon.protocol.catalog.Change;
@@ -29,7 +30,7 @@ final class RequestHistory {
             return earlier.getResult();
         }
         if (change.getIssuedMillis() <= forgottenMillis) {
-            throw reject(Status.FAILED_PRECONDITION, "request %s is too old to tell whether it took effect", requestId);
+            throw reject(Status.FAILED_PRECONDITION, "request %s is too old to tell whether it took effect" + Failures.RETRY_ADVICE, requestId);
         }
         LogResult result = application.get();
         // A client's estimate runs ahead of the catalog clock after a failover, and must not lock out other clients.

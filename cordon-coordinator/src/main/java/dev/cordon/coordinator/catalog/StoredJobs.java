@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.catalog;
 
+import dev.cordon.protocol.job.JobState;
 import com.google.common.base.Splitter;
 import dev.cordon.protocol.cataloglog.StoredJob;
 import dev.cordon.protocol.job.InputFile;
@@ -54,8 +55,11 @@ final class StoredJobs {
     /** What the submission fixed cannot be changed by a later report. */
     static JobReport.Builder mergeReport(StoredJob job, JobReport report) {
         JobReport submitted = job.getReport();
-        return raiseLinkBytes(
-                        report.toBuilder(), submitted.getLinkBytesToUntrusted(), submitted.getLinkBytesToTrusted())
+        JobReport.Builder merged = report.toBuilder().clearExternalWrites();
+        if (report.getState() == JobState.JOB_STATE_RUNNING) {
+            merged.putAllExternalWrites(submitted.getExternalWritesMap()).putAllExternalWrites(report.getExternalWritesMap());
+        }
+        return raiseLinkBytes(merged, submitted.getLinkBytesToUntrusted(), submitted.getLinkBytesToTrusted())
                 .setName(submitted.getName())
                 .setOutputPath(submitted.getOutputPath())
                 .setSubmittedMillis(submitted.getSubmittedMillis())

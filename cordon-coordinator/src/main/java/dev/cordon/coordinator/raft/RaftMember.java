@@ -251,12 +251,13 @@ public final class RaftMember {
     private CompletableFuture<Message> submitToServer(
             CheckedSupplier<CompletableFuture<RaftClientReply>, IOException> submission) {
         try {
-            return submission.get().handle((reply, failure) -> {
+            // Ratis completes a reply while it holds monitors that a request from a dependent stage would need.
+            return submission.get().handleAsync((reply, failure) -> {
                 if (failure != null || !reply.isSuccess()) {
                     throw createUnavailable(String.valueOf(failure != null ? failure : reply.getException()));
                 }
                 return reply.getMessage();
-            });
+            }, Thread::startVirtualThread);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(createUnavailable(e.toString()));
         }

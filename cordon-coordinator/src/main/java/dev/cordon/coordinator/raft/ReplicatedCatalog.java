@@ -145,7 +145,12 @@ public final class ReplicatedCatalog implements ClusterCatalog {
     }
 
     @Override
-    public CompletableFuture<Void> putSetting(String name, ByteString value) {
+    public ByteString getLocalSetting(String name) {
+        return readLocally(catalog -> catalog.getSetting(name));
+    }
+
+    @Override
+public CompletableFuture<Void> putSetting(String name, ByteString value) {
         Change.Builder change = Change.newBuilder()
                 .setRequestId(UUID.randomUUID().toString())
                 .setIssuedMillis(clock.getCatalogMillis())

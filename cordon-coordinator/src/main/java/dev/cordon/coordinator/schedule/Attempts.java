@@ -8,6 +8,7 @@ final class Attempts {
     private int runningCount = 1;
     private boolean isSpeculated;
     private boolean hasSucceeded;
+    private boolean isWriting;
     private @Nullable StoreReference speculativeStore;
 
     void addSpeculativeAttempt() {
@@ -29,7 +30,16 @@ final class Attempts {
         return speculativeStore;
     }
 
-    boolean hasSucceeded() {
+    /** One attempt has asked to write outside the cluster, so no other may. */
+    void recordWrite() {
+        isWriting = true;
+    }
+
+    boolean isWriting() {
+        return isWriting;
+    }
+
+boolean hasSucceeded() {
         return hasSucceeded;
     }
 

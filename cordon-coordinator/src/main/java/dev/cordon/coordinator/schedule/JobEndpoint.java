@@ -48,7 +48,11 @@ public final class JobEndpoint extends JobServiceGrpc.JobServiceImplBase {
     @Override
     public void submitJob(JobSpec spec, StreamObserver<JobReport> response) {
         Identity caller = Identity.getCaller();
-        // The fsync must not hold up the thread that applies catalog records.
+        if (JobLimits.checkReduceCount(spec.getReduceCount()).orElse(null) instanceof String problem) {
+            response.onError(Status.INVALID_ARGUMENT.withDescription(problem).asRuntimeException());
+            return;
+        }
+// The fsync must not hold up the thread that applies catalog records.
         respond(
                 catalog.submitJob(spec.toBuilder().setUser(caller.id()).build())
                         .thenApplyAsync(
@@ -73,7 +77,10 @@ public final class JobEndpoint extends JobServiceGrpc.JobServiceImplBase {
     @Override
     public void killJob(KillJobRequest request, StreamObserver<JobReport> response) {
         long jobId = request.getJobId();
-        respond(changeJob(jobId, scheduler -> scheduler.killJob(jobId), KILL_WAIT_MILLIS), response);
+        respond(changeJob(jobId, scheduler -> {
+            scheduler.killJob(jobId);
+            return CompletableFuture.completedFuture(null);
+        }, KILL_WAIT_MILLIS), response);
     }
 
     @Override
@@ -91,7 +98,7 @@ public final class JobEndpoint extends JobServiceGrpc.JobServiceImplBase {
                 response);
     }
 
-    private CompletableFuture<JobReport> changeJob(long jobId, Consumer<Scheduler> change, long waitMillis) {
+    private CompletableFuture<JobReport> changeJob(long jobId, Function<Scheduler, CompletableFuture<?>> change, long waitMillis) {
         Identity caller = Identity.getCaller();
         return catalog.getJob(jobId).thenCompose(report -> {
             if (caller.role() != Role.ADMINISTRATOR && !caller.id().equals(report.getUser())) {
@@ -99,8 +106,7 @@ public final class JobEndpoint extends JobServiceGrpc.JobServiceImplBase {
                         .withDescription("job " + jobId + " belongs to user " + report.getUser())
                         .asRuntimeException();
             }
-            thread.post(change);
-            return waitForEnd(jobId, waitMillis);
+            return thread.call(change).thenCompose(changed -> changed.thenComposeAsync(_ -> waitForEnd(jobId, waitMillis), Thread::startVirtualThread));
         });
     }
 

@@ -1,5 +1,8 @@
 package dev.cordon.coordinator.schedule;
 
+import com.google.protobuf.ByteString;
+import com.google.common.hash.Hashing;
+import java.util.stream.Stream;
 import dev.cordon.coordinator.JobCatalog;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.protocol.JobPlans;
@@ -23,7 +26,8 @@ final class JobLifecycle {
     private final Map<String, WorkerSession> sessions;
     private final JobQueue jobs;
     private final UntrustedDispatcher untrusted;
-    private final VerificationSampler sampler;
+    private final ReuseDispatcher reuse;
+private final VerificationSampler sampler;
     private final JobCatalog catalog;
     private final UntrustedPool pool;
     private final Scheduler.Environment environment;
@@ -32,20 +36,29 @@ final class JobLifecycle {
             Map<String, WorkerSession> sessions,
             JobQueue jobs,
             UntrustedDispatcher untrusted,
-            VerificationSampler sampler,
+            ReuseDispatcher reuse,
+VerificationSampler sampler,
             JobCatalog catalog,
             UntrustedPool pool,
             Scheduler.Environment environment) {
         this.sessions = sessions;
         this.jobs = jobs;
         this.untrusted = untrusted;
-        this.sampler = sampler;
+        this.reuse = reuse;
+this.sampler = sampler;
         this.catalog = catalog;
         this.pool = pool;
         this.environment = environment;
     }
 
-    void start(ScheduledJob job, JobPlan plan) {
+    void start(ScheduledJob job, JobPlan workerPlan) {
+        if (JobLimits.checkReduceCount(workerPlan.getPartitionCount()).orElse(null) instanceof String problem) {
+            fail(job, JobState.JOB_STATE_FAILED, problem);
+            return;
+        }
+        byte[] codeDigest = Hashing.sha256().hashBytes(workerPlan.getUntrustedCode().getCode().toByteArray()).asBytes();
+        JobPlan plan = workerPlan.toBuilder().setUntrustedCodeDigest(ByteString.copyFrom(codeDigest)).build();
+        job.hasStablePartitions = plan.getMapperTraits().getDeterministic() && !plan.getHasUnstablePartitions();
         plan.getExplanation().getReasonsList().forEach(job::addReason);
         // An earlier leader may have restarted the job under a more careful plan, which its stores still carry.
         JobPlan newest = plan;
@@ -57,8 +70,7 @@ final class JobLifecycle {
         }
         if (plan.hasUntrustedCode()
                 && job.spec.getPlacement() != Placement.PLACEMENT_TRUSTED
-                && isCompatible(
-                        plan,
+                && JobPlans.areEquivalent(plan,
                         newest.toBuilder().setGeneration(plan.getGeneration()).build())) {
             defineUntrustedCode(job, plan.getUntrustedCode());
         }
@@ -152,8 +164,8 @@ final class JobLifecycle {
             job.merging.rejectHeldPartials();
         }
         List<String> untrustedIds = store.getUntrustedWorkerIdsList();
-        if (isCompatible(store.getPlan(), job.plan)
-                && untrustedIds.stream().noneMatch(sampler::isExcluded)
+        if (JobPlans.areEquivalent(store.getPlan(), job.plan)
+                && untrustedIds.stream().noneMatch(reuse::isRevoked)
                 && job.ledger.adoptStore(session.workerId, store)) {
             untrustedIds.forEach(id -> job.untrustedWorkers.set(sampler.getWorkerIndex(id)));
             session.recordHeldJob(job);
@@ -172,14 +184,44 @@ final class JobLifecycle {
         }
     }
 
-    void fail(ScheduledJob job, JobState state, String failure) {
+    /** Drops all that the worker holds of the job's map output. */
+    void dropStores(ScheduledJob job, String workerId) {
+        Stream.of(job.ledger, job.replays)
+                .flatMap(ledger -> ledger.getStores().stream())
+                .filter(store -> store.workerId.equals(workerId))
+                .toList()
+                .forEach(store -> dropStore(job, workerId, store.storeId));
+        if (job.merging.hasSegmentStore(workerId)) {
+            job.onMapOutputLost();
+        }
+    }
+
+void fail(ScheduledJob job, JobState state, String failure) {
         if (job.phase != ScheduledJob.Phase.ENDING && job.phase != ScheduledJob.Phase.ENDED) {
             job.report.setFailure(failure);
             end(job, state);
         }
     }
 
-    void end(ScheduledJob job, JobState state) {
+    void failAfterExternalWrite(ScheduledJob job, String cause) {
+        fail(job, JobState.JOB_STATE_FAILED,
+                "the job has written outside the cluster, as to a database, and then " + cause
+                        + "; those writes may be incomplete, so check or remove them before the job runs again");
+    }
+
+    /** Ends a job whose partitions are all finished. */
+    void commit(ScheduledJob job) {
+        JobLimits.checkCounters(job.reduces.sumCounters())
+                .ifPresentOrElse(
+                        problem -> {
+                            // No client could read a report with so many counters.
+                            job.reduces.restart(job.plan.getPartitionCount());
+                            fail(job, JobState.JOB_STATE_FAILED, problem);
+                        },
+                        () -> end(job, JobState.JOB_STATE_SUCCEEDED));
+    }
+
+void end(ScheduledJob job, JobState state) {
         job.enterPhase(ScheduledJob.Phase.ENDING);
         boolean succeeded = state == JobState.JOB_STATE_SUCCEEDED;
         JobReport report = job.buildReport(environment.getCurrentMillis())
@@ -216,7 +258,14 @@ final class JobLifecycle {
             job.backOff(environment.getNanos(), "the catalog is unavailable: " + description);
         } else if (status.getCode() == Status.Code.FAILED_PRECONDITION) {
             job.enterPhase(ScheduledJob.Phase.RUNNING);
-            job.discardReduceResults();
+            if (!job.writes.getAll().isEmpty()) {
+                failAfterExternalWrite(job, "its output files were lost: " + description);
+            } else if (job.reduces.hasMapFiles()) {
+                // Nothing repairs an unpublished blob, and the stores would supply the same ones again.
+                restart(job, "restarted, because a file lost a replica before the commit");
+            } else {
+                job.discardReduceResults();
+            }
             job.backOff(environment.getNanos(), description);
         } else {
             job.report.setFailure("the output could not be committed: " + description);
@@ -236,14 +285,5 @@ final class JobLifecycle {
         }
     }
 
-    /** Whether stores that were filled under the two plans can be reduced together. */
-    private static boolean isCompatible(JobPlan left, JobPlan right) {
-        return left.getGeneration() == right.getGeneration()
-                && left.getEnvironmentMap().equals(right.getEnvironmentMap())
-                && left.getSliceKind() == right.getSliceKind()
-                && left.getReplay().equals(right.getReplay())
-                && left.getRewriteMapper() == right.getRewriteMapper()
-                && left.getReducerDecomposed() == right.getReducerDecomposed()
-                && left.getPartitionCount() == right.getPartitionCount();
-    }
+    
 }

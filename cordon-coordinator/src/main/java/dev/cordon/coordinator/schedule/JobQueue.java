@@ -29,7 +29,10 @@ final class JobQueue {
     }
 
     private final Map<Long, ScheduledJob> jobs = new LinkedHashMap<>();
-    private final Map<List<Long>, Scan> scansByVersions = new HashMap<>();
+    /** A rename keeps a file's version, and a scan gives its tasks the paths. */
+    private record ScannedFile(String path, long version) {}
+
+    private final Map<List<ScannedFile>, Scan> scansByVersions = new HashMap<>();
     private final Map<String, Share> sharesByRunId = new HashMap<>();
     private List<ScheduledJob> order = List.of();
 
@@ -69,7 +72,7 @@ final class JobQueue {
             }
         }
         return scansByVersions.computeIfAbsent(
-                inputs.stream().map(file -> file.metadata().getVersion()).toList(), _ -> Scan.ofBlocks(inputs));
+                inputs.stream().map(file -> new ScannedFile(file.metadata().getPath(), file.metadata().getVersion())).toList(), _ -> Scan.ofBlocks(inputs));
     }
 
     Scan getSplitScan(ScheduledJob job) {

@@ -120,7 +120,10 @@ final class MergeScheduler {
             return true;
         }
         if (outcome.hasFailure()) {
-            onSegmentFailed(merge, segment, range, outcome.getFailure());
+            if (range == null) {
+                merge.job.failures.recordWorkerFailure(session.workerId, true, environment.getNanos());
+            }
+onSegmentFailed(merge, segment, range, outcome.getFailure());
             return true;
         }
         merge.acceptSegment(session.workerId, outcome.getRangeChecksum());
@@ -142,7 +145,12 @@ final class MergeScheduler {
         return true;
     }
 
-    /** Recomputes the merges that the untrusted pool or the link delay. */
+    /** Frees every range in the pool. */
+    void releaseAllTasks() {
+        ranges.listTasks(_ -> true).forEach(ranges::releaseTask);
+    }
+
+/** Recomputes the merges that the untrusted pool or the link delay. */
     void tick() {
         long nowNanos = environment.getNanos();
         poolSeenNanos = ranges.hasGroups() ? nowNanos : poolSeenNanos;
@@ -209,7 +217,7 @@ final class MergeScheduler {
         for (Merge merge : merges) {
             if (merge.job.isRunnable(nowNanos)) {
                 ranges.submitRanges(merge);
-                dispatchRecomputations(merge);
+                JobSchedulingException.runForJob(merge.job, () -> dispatchRecomputations(merge));
             }
         }
     }

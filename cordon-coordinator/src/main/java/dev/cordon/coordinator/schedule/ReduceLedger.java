@@ -47,7 +47,10 @@ final class ReduceLedger {
     /** Empty until the first task of partition 0 has answered. */
     private List<Long> partitionBytes = List.of();
 
-    private int partitionCount;
+    /** The running units that write outside the cluster. They have fetched their input, so no lost store voids them. */
+    private final Map<Integer, Unit> writingUnitsByPartition = new HashMap<>();
+
+private int partitionCount;
     private int epoch;
     private boolean isSplitRejected;
 
@@ -55,7 +58,31 @@ final class ReduceLedger {
     void restart(int newPartitionCount) {
         partitionCount = newPartitionCount;
         finishedPartitions.clear();
+        writingUnitsByPartition.clear();
         repeatUnfinished();
+    }
+
+    /** Call after {@link #restart}, with the results that stay valid. */
+    void restorePartitions(Map<Integer, ReduceFinished> results) {
+        results.forEach((partition, result) -> finishedPartitions.put(partition, List.of(result)));
+        pending.removeIf(unit -> results.containsKey(unit.partition()));
+    }
+
+    void addWritingUnit(Unit unit) {
+        writingUnitsByPartition.put(unit.partition(), unit);
+    }
+
+    boolean isFinishedOrWriting(int partition) {
+        return finishedPartitions.containsKey(partition) || writingUnitsByPartition.containsKey(partition);
+    }
+
+    /** Whether some partition has yet to read the stores. */
+    boolean needsStores() {
+        return getUnfinishedCount() > writingUnitsByPartition.size();
+    }
+
+    boolean hasMapFiles() {
+        return finishedPartitions.values().stream().flatMap(List::stream).anyMatch(ReduceFinished::getHasMapFiles);
     }
 
     /** Voids all running tasks, and the ranges of every partition that is not finished. */
@@ -64,7 +91,7 @@ final class ReduceLedger {
         pending.clear();
         splitPartitions.clear();
         IntStream.range(0, partitionCount)
-                .filter(partition -> !finishedPartitions.containsKey(partition))
+                .filter(partition -> !isFinishedOrWriting(partition))
                 .forEach(partition -> pending.add(new Unit(partition, 0, null, epoch)));
     }
 
@@ -79,7 +106,7 @@ final class ReduceLedger {
     }
 
     boolean isCurrent(Unit unit) {
-        return unit.epoch() == epoch;
+        return unit.epoch() == epoch || unit.equals(writingUnitsByPartition.get(unit.partition()));
     }
 
     int getPendingCount() {
@@ -96,12 +123,14 @@ final class ReduceLedger {
     }
 
     void requeue(Unit unit) {
-        pending.add(unit);
+        writingUnitsByPartition.remove(unit.partition());
+        pending.add(new Unit(unit.partition(), unit.rangeIndex(), unit.range(), epoch));
     }
 
     /** Records a task's success; returns false when the ranges of its partition overlap or leave a gap. */
     boolean accept(Unit unit, ReduceFinished finished) {
         int partition = unit.partition();
+        writingUnitsByPartition.remove(partition);
         if (finished.getPartitionBytesCount() > 0) {
             List<Unit> units = List.copyOf(pending);
             pending.clear();

@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.schedule;
 
+import java.util.function.Consumer;
 import com.google.common.collect.MapMaker;
 import dev.cordon.coordinator.block.CompactBlock;
 import dev.cordon.protocol.CacheNames;
@@ -40,7 +41,8 @@ final class ReuseDispatcher {
             new MapMaker().weakKeys().makeMap();
 
     private final Set<String> revokedOrigins = new TreeSet<>();
-    /** False only when no job has a queued slice. */
+    private Consumer<Set<String>> revocationSaver = _ -> {};
+/** False only when no job has a queued slice. */
     private boolean mayHaveQueuedSlices;
 
     ReuseDispatcher(JobQueue jobs, Collection<WorkerSession> sessions, LongSupplier newId) {
@@ -81,7 +83,7 @@ final class ReuseDispatcher {
 
     /** Returns whether the listing was the last that its job awaited. */
     boolean onListing(WorkerSession session, CacheListing listing) {
-        revokeOrigins(listing.getRevokedOriginsList());
+        
         ScheduledJob job = jobs.find(listing.getJobId());
         if (job == null
                 || !job.reuse.cacheName.equals(listing.getCacheName())
@@ -149,7 +151,36 @@ final class ReuseDispatcher {
         mayHaveQueuedSlices = true;
     }
 
-    int hashRevokedOrigins() {
+    /** Starts from the revocations of earlier leaders, and passes all of them to {@code saver} after each change. */
+    void restoreRevocations(Collection<String> origins, Consumer<Set<String>> saver) {
+        revokedOrigins.addAll(origins);
+        revocationSaver = saver;
+    }
+
+    Set<String> getRevokedOrigins() {
+        return Set.copyOf(revokedOrigins);
+    }
+
+    boolean isRevoked(String origin) {
+        return revokedOrigins.contains(origin);
+    }
+
+    /** The worker may have been down during a revocation. */
+    void onSessionOpened(WorkerSession session) {
+        if (!revokedOrigins.isEmpty()) {
+            sendLookup(session, CacheLookup.newBuilder());
+        }
+    }
+
+    /**
+     * A later leader readmits the worker, and a replayed split does not record whose traces it has read. So each
+     * exclusion also adds an origin of its own, which changes {@link #hashRevokedOrigins}.
+     */
+    void revokeWorker(String untrustedWorkerId) {
+        revokeOrigins(List.of(untrustedWorkerId, untrustedWorkerId + "@" + newId.getAsLong()));
+    }
+
+int hashRevokedOrigins() {
         return revokedOrigins.hashCode();
     }
 
@@ -172,6 +203,7 @@ final class ReuseDispatcher {
     /** Stops the reuse of the results of these untrusted workers or cache names. */
     void revokeOrigins(Collection<String> origins) {
         if (revokedOrigins.addAll(origins)) {
+            revocationSaver.accept(getRevokedOrigins());
             sessions.forEach(session -> sendLookup(session, CacheLookup.newBuilder()));
         }
     }
@@ -193,7 +225,7 @@ final class ReuseDispatcher {
             if (firstUncached == null && !job.offloaded && job.ledger.getPendingCount() > 0 && session.mayRun(job)) {
                 firstUncached = job;
             }
-            if (session.admission.isExcluded(job.id)) {
+            if (session.admission.isExcluded(job.id) || job.avoidedWorkerIds.contains(session.workerId)) {
                 requeueSlices(job, session);
             }
             RoaringBitmap slices = job.reuse.queuedSlices.get(session);

@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.schedule;
 
+import java.util.Set;
 import com.google.common.base.Preconditions;
 import dev.cordon.coordinator.JobCatalog.RunningJob;
 import dev.cordon.coordinator.block.CompactFile;
@@ -56,6 +57,14 @@ final class ScheduledJob {
     final BitSet untrustedWorkers = new BitSet();
 
     final ReduceLedger reduces = new ReduceLedger();
+    final ExternalWrites writes;
+    final JobFailures failures = new JobFailures();
+    /** The workers that get none of its tasks for now; set by {@link WorkerAvoidance}. */
+    Set<String> avoidedWorkerIds = Set.of();
+    /** Whether a slice that is mapped again fills the partitions as before. A restart does not change that. */
+    boolean hasStablePartitions;
+    /** Why the job is planned without an analysis; empty when it is analyzed. */
+    String unanalyzedReason = "";
 
     /** Changed only by {@link #enterPhase}. */
     Phase phase = Phase.UNPLANNED;
@@ -98,7 +107,8 @@ final class ScheduledJob {
         inputs = job.inputs();
         this.share = share;
         submittedNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(job.ageMillis());
-        report = job.report().toBuilder();
+        report = job.report().toBuilder().clearExternalWrites();
+        writes = new ExternalWrites(job.report().getExternalWritesMap());
         savedLinkBytes = getLinkBytes();
     }
 
@@ -121,18 +131,23 @@ final class ScheduledJob {
         phase = next;
     }
 
+    /** Keeps the partitions that have written outside the cluster, if the others are certain to complement them. */
     void discardReduceResults() {
         reduces.restart(plan.getPartitionCount());
+        writes.restorePartitions(reduces);
+        if (!hasStablePartitions && reduces.needsStores()) {
+            reduces.restart(plan.getPartitionCount());
+        }
     }
 
     /**
-     * Slices that run again may partition differently, unless the mapper is deterministic. They also enter stores that
+     * Slices that run again may partition differently, unless the partitions are stable. They also enter stores that
      * running reduce tasks name, and such a task would find them twice if the lost store returned.
      */
     void onMapOutputLost() {
         replayEpoch += ledger.isComplete() ? 0 : 1;
         merging.cancelMerge();
-        if (phase == Phase.RUNNING && (!plan.getMapperTraits().getDeterministic() || plan.getHasSideEffects())) {
+        if (phase == Phase.RUNNING && !hasStablePartitions && reduces.needsStores()) {
             discardReduceResults();
         } else if (phase == Phase.RUNNING) {
             reduces.repeatUnfinished();
@@ -233,7 +248,12 @@ final class ScheduledJob {
         return getRemainingLength() * (1 - absentShare);
     }
 
-    JobReport.Builder buildReport(long nowMillis) {
+    /** What the catalog keeps of the running job, for a later leader. */
+    JobReport.Builder buildStoredReport() {
+        return report.clone().clearWaitingReason().clearInputPaths();
+    }
+
+JobReport.Builder buildReport(long nowMillis) {
         JobReport.Builder built = report.clone()
                 .setElapsedSeconds(Math.max(0, nowMillis - report.getSubmittedMillis()) / 1e3)
                 .setReducerDecomposed(plan.getReducerDecomposed())

@@ -1,5 +1,12 @@
 package dev.cordon.coordinator.schedule;
 
+import java.util.stream.Collectors;
+import java.util.Collection;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.cordon.protocol.ProtocolVersion;
+import java.util.Set;
 import com.google.common.collect.Sets;
 import dev.cordon.coordinator.JobCatalog;
 import dev.cordon.coordinator.JobCatalog.RunningJob;
@@ -47,8 +54,10 @@ public final class Scheduler implements UntrustedPool.Listener {
     private static final long LOG_INTERVAL_NANOS = 5_000_000_000L;
     private static final Logger LOGGER = LoggerFactory.getLogger(Scheduler.class);
     private static final int TERM_SHIFT = 40;
+    /** A second error within this time that no job is known to have caused fails the newest job. */
+    private static final long ERROR_WINDOW_NANOS = 60_000_000_000L;
     private static final WorkerCommand HEARTBEAT = WorkerCommand.newBuilder()
-            .setHeartbeat(Heartbeat.getDefaultInstance())
+            .setHeartbeat(Heartbeat.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT))
             .build();
 
     /** The scheduler's clock and randomness. As an executor, it runs a callback on the scheduler's thread. */
@@ -62,11 +71,17 @@ public final class Scheduler implements UntrustedPool.Listener {
 
     private final int workerCount;
     private final JobCatalog catalog;
+    private final UntrustedPool pool;
     private final Environment environment;
     private final JobQueue jobs = new JobQueue();
     private final Map<String, WorkerSession> sessions = new TreeMap<>();
     private final Map<String, Long> reservationDeadlinesByWorker = new HashMap<>();
-    private final UntrustedDispatcher untrusted;
+    private final Map<String, String> refusalsByWorker = new TreeMap<>();
+    private final WorkerAvoidance avoidance = new WorkerAvoidance(sessions);
+    private final VerificationSampler sampler;
+    private final WritePermits permits;
+    private final WorkerDeaths deaths;
+private final UntrustedDispatcher untrusted;
     private final TrustedDispatcher trusted;
     private final ReuseDispatcher reuse;
     private final Speculator speculator;
@@ -87,11 +102,13 @@ public final class Scheduler implements UntrustedPool.Listener {
     private long lastTickNanos;
     private long nextSaveNanos;
     private long nextLogNanos = Long.MIN_VALUE;
+    private long errorWindowEndNanos = Long.MIN_VALUE;
 
     /** @param workerCount the number of configured trusted workers */
     public Scheduler(long term, int workerCount, JobCatalog catalog, UntrustedPool pool, Environment environment) {
         this.workerCount = workerCount;
         this.catalog = catalog;
+        this.pool = pool;
         this.environment = environment;
         long nowNanos = environment.getNanos();
         // Task and store IDs carry the term, so none repeats under a later leader.
@@ -100,13 +117,15 @@ public final class Scheduler implements UntrustedPool.Listener {
         // With one sequence, the gaps would tell the untrusted pool how many tasks the trusted pool runs.
         lastUntrustedId = lastId;
         LongSupplier newUntrustedId = () -> ++lastUntrustedId;
-        VerificationSampler sampler = new VerificationSampler(environment.getRandom());
+        sampler = new VerificationSampler(environment.getRandom());
         untrusted = new UntrustedDispatcher(pool, jobs, newUntrustedId, nowNanos);
         reuse = new ReuseDispatcher(jobs, sessions.values(), newId);
         trusted = new TrustedDispatcher(jobs, sessions, untrusted, reuse, sampler, newId);
         speculator = new Speculator(sessions, newId);
-        lifecycle = new JobLifecycle(sessions, jobs, untrusted, sampler, catalog, pool, environment);
-        outcomes = new TaskOutcomes(jobs, lifecycle, reuse, sampler, pool, environment);
+        lifecycle = new JobLifecycle(sessions, jobs, untrusted, reuse, sampler, catalog, pool, environment);
+        permits = new WritePermits(lifecycle, catalog, environment);
+        deaths = new WorkerDeaths(lifecycle);
+        outcomes = new TaskOutcomes(jobs, lifecycle, reuse, sampler, avoidance, pool, environment);
         RangeTasks ranges = new RangeTasks(pool, newUntrustedId);
         merges = new MergeScheduler(jobs, sessions, lifecycle, sampler, ranges, newId, environment);
         finish = new FinishEstimator(untrusted);
@@ -117,7 +136,53 @@ public final class Scheduler implements UntrustedPool.Listener {
         nextSaveNanos = nowNanos + SAVE_INTERVAL_NANOS;
     }
 
-    public void onJobStarted(RunningJob running) {
+    /** Call first. {@code saver} gets the untrusted workers and cache names whose results are revoked, after each change. */
+    void restoreRevocations(Collection<String> origins, Consumer<Set<String>> saver) {
+        reuse.restoreRevocations(origins, saver);
+    }
+
+    /**
+     * Returns the scheduler that replaces this one after {@code error}, which may have left any state inconsistent. It
+     * resumes from the workers' stores as a new leader does, and fails the job that caused the error.
+     */
+    Scheduler recover(Throwable error, Consumer<Set<String>> revocationSaver) {
+        long nowNanos = environment.getNanos();
+        Scheduler next = new Scheduler(0, workerCount, catalog, pool, environment);
+        next.lastId = lastId;
+        next.lastUntrustedId = lastUntrustedId;
+        next.restoreRevocations(reuse.getRevokedOrigins(), revocationSaver);
+        next.errorWindowEndNanos = error instanceof JobSchedulingException ? errorWindowEndNanos : nowNanos + ERROR_WINDOW_NANOS;
+        untrusted.releaseAllTasks();
+        merges.releaseAllTasks();
+        for (WorkerSession session : sessions.values()) {
+            session.connection.close();
+            for (Task task : session.tasks.values()) {
+                if (task instanceof Task.Map map && map.offload() instanceof Task.Offload offload) {
+                    pool.releaseTask(offload.group(), offload.result().getTaskId());
+                } else if (task instanceof Task.Explain(var explanation)) {
+                    explanation.completeExceptionally(Status.UNAVAILABLE.asRuntimeException());
+                }
+            }
+        }
+        ScheduledJob newest = null;
+        for (ScheduledJob job : jobs.getAll()) {
+            pool.releaseJob(job.id);
+            JobReport report = job.report.clone().putAllExternalWrites(job.writes.getAll()).build();
+            next.onJobStarted(new RunningJob(report, job.spec, job.inputs, TimeUnit.NANOSECONDS.toMillis(nowNanos - job.submittedNanos)));
+            newest = job.phase == ScheduledJob.Phase.ENDING ? newest : job;
+            job.enterPhase(ScheduledJob.Phase.ENDED);
+        }
+        long failedJobId = error instanceof JobSchedulingException attributed
+                ? attributed.jobId
+                : newest != null && nowNanos < errorWindowEndNanos ? newest.id : 0;
+        if (next.jobs.find(failedJobId) instanceof ScheduledJob job) {
+            Throwable cause = error instanceof JobSchedulingException ? Objects.requireNonNull(error.getCause()) : error;
+            next.lifecycle.fail(job, JobState.JOB_STATE_FAILED, "the job could not be scheduled: " + cause.getClass().getName() + "; see the coordinator leader's log");
+        }
+        return next;
+    }
+
+public void onJobStarted(RunningJob running) {
         if (jobs.find(running.report().getId()) != null) {
             return;
         }
@@ -129,6 +194,9 @@ public final class Scheduler implements UntrustedPool.Listener {
             startAtNanos = nowNanos + SUBMISSION_GAP_NANOS;
         }
         jobs.add(running, nowNanos);
+        // An earlier release may have accepted the job.
+        JobLimits.checkReduceCount(running.spec().getReduceCount())
+                .ifPresent(problem -> lifecycle.fail(Objects.requireNonNull(jobs.find(running.report().getId())), JobState.JOB_STATE_FAILED, problem));
     }
 
     public void onJobEnded(long jobId) {
@@ -142,12 +210,14 @@ public final class Scheduler implements UntrustedPool.Listener {
         }
     }
 
-    public void setPriority(long jobId, int priority) {
+    /** Completes once the catalog has the priority. */
+    public CompletableFuture<?> setPriority(long jobId, int priority) {
         ScheduledJob job = jobs.find(jobId);
-        if (job != null) {
-            job.report.setPriority(priority);
-            saveReport(job);
+        if (job == null) {
+            return CompletableFuture.completedFuture(null);
         }
+        job.report.setPriority(priority);
+        return saveReport(job);
     }
 
     /** The live report of a running job; otherwise {@code stored}. */
@@ -160,8 +230,9 @@ public final class Scheduler implements UntrustedPool.Listener {
                 .setProjectedRemainingSeconds(finish.getRemainingSeconds());
         if (sessions.size() < MIN_OUTPUT_REPLICAS) {
             report.setWaitingReason("the output needs " + MIN_OUTPUT_REPLICAS + " trusted workers, and "
-                    + sessions.size() + " can be reached");
+                    + sessions.size() + " can be reached" + refusalsByWorker.values().stream().map("; "::concat).collect(Collectors.joining()));
         }
+        refusalsByWorker.values().forEach(refusal -> report.addPlacementReasons("a trusted worker is refused, because " + refusal));
         return report.build();
     }
 
@@ -201,6 +272,29 @@ public final class Scheduler implements UntrustedPool.Listener {
             return;
         }
         session.lastEventNanos = environment.getNanos();
+        long taskId = switch (event.getEventCase()) {
+            case PLAN_FINISHED -> event.getPlanFinished().getTaskId();
+            case MAP_FINISHED -> event.getMapFinished().getTaskId();
+            case REDUCE_FINISHED -> event.getReduceFinished().getTaskId();
+            default -> 0;
+        };
+        Task task = session.tasks.get(taskId);
+        if (task != null && task.listJobs().size() == 1) {
+            JobSchedulingException.runForJob(task.listJobs().getFirst(), () -> applyEvent(session, event, task));
+        } else {
+            applyEvent(session, event, task);
+        }
+    }
+
+    /** The worker gets no session, for the reason that {@code refusal} gives. */
+    void onWorkerRefused(String workerId, String refusal) {
+        if (!refusal.equals(refusalsByWorker.put(workerId, refusal))) {
+            LOGGER.warn("A session is refused, because {}", refusal);
+        }
+    }
+
+    /** {@code task} is the one that {@code event} answers. */
+    private void applyEvent(WorkerSession session, WorkerEvent event, @Nullable Task task) {
         switch (event.getEventCase()) {
             case HEARTBEAT -> {
                 session.connection.send(HEARTBEAT);
@@ -211,12 +305,18 @@ public final class Scheduler implements UntrustedPool.Listener {
                 needsDecision = true;
             }
             case MAP_FINISHED -> {
+                permits.onMapFinished(task, event.getMapFinished());
                 if (!merges.onSegmentFinished(session, event.getMapFinished())) {
                     outcomes.onMapFinished(session, event.getMapFinished());
                 }
             }
-            case REDUCE_FINISHED -> outcomes.onReduceFinished(session, event.getReduceFinished());
+            case REDUCE_FINISHED -> {
+                permits.onReduceFinished(task, event.getReduceFinished());
+                outcomes.onReduceFinished(session, event.getReduceFinished());
+            }
+            case REQUEST_WRITE_TASK_ID -> permits.onRequest(session, event.getRequestWriteTaskId());
             case CACHE_LISTING -> {
+                outcomes.onRevocationsReported(event.getCacheListing().getRevokedOriginsList());
                 needsDecision |= reuse.onListing(session, event.getCacheListing());
             }
             default -> {}
@@ -226,7 +326,8 @@ public final class Scheduler implements UntrustedPool.Listener {
     public void onSessionClosed(WorkerSession session) {
         if (sessions.remove(session.workerId, session)) {
             session.connection.close();
-            outcomes.onSessionLost(session);
+            deaths.onSessionLost(session);
+outcomes.onSessionLost(session);
             reuse.onSessionLost(session);
             reservationDeadlinesByWorker.put(session.workerId, environment.getNanos() + RECONNECT_NANOS);
         }
@@ -250,6 +351,11 @@ public final class Scheduler implements UntrustedPool.Listener {
     }
 
     @Override
+    public void onWorkerChanged(String workerId) {
+        sampler.forgetPasses(workerId);
+    }
+
+@Override
     public void onResidencyChanged() {
         untrusted.getGroups().onResidencyChanged();
     }
@@ -310,8 +416,10 @@ public final class Scheduler implements UntrustedPool.Listener {
         });
         boolean saves = nowNanos >= nextSaveNanos;
         nextSaveNanos = saves ? nowNanos + SAVE_INTERVAL_NANOS : nextSaveNanos;
+        avoidance.updatePartitionedWorkers(nowNanos);
         for (ScheduledJob job : List.copyOf(jobs.getAll())) {
-            checkJob(job, nowNanos, saves);
+            avoidance.updateJob(job, nowNanos);
+            JobSchedulingException.runForJob(job, () -> checkJob(job, nowNanos, saves));
         }
         untrusted.tick(nowNanos);
         MergePolicy.decide(jobs.getOrder(), getLoad().getTrustedThreads(), decision, untrusted.getLinkRate());
@@ -367,13 +475,18 @@ public final class Scheduler implements UntrustedPool.Listener {
             onSessionClosed(previous);
         }
         session.threadCount = Math.max(1, hello.getThreadCount());
+        session.incarnation = hello.getIncarnation();
+        refusalsByWorker.remove(session.workerId);
+        avoidance.forgetWorker(session.workerId);
+        deaths.onHello(session);
         hello.getStoresList().forEach(store -> session.reportedStores.put(store.getJobId(), store));
         session.plannedJobIds.addAll(hello.getPlannedJobIdsList());
         sessions.put(session.workerId, session);
         releaseReservations(session.workerId);
         hello.getFaultyWorkerIdsList().forEach(outcomes::excludeWorker);
         jobs.getAll().forEach(job -> lifecycle.adoptStore(session, job));
-        session.connection.send(HEARTBEAT);
+        reuse.onSessionOpened(session);
+session.connection.send(HEARTBEAT);
     }
 
     private void releaseReservations(String workerId) {
@@ -389,15 +502,17 @@ public final class Scheduler implements UntrustedPool.Listener {
             lifecycle.end(job, stateToRecord);
         } else if (timeoutMillis > 0 && TimeUnit.NANOSECONDS.toMillis(nowNanos - job.submittedNanos) > timeoutMillis) {
             lifecycle.fail(job, JobState.JOB_STATE_FAILED, "the job exceeded its timeout of " + timeoutMillis + " ms");
+        } else if (job.phase == ScheduledJob.Phase.RUNNING && !job.writes.getAll().isEmpty() && job.reduces.getUnfinishedCount() == 0) {
+            // An earlier leader has recorded the results of all partitions.
+            lifecycle.commit(job);
         } else if (saves && job.phase == ScheduledJob.Phase.RUNNING && job.getLinkBytes() != job.savedLinkBytes) {
-            saveReport(job);
+            var unused = saveReport(job);
         }
     }
 
     /** A failed save is not retried: the next one, or the job's end, replaces it. */
-    private void saveReport(ScheduledJob job) {
+    private CompletableFuture<JobReport> saveReport(ScheduledJob job) {
         job.savedLinkBytes = job.getLinkBytes();
-        var unused = catalog.updateJob(
-                job.report.clone().clearWaitingReason().clearInputPaths().build());
+        return catalog.updateJob(job.buildStoredReport().build());
     }
 }

@@ -1,5 +1,9 @@
 package dev.cordon.coordinator.schedule;
 
+import com.google.protobuf.ByteString;
+import dev.cordon.coordinator.ClusterCatalog;
+import dev.cordon.protocol.transport.NodeProcess;
+import java.util.Set;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cordon.coordinator.JobCatalog;
 import dev.cordon.coordinator.JobCatalog.RunningJob;
@@ -26,8 +30,11 @@ import org.slf4j.LoggerFactory;
 public final class SchedulerThread implements JobCatalog.Listener, UntrustedPool.Listener, Scheduler.Environment {
     private static final Logger LOGGER = LoggerFactory.getLogger(SchedulerThread.class);
 
+    /** The catalog's setting with the untrusted workers and cache names whose results are never reused, one on each line. */
+    private static final String REVOKED_ORIGINS_SETTING = "revoked_origins";
+
     private final int workerCount;
-    private final JobCatalog catalog;
+    private final ClusterCatalog catalog;
     private final UntrustedPool pool;
     private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
     private final Map<Long, CompletableFuture<JobReport>> endsByJob = new ConcurrentHashMap<>();
@@ -38,14 +45,15 @@ public final class SchedulerThread implements JobCatalog.Listener, UntrustedPool
             .uncaughtExceptionHandler((_, error) -> {
                 // The soft state can no longer be relied on; another coordinator rebuilds it.
                 LOGGER.error("The scheduler failed, so this coordinator stops", error);
-                Runtime.getRuntime().halt(1);
+                Runtime.getRuntime().halt(NodeProcess.EXIT_RESTART);
             })
             .unstarted(this::run);
     private volatile boolean stopping;
     private @Nullable Scheduler scheduler;
+    private CompletableFuture<?> lastRevocationSave = CompletableFuture.completedFuture(null);
 
     /** @param workerCount the number of configured trusted workers */
-    public SchedulerThread(int workerCount, JobCatalog catalog, UntrustedPool pool) {
+    public SchedulerThread(int workerCount, ClusterCatalog catalog, UntrustedPool pool) {
         this.workerCount = workerCount;
         this.catalog = catalog;
         this.pool = pool;
@@ -65,7 +73,14 @@ public final class SchedulerThread implements JobCatalog.Listener, UntrustedPool
     public <T> CompletableFuture<T> call(Function<Scheduler, T> function) {
         CompletableFuture<T> result = new CompletableFuture<>();
         postOrElse(
-                current -> result.complete(function.apply(current)),
+                current -> {
+                    try {
+                        result.complete(function.apply(current));
+                    } catch (RuntimeException e) {
+                        result.completeExceptionally(e);
+                        throw e;
+                    }
+                },
                 () -> result.completeExceptionally(createNotLeaderException()));
         return result;
     }
@@ -99,7 +114,10 @@ public final class SchedulerThread implements JobCatalog.Listener, UntrustedPool
     @Override
     public void onLeadershipAcquired(long term) {
         onLeadershipLost();
-        execute(() -> scheduler = new Scheduler(term, workerCount, catalog, pool, this));
+        execute(() -> {
+            scheduler = new Scheduler(term, workerCount, catalog, pool, this);
+            scheduler.restoreRevocations(catalog.getLocalSetting(REVOKED_ORIGINS_SETTING).toStringUtf8().lines().toList(), this::saveRevocations);
+        });
     }
 
     @Override
@@ -107,8 +125,8 @@ public final class SchedulerThread implements JobCatalog.Listener, UntrustedPool
         endsByJob.values().forEach(end -> end.completeExceptionally(createNotLeaderException()));
         endsByJob.clear();
         post(current -> {
-            current.close();
             scheduler = null;
+            current.close();
         });
     }
 
@@ -138,6 +156,11 @@ public final class SchedulerThread implements JobCatalog.Listener, UntrustedPool
     }
 
     @Override
+    public void onWorkerChanged(String workerId) {
+        post(current -> current.onWorkerChanged(workerId));
+    }
+
+@Override
     public void onResidencyChanged() {
         post(Scheduler::onResidencyChanged);
     }
@@ -190,17 +213,40 @@ public final class SchedulerThread implements JobCatalog.Listener, UntrustedPool
                 return;
             }
             events.drainTo(batch);
-            batch.forEach(Runnable::run);
+            batch.forEach(this::runStep);
             batch.clear();
             boolean ticks = getNanos() >= nextTickNanos;
             nextTickNanos = ticks ? getNanos() + Scheduler.TICK_NANOS : nextTickNanos;
-            if (scheduler != null) {
-                if (ticks) {
-                    scheduler.tick();
+            runStep(() -> {
+                if (scheduler instanceof Scheduler current) {
+                    if (ticks) {
+                        current.tick();
+                    }
+                    current.dispatch();
                 }
-                scheduler.dispatch();
-            }
+            });
         }
+    }
+
+    /** The next leader would inherit the job that caused an error, so stopping this one would stop them all. */
+    private void runStep(Runnable step) {
+        try {
+            step.run();
+        } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+            if (scheduler == null) {
+                throw e;
+            }
+            LOGGER.error("The scheduler rebuilds its state after an error", e);
+            scheduler = scheduler.recover(e, this::saveRevocations);
+        }
+    }
+
+    /** Each save replaces the one before, so it follows that. After a failure, the workers report what they have stored. */
+    private void saveRevocations(Set<String> origins) {
+        ByteString lines = ByteString.copyFromUtf8(String.join("\n", origins));
+        lastRevocationSave = lastRevocationSave
+                .thenCompose(_ -> catalog.putSetting(REVOKED_ORIGINS_SETTING, lines))
+                .exceptionally(_ -> null);
     }
 
     private static RuntimeException createNotLeaderException() {

@@ -22,7 +22,30 @@ sealed interface Task {
         };
     }
 
-    record Plan(ScheduledJob job, Attempts attempts) implements Task {
+    default List<ScheduledJob> listJobs() {
+        return switch (this) {
+            case Plan task -> List.of(task.job());
+            case Reduce task -> List.of(task.job());
+            case Replay task -> List.of(task.job());
+            case Segment task -> List.of(task.merge().job);
+            case Map task -> task.assignments().stream().map(Assignment::job).toList();
+            case Explain _ -> List.of();
+        };
+    }
+
+    /** Equal for the attempts at one task of a job, and for the key ranges of one partition. */
+    default JobFailures.TaskKey getKey() {
+        int index = switch (this) {
+            case Reduce task -> task.unit().partition();
+            case Replay task -> task.splitIndex();
+            case Segment task -> task.index();
+            case Map task -> task.slice();
+            case Plan _, Explain _ -> 0;
+        };
+        return new JobFailures.TaskKey(getClass(), index);
+    }
+
+record Plan(ScheduledJob job, Attempts attempts) implements Task {
         boolean isCurrent() {
             return job.phase == ScheduledJob.Phase.PLANNING && !attempts.hasSucceeded();
         }

@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.schedule;
 
+import dev.cordon.protocol.ProtocolVersion;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.task.TaskServiceGrpc;
 import dev.cordon.protocol.task.WorkerCommand;
@@ -31,6 +32,12 @@ public final class TaskEndpoint extends TaskServiceGrpc.TaskServiceImplBase {
         return new StreamObserver<>() {
             @Override
             public void onNext(WorkerEvent event) {
+                int version = event.getHello().getProtocolVersion();
+                if (event.hasHello() && version != ProtocolVersion.CURRENT) {
+                    thread.post(scheduler -> scheduler.onWorkerRefused(session.workerId, ProtocolVersion.describeMismatch(session.workerId, version)));
+                    thread.execute(connection::close);
+                    return;
+                }
                 thread.postOrElse(
                         scheduler -> {
                             if (!connection.closed) {

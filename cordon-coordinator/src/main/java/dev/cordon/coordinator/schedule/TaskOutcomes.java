@@ -1,5 +1,7 @@
 package dev.cordon.coordinator.schedule;
 
+import dev.cordon.protocol.job.JobExplanation;
+import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.task.FailureKind;
@@ -27,7 +29,8 @@ final class TaskOutcomes {
     private final JobLifecycle lifecycle;
     private final ReuseDispatcher reuse;
     private final VerificationSampler sampler;
-    private final UntrustedPool pool;
+    private final WorkerAvoidance avoidance;
+private final UntrustedPool pool;
     private final Scheduler.Environment environment;
 
     TaskOutcomes(
@@ -35,20 +38,26 @@ final class TaskOutcomes {
             JobLifecycle lifecycle,
             ReuseDispatcher reuse,
             VerificationSampler sampler,
-            UntrustedPool pool,
+            WorkerAvoidance avoidance,
+UntrustedPool pool,
             Scheduler.Environment environment) {
         this.jobs = jobs;
         this.lifecycle = lifecycle;
         this.reuse = reuse;
         this.sampler = sampler;
-        this.pool = pool;
+        this.avoidance = avoidance;
+this.pool = pool;
         this.environment = environment;
     }
 
     void onPlanFinished(WorkerSession session, PlanFinished finished) {
         Task task = session.tasks.remove(finished.getTaskId());
         if (task instanceof Task.Explain(var explanation)) {
-            if (finished.hasFailure()) {
+            if (finished.getFailure().getKind() == FailureKind.FAILURE_KIND_ANALYSIS_TIMEOUT) {
+                explanation.complete(JobExplanation.newBuilder()
+                        .addReasons(PlacementReason.newBuilder().setMessage("the job runs unmodified, because " + finished.getFailure().getMessage()))
+                        .build());
+            } else if (finished.hasFailure()) {
                 explanation.completeExceptionally((finished.getFailure().getKind() == FailureKind.FAILURE_KIND_JOB
                                 ? Status.INVALID_ARGUMENT
                                 : Status.UNAVAILABLE)
@@ -60,13 +69,20 @@ final class TaskOutcomes {
         } else if (task instanceof Task.Plan plan && plan.isCurrent()) {
             ScheduledJob job = plan.job();
             job.addTrustedCpu(finished.getCpuNanos());
-            if (finished.hasFailure()) {
+            FailureKind kind = finished.getFailure().getKind();
+            if (job.unanalyzedReason.isEmpty() && (kind == FailureKind.FAILURE_KIND_ANALYSIS_TIMEOUT || kind == FailureKind.FAILURE_KIND_OUT_OF_MEMORY)) {
+                job.unanalyzedReason = "its analysis needed too much time or memory";
+                // A speculative attempt would need as much.
+                plan.attempts().recordSuccess();
+                job.enterPhase(ScheduledJob.Phase.UNPLANNED);
+            } else if (finished.hasFailure()) {
                 requeue(plan);
-                onFailure(session, job, finished.getFailure());
+                onFailure(session, plan, job, finished.getFailure());
             } else {
                 plan.attempts().recordSuccess();
                 job.recordProgress();
-                lifecycle.start(job, finished.getPlan());
+                job.failures.recordSuccess(plan.getKey(), session.workerId);
+lifecycle.start(job, finished.getPlan());
             }
         }
     }
@@ -91,6 +107,9 @@ final class TaskOutcomes {
 
             assignment.job().addTrustedMapCpu(outcome.getStatistics().getCpuNanos());
             FailureKind kind = outcome.getFailure().getKind();
+            if (assignment.verified()) {
+                sampler.refundReservation();
+            }
             if (outcome.getRejectedHeldPartial()) {
                 assignment.job().merging.rejectHeldPartials();
             }
@@ -105,7 +124,8 @@ final class TaskOutcomes {
                 if (assignment.attempts().recordSuccess()) {
                     assignment.ledger().addSupersededTask(task.slice());
                 }
-                acceptSlice(task, assignment, outcome);
+                assignment.job().failures.recordSuccess(task.getKey(), session.workerId);
+acceptSlice(task, assignment, outcome);
             }
             if (kind == FailureKind.FAILURE_KIND_MISMATCH || kind == FailureKind.FAILURE_KIND_REWRITE_MISMATCH) {
                 onMismatch(
@@ -116,7 +136,7 @@ final class TaskOutcomes {
         }
         finished.getOutcomesList().stream()
                 .map(SliceOutcome::getReusedWorkerId)
-                .filter(sampler::isExcluded)
+                .filter(reuse::isRevoked)
                 .forEach(this::discardResultsOf);
         if (offload != null) {
             if (!finished.hasStalledJobIndex()) {
@@ -133,9 +153,16 @@ final class TaskOutcomes {
     void excludeWorker(String untrustedWorkerId) {
         if (sampler.exclude(untrustedWorkerId)) {
             pool.excludeWorker(untrustedWorkerId);
-            reuse.revokeOrigins(List.of(untrustedWorkerId));
+            reuse.revokeWorker(untrustedWorkerId);
         }
         discardResultsOf(untrustedWorkerId);
+    }
+
+    /** Adopts the revocations that a worker has stored, if their leader failed before the catalog had them. */
+    void onRevocationsReported(List<String> origins) {
+        List<String> unknown = origins.stream().filter(origin -> !reuse.isRevoked(origin)).toList();
+        reuse.revokeOrigins(unknown);
+        unknown.forEach(this::discardResultsOf);
     }
 
     void onReduceFinished(WorkerSession session, ReduceFinished finished) {
@@ -153,16 +180,17 @@ final class TaskOutcomes {
                 rejectSplit(job, "a key range failed");
             } else {
                 requeue(task);
-                onFailure(session, job, finished.getFailure());
+                onFailure(session, task, job, finished.getFailure());
             }
             return;
         }
         job.recordProgress();
+        job.failures.recordSuccess(task.getKey(), session.workerId);
         task.attempts().recordSuccess();
         if (!job.reduces.accept(task.unit(), finished)) {
             rejectSplit(job, "the key ranges were not adjacent");
         } else if (job.reduces.getUnfinishedCount() == 0) {
-            lifecycle.end(job, JobState.JOB_STATE_SUCCEEDED);
+            lifecycle.commit(job);
         }
     }
 
@@ -217,12 +245,13 @@ final class TaskOutcomes {
         job.addTrustedMapCpu(outcome.getStatistics().getCpuNanos());
         if (!outcome.hasFailure() && task.hasCurrentTraces()) {
             task.ledger().accept(task.storeId(), task.splitIndex(), outcome);
+            job.failures.recordSuccess(task.getKey(), session.workerId);
             job.recordProgress();
             return;
         }
         task.ledger().requeue(task.splitIndex());
         if (task.hasCurrentTraces()) {
-            onFailure(session, job, outcome.getFailure());
+            onFailure(session, task, job, outcome.getFailure());
         } else if (!outcome.hasFailure() || outcome.getFailure().getKind() != FailureKind.FAILURE_KIND_TRANSIENT) {
             // The task read an outdated list of stores. Its success may have stored a slice twice, and its failure may
             // have cost its own store.
@@ -295,7 +324,8 @@ final class TaskOutcomes {
         job.merging.recordEmissions(outcome.getUncombinedCount());
         job.untrustedWorkers.set(sampler.getWorkerIndex(workerId));
         sampler.recordTrustedCpu(cpuNanos);
-        if (assignment.verified()) {
+        // The worker compares no result of a mapper that it runs whole, and the next job's if the chosen one fails.
+        if (outcome.getVerificationCpuNanos() > 0) {
             sampler.recordPass(workerId, outcome.getVerificationCpuNanos());
         }
     }
@@ -351,19 +381,17 @@ final class TaskOutcomes {
         if (isUnusable || (isJobFailure && task.offload() != null)) {
             job.addFailedAttempts(1);
         } else if (kind != FailureKind.FAILURE_KIND_DISPLACED) {
-            onFailure(session, job, failure);
+            onFailure(session, task, job, failure);
         }
     }
 
-    private void onFailure(WorkerSession session, ScheduledJob job, TaskFailure failure) {
+    private void onFailure(WorkerSession session, Task task, ScheduledJob job, TaskFailure failure) {
         if (job.phase == ScheduledJob.Phase.ENDING) {
             return;
         }
         LOGGER.info("A task of job {} failed with {}", job.id, failure.getKind());
         job.addFailedAttempts(1);
-        for (StoreReference store : failure.getLostStoresList()) {
-            lifecycle.dropStore(job, store.getWorkerId(), store.getStoreId());
-        }
+        boolean isPermanent = attributeFailure(session, task, job, failure);
         FailureKind kind = failure.getKind();
         boolean exceedsMemory =
                 kind == FailureKind.FAILURE_KIND_OUT_OF_MEMORY && ++job.outOfMemoryCount >= MAX_OUT_OF_MEMORY_COUNT;
@@ -383,7 +411,7 @@ final class TaskOutcomes {
                 reuse.revokeResults(job);
             }
             lifecycle.restartBySplit(job, failure.getMessage());
-        } else if (exceedsMemory || kind == FailureKind.FAILURE_KIND_JOB) {
+        } else if (exceedsMemory || isPermanent || kind == FailureKind.FAILURE_KIND_JOB) {
             lifecycle.fail(job, JobState.JOB_STATE_FAILED, failure.getMessage());
         } else if (kind == FailureKind.FAILURE_KIND_COMBINER_REJECTED && job.plan.getReducerDecomposed()) {
             String reason = "the derived combiner is not exact on this data: " + failure.getMessage();
@@ -397,7 +425,39 @@ final class TaskOutcomes {
         }
     }
 
-    private void onMismatch(ScheduledJob job, FailureKind kind, String workerId) {
+    /** Drops the lost stores, and avoids a worker that is at fault. Returns whether no further attempt can succeed. */
+    private boolean attributeFailure(WorkerSession session, Task task, ScheduledJob job, TaskFailure failure) {
+        long nowNanos = environment.getNanos();
+        List<String> unreachableIds = failure.getUnreachableWorkerIdsList();
+        avoidance.recordUnreachable(session.workerId, unreachableIds, nowNanos);
+        for (StoreReference store : failure.getLostStoresList()) {
+            // The other workers can still read a store that only a partitioned worker could not.
+            if (!avoidance.isPartitioned(session.workerId)
+                    || avoidance.isPartitioned(store.getWorkerId())
+                    || !unreachableIds.contains(store.getWorkerId())) {
+                lifecycle.dropStore(job, store.getWorkerId(), store.getStoreId());
+            }
+        }
+        String storeWorkerId = failure.getStoreWorkerId();
+        FailureKind kind = failure.getKind();
+        boolean isNodeFault = kind == FailureKind.FAILURE_KIND_TRANSIENT || kind == FailureKind.FAILURE_KIND_REPLICAS_UNAVAILABLE;
+        if (isNodeFault && !storeWorkerId.isEmpty()) {
+            if (job.failures.recordWorkerFailure(storeWorkerId, true, nowNanos)) {
+                lifecycle.dropStores(job, storeWorkerId);
+            }
+        } else if (isNodeFault || (kind == FailureKind.FAILURE_KIND_STORE_LOST && (task instanceof Task.Map || failure.getMayBePermanent()))) {
+            job.failures.recordWorkerFailure(session.workerId, !isNodeFault, nowNanos);
+        }
+        avoidance.updateJob(job, nowNanos);
+        return failure.getMayBePermanent()
+                && job.failures.recordUnexplainedError(
+                        task.getKey(),
+                        storeWorkerId.isEmpty() ? session.workerId : storeWorkerId,
+                        avoidance.countUsableWorkers(job),
+                        nowNanos);
+    }
+
+private void onMismatch(ScheduledJob job, FailureKind kind, String workerId) {
         String reason = kind == FailureKind.FAILURE_KIND_MISMATCH
                 ? "a sampled result of untrusted worker " + workerId + " differed from the unmodified classes"
                 : "a sampled result of the rewritten classes differed from the unmodified classes";
@@ -405,7 +465,9 @@ final class TaskOutcomes {
             reuse.revokeResults(job);
         }
         LOGGER.warn("Job {} restarts in the trusted pool: {}", job.id, reason);
-        if (job.phase == ScheduledJob.Phase.RUNNING) {
+        if (!job.writes.getAll().isEmpty()) {
+            lifecycle.failAfterExternalWrite(job, reason);
+        } else if (job.phase == ScheduledJob.Phase.RUNNING) {
             lifecycle.restartTrusted(job, false, reason);
         }
     }
@@ -414,7 +476,11 @@ final class TaskOutcomes {
     private void discardResultsOf(String workerId) {
         for (ScheduledJob job : List.copyOf(jobs.getAll())) {
             if (job.phase == ScheduledJob.Phase.RUNNING && job.untrustedWorkers.get(sampler.getWorkerIndex(workerId))) {
-                lifecycle.restart(job, "restarted without the results of excluded worker " + workerId);
+                if (job.writes.getAll().isEmpty()) {
+                    lifecycle.restart(job, "restarted without the results of excluded worker " + workerId);
+                } else {
+                    lifecycle.failAfterExternalWrite(job, "worker " + workerId + ", whose results it had used, was excluded");
+                }
             }
         }
     }

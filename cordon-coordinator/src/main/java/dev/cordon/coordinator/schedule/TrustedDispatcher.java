@@ -71,7 +71,8 @@ final class TrustedDispatcher {
     void dispatchPlans(long nowNanos) {
         for (ScheduledJob job : jobs.getAll()) {
             if (job.phase == ScheduledJob.Phase.UNPLANNED && !job.isBackingOff(nowNanos) && !sessions.isEmpty()) {
-                List<WorkerSession> candidates = List.copyOf(sessions.values());
+                List<WorkerSession> preferred = sessions.values().stream().filter(session -> !job.avoidedWorkerIds.contains(session.workerId)).toList();
+                List<WorkerSession> candidates = preferred.isEmpty() ? List.copyOf(sessions.values()) : preferred;
                 Map<String, String> settings = job.spec.getSettingsMap();
                 String mapperName = settings.getOrDefault(
                         "mapreduce.job.map.class", settings.getOrDefault("mapred.mapper.class", ""));
@@ -366,6 +367,9 @@ final class TrustedDispatcher {
             if (!builder.assignments.isEmpty()) {
                 builder.send(null);
                 untrusted.releaseIfUnneeded(task);
+                if (overdue) {
+                    untrusted.onTaskOverdue(task, nowNanos);
+                }
                 return true;
             }
         }

@@ -1,5 +1,8 @@
 package dev.cordon.coordinator.schedule;
 
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.TreeMap;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.coordinator.UntrustedPool.JobResult;
 import dev.cordon.coordinator.UntrustedPool.TaskResult;
@@ -28,7 +31,19 @@ final class UntrustedDispatcher {
     private static final double READY_SHARE_OF_REMAINDER = 0.2;
     private static final long RELEASE_INTERVAL_NANOS = 500_000_000L;
 
-    private final UntrustedPool pool;
+    private static final long MIN_SUSPENSION_NANOS = 120_000_000_000L;
+    private static final int MAX_SUSPENSION_DOUBLINGS = 4;
+
+    /** How a group has answered. It outlives the group's attachments. */
+    private static final class Responsiveness {
+        long activeNanos = Long.MIN_VALUE;
+        long suspendedUntilNanos = Long.MIN_VALUE;
+        int suspensionCount;
+    }
+
+    private final Map<Integer, Responsiveness> responsivenessByGroup = new TreeMap<>();
+    private long tickNanos;
+private final UntrustedPool pool;
     private final LinkRateEstimator linkRate;
     private final WorkerGroups groups;
     private final ReadyResults ready;
@@ -45,6 +60,7 @@ final class UntrustedDispatcher {
         ready = new ReadyResults(jobs);
         builder = new OffloadTaskBuilder(jobs, linkRate, newTaskId);
         nextReleaseNanos = nowNanos;
+        tickNanos = nowNanos;
     }
 
     int getThreadCount() {
@@ -69,7 +85,11 @@ final class UntrustedDispatcher {
     }
 
     void onGroupStatus(int groupIndex, int threadCount, long backlogBytes) {
-        if (threadCount <= 0) {
+        Responsiveness responsiveness = responsivenessByGroup.computeIfAbsent(groupIndex, _ -> new Responsiveness());
+        if (backlogBytes > 0) {
+            responsiveness.activeNanos = tickNanos;
+        }
+        if (threadCount <= 0 || tickNanos < responsiveness.suspendedUntilNanos) {
             onGroupLost(groupIndex);
             return;
         }
@@ -86,7 +106,23 @@ final class UntrustedDispatcher {
         groups.removeGroup(group);
     }
 
-    String describeQueues() {
+    /**
+     * A group that has finished nothing since it got {@code task} counts as lost for a while, although it sends its
+     * status. If no group has finished anything, they all do, since each would otherwise cost a timeout of its own.
+     */
+    void onTaskOverdue(OffloadTask task, long nowNanos) {
+        Predicate<Responsiveness> isSilent = group -> group.activeNanos < task.submittedNanos;
+        boolean isPoolSilent = responsivenessByGroup.values().stream().allMatch(isSilent);
+        responsivenessByGroup.forEach((index, group) -> {
+            if (isPoolSilent || (index == task.group && isSilent.test(group))) {
+                group.suspendedUntilNanos = nowNanos + (MIN_SUSPENSION_NANOS << Math.min(group.suspensionCount++, MAX_SUSPENSION_DOUBLINGS));
+                task.parts.forEach(part -> part.job.addReason("blocks stay inside, because an untrusted group finished no task in time"));
+                onGroupLost(index);
+            }
+        });
+    }
+
+String describeQueues() {
         return String.format(
                 Locale.ROOT,
                 "%d tasks outside (%.1f CPU-s, %.0f kB), %d results ready, backlog %d kB, link rate %.0f kB/s",
@@ -103,7 +139,11 @@ final class UntrustedDispatcher {
         if (task == null) {
             return;
         }
-        if (result.jobs().size() != task.parts.size()) {
+        if (responsivenessByGroup.get(task.group) instanceof Responsiveness responsiveness) {
+            responsiveness.activeNanos = tickNanos;
+            responsiveness.suspensionCount = 0;
+        }
+if (result.jobs().size() != task.parts.size()) {
             abandon(task, true);
             return;
         }
@@ -156,7 +196,13 @@ final class UntrustedDispatcher {
         }
     }
 
-    /** Gives the task's open slices back. */
+    /** Frees every task and result in the pool. */
+    void releaseAllTasks() {
+        running.values().forEach(task -> pool.releaseTask(task.group, task.id));
+        ready.getAll().forEach(result -> pool.releaseTask(result.task().group, result.task().id));
+    }
+
+/** Gives the task's open slices back. */
     void abandon(OffloadTask task, boolean trustedOnly) {
         for (OffloadTask.Part part : task.getOpenParts()) {
             part.close();
@@ -192,6 +238,7 @@ final class UntrustedDispatcher {
     }
 
     void tick(long nowNanos) {
+        tickNanos = nowNanos;
         linkRate.update(nowNanos, groups.getBacklogBytes(), getThreadCount());
         groups.tick(nowNanos);
         if (nowNanos >= nextReleaseNanos) {

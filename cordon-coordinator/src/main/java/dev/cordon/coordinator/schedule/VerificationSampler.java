@@ -27,6 +27,7 @@ final class VerificationSampler {
     private final Set<String> excludedWorkerIds = new HashSet<>();
     private final Map<String, Integer> indexesByWorkerId = new HashMap<>();
     private double creditNanos;
+    private boolean hasCompared;
 
     VerificationSampler(RandomGenerator random) {
         this.random = random;
@@ -56,8 +57,20 @@ final class VerificationSampler {
 
     void recordPass(String untrustedWorkerId, long verificationCpuNanos) {
         // The first comparison of all is not part of the random sample's share.
-        creditNanos += RESERVED_NANOS - (passedWorkerIds.isEmpty() ? 0 : verificationCpuNanos);
+        creditNanos -= hasCompared ? verificationCpuNanos : 0;
+        hasCompared = true;
         passedWorkerIds.add(untrustedWorkerId);
+    }
+
+    /** Call once a task that had a {@link Sample} has ended, whether or not it compared anything. */
+    void refundReservation() {
+        creditNanos += RESERVED_NANOS;
+    }
+
+    /** The worker's next results are compared as its first ones were. */
+    void forgetPasses(String untrustedWorkerId) {
+        passedWorkerIds.remove(untrustedWorkerId);
+        passedMergerIds.remove(untrustedWorkerId);
     }
 
     /** Every range that a worker merges is compared until one has passed. */

@@ -42,6 +42,7 @@ public final class WorkerSession {
     final Set<Long> plannedJobIds = new HashSet<>();
 
     int threadCount;
+    long incarnation;
     long lastEventNanos;
 
     private final Map<Long, Integer> definedGenerations = new HashMap<>();
@@ -77,7 +78,7 @@ public final class WorkerSession {
 
     /** Ask before sending any task that runs the job's code. */
     boolean mayRun(ScheduledJob job) {
-        return admission.admitsJob(job, threadCount);
+        return !job.avoidedWorkerIds.contains(workerId) && admission.admitsJob(job, threadCount);
     }
 
     boolean hasIdleThread() {
@@ -120,7 +121,7 @@ public final class WorkerSession {
 
     void sendPlan(long taskId, Task.Plan task) {
         plannedJobIds.add(task.job().id);
-        sendPlan(taskId, task, task.job().spec, PlanTask.newBuilder().setJobId(task.job().id));
+        sendPlan(taskId, task, task.job().spec, PlanTask.newBuilder().setJobId(task.job().id).setUnanalyzedReason(task.job().unanalyzedReason));
     }
 
     void sendExplanation(long taskId, Task.Explain task, JobSpec spec, List<FileEntry> inputs) {

@@ -1,5 +1,8 @@
 package dev.cordon.coordinator.untrusted;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.cordon.protocol.ProtocolVersion;
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cordon.protocol.cataloglog.JobLinkBytes;
 import dev.cordon.protocol.node.Role;
@@ -35,6 +38,8 @@ public final class PoolEndpoint extends PoolServiceGrpc.PoolServiceImplBase {
     private static final long MAX_WAIT_MILLIS = 60_000;
 
     private final PoolThread pool;
+    /** A refused gateway retries several times a second. */
+    private final RateLimiter refusalLogRate = RateLimiter.create(0.1);
 
     private PoolEndpoint(PoolThread pool) {
         this.pool = pool;
@@ -53,11 +58,24 @@ public final class PoolEndpoint extends PoolServiceGrpc.PoolServiceImplBase {
         StreamSender<GatewayCommand> commands = new StreamSender<>(observer, () -> {});
         GatewaySession session =
                 new GatewaySession(Identity.getCaller().id(), commands::send, () -> commands.fail(Status.UNAVAILABLE));
-        pool.postOrElse(state -> state.openSession(session), session::close);
+        AtomicBoolean isOpen = new AtomicBoolean();
         JobLinkBytes.Builder unrecorded = JobLinkBytes.newBuilder();
         return new StreamReceiver<>(
                 event -> {
-                    pool.post(state -> state.onGatewayEvent(session, event));
+                    if (!isOpen.get()) {
+                        int version = event.getHeartbeat().getProtocolVersion();
+                        if (version != ProtocolVersion.CURRENT) {
+                            String refusal = ProtocolVersion.describeMismatch(session.gatewayId, version);
+                            if (refusalLogRate.tryAcquire()) {
+                                LOGGER.warn("A session is refused, because {}", refusal);
+                            }
+                            commands.fail(Status.FAILED_PRECONDITION.withDescription(refusal));
+                            return;
+                        }
+                        isOpen.set(true);
+                        pool.postOrElse(state -> state.openSession(session), session::close);
+                    }
+pool.post(state -> state.onGatewayEvent(session, event));
                     unrecorded.putAllBytesByJob(event.getJobBytesMap());
                     if (event.hasHeartbeat()) {
                         recordLinkBytes(

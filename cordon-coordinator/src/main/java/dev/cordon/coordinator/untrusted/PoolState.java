@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.untrusted;
 
+import java.util.Collections;
 import com.google.common.collect.Lists;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.coordinator.UntrustedPool.JobResult;
@@ -296,7 +297,10 @@ final class PoolState {
         if (groups.values().stream().noneMatch(GroupState::isReachable)) {
             return "no untrusted worker is reachable";
         }
-        return groups.values().stream().allMatch(group -> !group.isReachable() || group.uploadFailureCount > 0)
+        if (groups.values().stream().allMatch(group -> !group.isReachable() || group.isFull)) {
+            return "the disks of the untrusted workers are full";
+        }
+return groups.values().stream().allMatch(group -> !group.isReachable() || group.uploadFailureCount > 0)
                 ? "uploads are failing; the gateways' logs give the cause"
                 : "";
     }
@@ -318,7 +322,7 @@ final class PoolState {
                         .setId(group.workers.getMemberId(index))
                         .setGroup(group.getNumber())
                         .setLive((group.liveMembers >>> index & 1) != 0)
-                        .setRemovingBlocks(removingBlocks)
+                        .setRemovingBlocks(removingBlocks).setIncompatible((group.incompatibleMembers >>> index & 1) != 0)
                         .setLeader(attachment != null && attachment.leaderIndex == index)
                         .setExcluded(excludedWorkerIds.contains(group.workers.getMemberId(index)))
                         .setGatewayId(attachment == null ? "" : attachment.gateway.gatewayId);
@@ -393,7 +397,13 @@ final class PoolState {
                 GroupStatus status = event.getStatus();
                 attachment.leaderIndex = status.getLeaderIndex();
                 group.isStatusStale = false;
-                group.setLiveMembers(status.getLiveMembers(), clock.getNanos());
+                for (int index = 0; index < group.workers.getSize(); index++) {
+                    if (((group.liveMembers ^ status.getLiveMembers()) >>> index & 1) != 0) {
+                        listener.onWorkerChanged(group.workers.getMemberId(index));
+                    }
+                }
+                group.incompatibleMembers = status.getIncompatibleMembers();
+group.setLiveMembers(status.getLiveMembers(), clock.getNanos());
                 listener.onGroupStatus(group.getNumber(), status.getThreadCount(), status.getBacklogBytes());
             }
             case BLOCKS_ADDED -> {
@@ -404,6 +414,10 @@ final class PoolState {
             }
             case BLOCKS_REMOVED -> {
                 group.isStatusStale = true;
+                if (group.isFull && !Collections.disjoint(attachment.removingIds, event.getBlocksRemoved().getSanitizedIdsList())) {
+                    group.isFull = false;
+                    uploads.clearBackoff(group, clock.getNanos());
+                }
                 event.getBlocksRemoved().getSanitizedIdsList().forEach(attachment.removingIds::remove);
                 rebalancer.onBlocksRemoved(group, event.getBlocksRemoved().getSanitizedIdsList(), clock.getNanos());
                 residency.onBlocksRemoved(
@@ -419,7 +433,8 @@ final class PoolState {
             }
             case UPLOAD_FINISHED -> uploads.onUploadFinished(group, event.getUploadFinished(), clock.getNanos());
             case ENDED_EPOCH -> epochReports.addReport(event.getEndedEpoch(), gateways.values());
-            case HEARTBEAT, DETACHED, EVENT_NOT_SET -> {}
+            case INCOMPATIBLE_MEMBER_INDEX -> group.incompatibleMembers |= 1L << event.getIncompatibleMemberIndex();
+case HEARTBEAT, DETACHED, EVENT_NOT_SET -> {}
         }
     }
 

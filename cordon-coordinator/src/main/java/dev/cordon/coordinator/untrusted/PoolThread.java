@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.untrusted;
 
+import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.coordinator.untrusted.PoolCatalog.ExpectedBlock;
 import dev.cordon.protocol.link.WorkerGroup;
@@ -180,7 +181,7 @@ public final class PoolThread implements UntrustedPool, AutoCloseable {
             } catch (RuntimeException | Error e) {
                 // The soft state can no longer be relied on; another coordinator rebuilds it.
                 LOGGER.error("The untrusted pool's state failed, so this coordinator stops", e);
-                Runtime.getRuntime().halt(1);
+                Runtime.getRuntime().halt(NodeProcess.EXIT_RESTART);
             }
         });
     }

@@ -83,7 +83,8 @@ final class UploadPlanner {
             }
             return;
         }
-        if (upload.getSucceeded()) {
+        group.isFull = !upload.getSucceeded() && (group.isFull || upload.getIsDiskFull());
+if (upload.getSucceeded()) {
             clearBackoff(group, nowNanos);
         } else {
             group.nextUploadNanos =
@@ -95,7 +96,11 @@ final class UploadPlanner {
                 nowNanos + (upload.getSucceeded() ? INVENTORY_TIMEOUT_NANOS : 0));
     }
 
-    void clearBackoff(GroupState group, long nowNanos) {
+    /** A full group keeps its backoff, since neither a new attachment nor a new block gives it room. */
+void clearBackoff(GroupState group, long nowNanos) {
+        if (group.isFull) {
+            return;
+        }
         group.uploadFailureCount = 0;
         group.nextUploadNanos = nowNanos;
     }

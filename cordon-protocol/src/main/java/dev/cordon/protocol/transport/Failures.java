@@ -17,7 +17,14 @@ public final class Failures {
     public static final int EXIT_USAGE = 2;
     public static final int EXIT_UNAVAILABLE = 3;
 
-    private Failures() {}
+    /** Ends the description of a refusal that a fault has caused, so that the same operation may succeed later. */
+    public static final String RETRY_ADVICE = "; write it again";
+
+private Failures() {}
+
+    public static boolean advisesRetry(Status status) {
+        return status.getDescription() instanceof String description && description.endsWith(RETRY_ADVICE);
+    }
 
     public static int getExitStatus(Throwable failure) {
         return Throwables.getCausalChain(failure).stream().anyMatch(Failures::isUnavailable)

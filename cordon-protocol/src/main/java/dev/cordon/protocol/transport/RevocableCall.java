@@ -6,7 +6,7 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 
-/** A server call that another thread can end. Its handler then sees a cancelled call. */
+/** A server call that another thread can end, after which its handler sees a cancelled call. Its status has a bounded size. */
 final class RevocableCall<Q, R> extends ForwardingServerCall.SimpleForwardingServerCall<Q, R> {
     private boolean isClosed;
     private volatile boolean isRevoked;
@@ -75,7 +75,7 @@ final class RevocableCall<Q, R> extends ForwardingServerCall.SimpleForwardingSer
     public synchronized void close(Status status, Metadata trailers) {
         if (!isClosed) {
             isClosed = true;
-            super.close(status, trailers);
+            super.close(StatusDescriptions.shorten(status), trailers);
         }
     }
 

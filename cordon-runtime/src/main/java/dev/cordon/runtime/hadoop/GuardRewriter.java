@@ -177,6 +177,9 @@ public final class GuardRewriter {
         @Override
         public void visitInvokeDynamicInsn(String name, String descriptor, Handle bootstrap, Object... arguments) {
             for (int index = 0; index < arguments.length; index++) {
+                if (arguments[index] instanceof Handle handle && PROCESS_STARTERS.contains(handle.getOwner() + "." + handle.getName())) {
+                    super.visitMethodInsn(Opcodes.INVOKESTATIC, GUARD, "beforeUnrecordedSubprocess", "()V", false);
+                }
                 if (arguments[index] instanceof Handle handle
                         && findExitDescriptor(handle.getOwner(), handle.getName()) instanceof String exitDescriptor) {
                     arguments[index] = new Handle(Opcodes.H_INVOKESTATIC, GUARD, "exit", exitDescriptor, false);

@@ -48,7 +48,8 @@ public final class JobExecution implements ProcessStateGuard.Listener {
     private final ClassLoader classLoader;
     private final OutputStream log;
     private final Queue<Process> subprocesses = new ConcurrentLinkedQueue<>();
-    private volatile boolean cancelled;
+    private volatile ProcessStateGuard.Listener externalWriteListener = (_, _) -> {};
+private volatile boolean cancelled;
     private volatile long cancelledNanos;
     private volatile @Nullable RuntimeException outcome;
     private volatile long initialAllocatedBytes;
@@ -171,7 +172,11 @@ public final class JobExecution implements ProcessStateGuard.Listener {
 
     @Override
     public void beforeOperation(String operation, ProcessStateGuard.Effect effect) {
-        Isolation needed = effect == ProcessStateGuard.Effect.REPLACES_STATE
+        if (effect == ProcessStateGuard.Effect.WRITES_EXTERNALLY || effect == ProcessStateGuard.Effect.CLOSES_WRITERS) {
+            externalWriteListener.beforeOperation(operation, effect);
+            return;
+        }
+Isolation needed = effect == ProcessStateGuard.Effect.REPLACES_STATE
                 ? Isolation.ISOLATION_EXCLUSIVE
                 : Isolation.ISOLATION_PROCESS;
         if (requireIsolation(needed, "its code calls " + operation)) {
@@ -179,9 +184,14 @@ public final class JobExecution implements ProcessStateGuard.Listener {
         }
     }
 
-    static void beforeGlobalChange(String operation) {
+    /** Call before {@link #call}. {@code listener} then decides on the operations that may write outside the cluster. */
+    public void setExternalWriteListener(ProcessStateGuard.Listener listener) {
+        externalWriteListener = listener;
+    }
+
+    static void beforeOperationOfCurrent(String operation, ProcessStateGuard.Effect effect) {
         if (CURRENT.get() instanceof JobExecution execution) {
-            execution.beforeOperation(operation, ProcessStateGuard.Effect.REPLACES_STATE);
+            execution.beforeOperation(operation, effect);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.cordon.runtime.hadoop;
 
+import dev.cordon.jvm.ProcessStateGuard;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MutableCallSite;
@@ -43,7 +44,7 @@ public final class JobGuard {
     /** A comparator that is registered for one of Hadoop's own classes would sort the keys of other jobs. */
     public static void inspectComparedClass(Class<?> keyClass) {
         if (!(keyClass.getClassLoader() instanceof JobClassLoader)) {
-            JobExecution.beforeGlobalChange("WritableComparator.define");
+            JobExecution.beforeOperationOfCurrent("WritableComparator.define", ProcessStateGuard.Effect.REPLACES_STATE);
         }
     }
 
@@ -51,7 +52,12 @@ public final class JobGuard {
         JobThreadLocals.addVariable(variable);
     }
 
-    public static Process addSubprocess(Process process) {
+    /** Only the end of the job's own JVM finds a subprocess that a method reference has started. */
+    public static void beforeUnrecordedSubprocess() {
+        JobExecution.beforeOperationOfCurrent("ProcessBuilder.start", ProcessStateGuard.Effect.OUTLIVES_TASK);
+    }
+
+public static Process addSubprocess(Process process) {
         JobExecution.addSubprocess(process);
         return process;
     }

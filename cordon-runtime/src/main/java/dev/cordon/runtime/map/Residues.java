@@ -26,7 +26,7 @@ import org.apache.hadoop.mapreduce.MRJobConfig;
 public final class Residues {
     static final int MAX_STREAM_BYTES = 32 << 20;
 
-    private static final ByteString MAGIC_AND_VERSION = ByteString.copyFrom(new byte[] {'C', 'R', 1});
+    private static final ByteString MAGIC_AND_VERSION = ByteString.copyFrom(new byte[] {'C', 'R', 2});
     private static final int HEADER_BYTES = MAGIC_AND_VERSION.size() + Integer.BYTES;
     /** Bounds the objects that parsing a hostile message creates. */
     private static final int MAX_MESSAGE_BYTES = 8 << 20;

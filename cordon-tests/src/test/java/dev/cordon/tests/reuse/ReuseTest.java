@@ -119,7 +119,9 @@ class ReuseTest {
             for (Change change : changes) {
                 applyChange(change);
             }
-            assertMappedRows(runNight("trusted"), "fold", 0);
+            JobReport inside = getReport(runNight("trusted"), "fold");
+            assertThat(inside.getRowsMappedTrusted()).as("rows whose cached result came from the untrusted pool").isPositive();
+assertMappedRows(runNight("trusted"), "fold", 0);
         }
     }
 

@@ -1,4 +1,5 @@
 package dev.cordon.trusted.ingest;
+import org.apache.hadoop.fs.FSError;
 
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.loader.FileTaskRunner;
@@ -106,7 +107,8 @@ final class LoadService extends LoadServiceGrpc.LoadServiceImplBase {
         try {
             response.onNext(step.apply());
             response.onCompleted();
-        } catch (IOException | RuntimeException | LinkageError e) {
+        } catch (IOException | RuntimeException | LinkageError | FSError e) {
+            // Hadoop's local file system throws FSError for a failed read or write, which a retry would repeat.
             Status status = switch (e) {
                 case InvalidInputException _, IllegalArgumentException _, UnsupportedFileSystemException _ ->
                     Status.INVALID_ARGUMENT;

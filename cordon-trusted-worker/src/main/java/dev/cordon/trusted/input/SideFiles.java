@@ -1,5 +1,6 @@
 package dev.cordon.trusted.input;
 
+import dev.cordon.trusted.NodeFaults;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.trusted.TaskException;
 import java.io.FileNotFoundException;
@@ -77,14 +78,17 @@ public final class SideFiles {
     private Path unpackArchive(Path archive) throws IOException {
         String name = archive.getFileName().toString();
         Path unpacked = createLocalPath(name);
-        if (name.toLowerCase(Locale.ROOT).matches(".*\\.(zip|jar)")) {
-            FileUtil.unZip(archive.toFile(), unpacked.toFile());
-        } else {
-            try {
+        try {
+            if (name.toLowerCase(Locale.ROOT).matches(".*\\.(zip|jar)")) {
+                FileUtil.unZip(archive.toFile(), unpacked.toFile());
+            } else {
                 FileUtil.unTar(archive.toFile(), unpacked.toFile());
-            } catch (org.apache.hadoop.util.Shell.ExitCodeException e) {
-                throw new IllegalArgumentException(name + " is not a zip, jar or tar archive", e);
             }
+        } catch (IOException e) {
+            if (NodeFaults.isLocalFault(e)) {
+                throw e;
+            }
+            throw new IllegalArgumentException(name + " is not a zip, jar or tar archive that can be unpacked: " + e, e);
         }
         return unpacked;
     }

@@ -1,5 +1,11 @@
 package dev.cordon.trusted.input;
 
+import java.time.Duration;
+import dev.cordon.protocol.task.Isolation;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.cordon.runtime.ProcessRequiredException;
+import java.util.concurrent.TimeUnit;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.runtime.StorageException;
 import dev.cordon.trusted.TaskException;
@@ -19,10 +25,17 @@ import java.util.Map;
  * need one name for different files take turns.
  */
 public final class WorkingDirectory {
-    private final Path directory;
+    /** How long a name may stay with the same attempts before a waiting job gets a working directory of its own. */
+    private static final Duration LINK_TIMEOUT = Duration.ofSeconds(20);
+
+private final Path directory;
     private final Map<String, Link> links = new HashMap<>();
 
-    private record Link(Path target, int userCount) {}
+    private record Link(Path target, int userCount, long changedNanos) {
+        Link(Path target, int userCount) {
+            this(target, userCount, System.nanoTime());
+        }
+    }
 
     /** Deletes the links into {@code scratchDirectory} that an earlier process left. */
     public WorkingDirectory(Path directory, Path scratchDirectory) throws IOException {
@@ -38,10 +51,13 @@ public final class WorkingDirectory {
 
     /** Waits until every name is free or has the same target. The links last until the result is closed. */
     public synchronized Closeable linkFiles(Map<String, Path> targets) throws InterruptedException {
-        while (targets.entrySet().stream()
-                .anyMatch(entry -> links.get(entry.getKey()) instanceof Link link
-                        && !link.target().equals(entry.getValue()))) {
-            wait();
+        long startNanos = System.nanoTime();
+        for (String name; (name = findConflict(targets)) != null; ) {
+            long waitedNanos = System.nanoTime() - Math.max(startNanos, Objects.requireNonNull(links.get(name)).changedNanos);
+            if (waitedNanos >= LINK_TIMEOUT.toNanos()) {
+                throw new ProcessRequiredException(Isolation.ISOLATION_PROCESS, "a long task of another job uses the name of one of its side files");
+            }
+            TimeUnit.NANOSECONDS.timedWait(this, LINK_TIMEOUT.toNanos() - waitedNanos);
         }
         List<String> linkedNames = new ArrayList<>();
         try {
@@ -65,7 +81,14 @@ public final class WorkingDirectory {
         return () -> unlinkFiles(linkedNames);
     }
 
-    private synchronized void unlinkFiles(List<String> names) {
+    private @Nullable String findConflict(Map<String, Path> targets) {
+        return targets.keySet().stream()
+                .filter(name -> links.get(name) instanceof Link link && !link.target().equals(targets.get(name)))
+                .findFirst()
+                .orElse(null);
+    }
+
+private synchronized void unlinkFiles(List<String> names) {
         for (String name : names) {
             if (links.computeIfPresent(
                             name,

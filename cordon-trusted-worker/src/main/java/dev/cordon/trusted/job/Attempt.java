@@ -1,6 +1,7 @@
 package dev.cordon.trusted.job;
 
 import dev.cordon.protocol.catalog.TaskAttempt;
+import dev.cordon.jvm.ProcessStateGuard;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.trusted.TaskException;
@@ -22,7 +23,11 @@ public final class Attempt {
     private final AtomicReference<@Nullable TaskException> abortReason = new AtomicReference<>();
     private volatile long number;
     private volatile String taskId = "";
-    private long progressNanos;
+    private volatile WritePermit writePermit = new WritePermit();
+    /** The wait for another job is not the task's own lack of progress. */
+    private volatile boolean waitsForSideFiles;
+
+private long progressNanos;
     private long silentNanos;
 
     /** Without {@code output}, the job's file system refuses writes under the output path. */
@@ -31,6 +36,11 @@ public final class Attempt {
         this.output = output;
         resources = job.loadResources();
         execution = new JobExecution(resources.getJob().configuration().getClassLoader(), job.getLog());
+        execution.setExternalWriteListener((operation, effect) -> {
+            if (effect == ProcessStateGuard.Effect.WRITES_EXTERNALLY || OutputDestination.mayWriteDatabase(resources.getJob().configuration())) {
+                beforeExternalWrite(operation);
+            }
+        });
     }
 
     /** The attempt whose job code runs on this thread, or started it. */
@@ -68,7 +78,10 @@ public final class Attempt {
     public <T> T call(Callable<T> body) {
         job.addAttempt(this);
         CURRENT.set(this);
-        try (Closeable _ = resources.linkSideFiles()) {
+        waitsForSideFiles = true;
+try (Closeable _ = resources.linkSideFiles()) {
+            execution.recordProgress();
+            waitsForSideFiles = false;
             return execution.call(body);
         } catch (Throwable e) {
             TaskException reason = abortReason.get();
@@ -86,7 +99,28 @@ public final class Attempt {
         }
     }
 
-    boolean hasSubprocesses() {
+    void setWritePermit(WritePermit permit) {
+        writePermit = permit;
+    }
+
+    /** The job first gets the most isolation, since a later restart for more would repeat the write. */
+    void beforeExternalWrite(String operation) {
+        if (!writePermit.isGranted()) {
+            execution.beforeOperation(operation, ProcessStateGuard.Effect.REPLACES_STATE);
+        }
+        acquireWritePermit();
+    }
+
+    /** Returns once the catalog has recorded that this task writes outside the cluster. Throws if it must not. */
+    void acquireWritePermit() {
+        execution.recordProgress();
+        if (!writePermit.tryAcquire()) {
+            abort(TaskException.forCancellation());
+        }
+        execution.recordProgress();
+    }
+
+boolean hasSubprocesses() {
         return execution.hasSubprocesses();
     }
 
@@ -97,11 +131,12 @@ public final class Attempt {
     /** Called periodically, by one thread. */
     void enforceTimeout(long nowNanos) {
         long timeoutMillis = resources.getTaskTimeoutMillis();
-        if (execution.takeProgress()) {
+        boolean waitedForSideFiles = waitsForSideFiles;
+if (execution.takeProgress()) {
             progressNanos = nowNanos;
         }
         silentNanos = nowNanos - progressNanos;
-        if (timeoutMillis > 0 && Duration.ofNanos(silentNanos).toMillis() > timeoutMillis) {
+        if (timeoutMillis > 0 && !waitedForSideFiles && Duration.ofNanos(silentNanos).toMillis() > timeoutMillis) {
             abort(new TaskException(
                     FailureKind.FAILURE_KIND_JOB,
                     "A task read, wrote and reported nothing for " + timeoutMillis + " ms (mapreduce.task.timeout)"));

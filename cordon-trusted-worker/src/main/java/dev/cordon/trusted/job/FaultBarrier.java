@@ -1,5 +1,7 @@
 package dev.cordon.trusted.job;
+import java.nio.file.FileSystemException;
 
+import dev.cordon.protocol.transport.Failures;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.runtime.StorageException;
 import dev.cordon.trusted.TaskException;
@@ -38,7 +40,10 @@ record FaultBarrier(Attempt attempt) {
                 | EOFException e) {
             throw e;
         } catch (IOException | UncheckedIOException | StorageException | StatusRuntimeException e) {
-            if (!CATALOG_REFUSALS.contains(Status.fromThrowable(e).getCode())) {
+            Status status = Status.fromThrowable(e);
+            boolean isJobError = (CATALOG_REFUSALS.contains(status.getCode()) && !Failures.advisesRetry(status))
+                    || (e instanceof FileSystemException local && "File name too long".equals(local.getReason()));
+            if (!isJobError) {
                 attempt.abort(TaskException.classify(e, FailureKind.FAILURE_KIND_TRANSIENT));
             }
             throw e;

@@ -157,14 +157,16 @@ public final class HadoopTask extends TaskReporter {
                     : SequenceRecordWriter.canReplaceWriter(format, context)
                             ? SequenceRecordWriter.openWorkFile((SequenceFileOutputFormat<?, ?>) format, context)
                             : format.getRecordWriter(context);
-            return createSink(recordCounter, writer::write, () -> writer.close(context));
+            return createSink(recordCounter, writer::write, () -> writer.close(context))
+                    .setDestination(OutputDestination.classify(format.getClass(), configuration), writer);
         }
         String name = String.format(
                 Locale.ROOT, "part-%05d", context.getTaskAttemptID().getTaskID().getId());
         org.apache.hadoop.mapred.RecordWriter<Object, Object> writer = configuration
                 .getOutputFormat()
                 .getRecordWriter(FileSystem.get(configuration), configuration, name, this);
-        return createSink(recordCounter, writer::write, () -> writer.close(this));
+        return createSink(recordCounter, writer::write, () -> writer.close(this))
+                .setDestination(OutputDestination.classify(configuration.getOutputFormat().getClass(), configuration), writer);
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.cordon.trusted.job;
 
+import dev.cordon.protocol.JobPlans;
 import dev.cordon.protocol.task.JobDefinition;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.StoreReference;
@@ -29,7 +30,7 @@ public final class JobTable {
 
     public void defineJob(JobDefinition definition) {
         WorkerJob held = jobs.get(definition.getJobId());
-        if (held == null || !isSamePlan(held.getPlan(), definition.getPlan())) {
+        if (held == null || !JobPlans.areEquivalent(held.getPlan(), definition.getPlan())) {
             releaseJob(definition.getJobId());
             jobs.put(definition.getJobId(), new WorkerJob(services, definition));
         }
@@ -88,12 +89,5 @@ public final class JobTable {
         jobs.keySet().forEach(this::releaseJob);
     }
 
-    private static boolean isSamePlan(JobPlan first, JobPlan second) {
-        return first.getGeneration() == second.getGeneration()
-                && first.getEnvironmentMap().equals(second.getEnvironmentMap())
-                && first.getSliceKind() == second.getSliceKind()
-                && first.getRewriteMapper() == second.getRewriteMapper()
-                && first.getReducerDecomposed() == second.getReducerDecomposed()
-                && first.getPartitionCount() == second.getPartitionCount();
-    }
+    
 }

@@ -16,6 +16,9 @@ public final class RecordSink extends RecordWriter<Object, Object>
     private final Counter recordCounter;
     private final Consumer consumer;
     private final AutoCloseable closer;
+    private OutputDestination destination = OutputDestination.CLUSTER;
+    private AutoCloseable discarder = () -> {};
+    private boolean isComplete;
 
     public interface Consumer {
         void accept(Object key, Object value) throws IOException, InterruptedException;
@@ -28,9 +31,24 @@ public final class RecordSink extends RecordWriter<Object, Object>
         this.closer = closer;
     }
 
-    @Override
+    /** Declares where {@code writer}, which receives this sink's records, puts them. */
+    RecordSink setDestination(OutputDestination newDestination, Object writer) {
+        destination = newDestination;
+        discarder = () -> OutputDestination.discardWriter(writer);
+        return this;
+    }
+
+    /** Until this call, {@link #close} commits nothing outside the cluster. */
+    public void markComplete() {
+        isComplete = true;
+    }
+
+@Override
     public void write(Object key, Object value) throws IOException, InterruptedException {
         attempt.recordProgress();
+        if (destination == OutputDestination.OTHER) {
+            attempt.beforeExternalWrite("an output format that writes no files");
+        }
         consumer.accept(key, value);
         recordCounter.increment(1);
     }
@@ -53,10 +71,26 @@ public final class RecordSink extends RecordWriter<Object, Object>
     @Override
     public void close() throws IOException {
         try {
-            closer.close();
+            if (destination == OutputDestination.CLUSTER) {
+                closer.close();
+            } else {
+                closeExternalWriter();
+            }
         } catch (Exception e) {
             Throwables.throwIfUnchecked(e);
             throw e instanceof IOException cause ? cause : new IOException(e);
+        }
+    }
+
+    private void closeExternalWriter() throws Exception {
+        AutoCloseable action = discarder;
+        try {
+            if (isComplete) {
+                attempt.acquireWritePermit();
+                action = closer;
+            }
+        } finally {
+            action.close();
         }
     }
 }

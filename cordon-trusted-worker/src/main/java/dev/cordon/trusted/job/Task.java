@@ -1,5 +1,6 @@
 package dev.cordon.trusted.job;
 
+import java.util.OptionalLong;
 import dev.cordon.protocol.task.TaskFailure;
 import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.trusted.TaskException;
@@ -17,7 +18,8 @@ public abstract class Task {
         MAP
     }
 
-    private volatile boolean cancelled;
+    private final WritePermit writePermit = new WritePermit();
+private volatile boolean cancelled;
     private volatile @Nullable Attempt runningAttempt;
 
     public abstract long getTaskId();
@@ -29,7 +31,12 @@ public abstract class Task {
         return null;
     }
 
-    /** Fetches what the task needs. */
+    /** The job whose code {@link #run} analyzes, zero for an explanation; empty for any other task. */
+    public OptionalLong findAnalyzedJobId() {
+        return OptionalLong.empty();
+    }
+
+/** Fetches what the task needs. */
     public abstract void prepare() throws IOException;
 
     public abstract void run() throws IOException;
@@ -42,13 +49,18 @@ public abstract class Task {
 
     public final void cancel() {
         cancelled = true;
+        writePermit.deny();
         Attempt attempt = runningAttempt;
         if (attempt != null) {
             attempt.abort(TaskException.forCancellation());
         }
     }
 
-    public final boolean isCancelled() {
+    public final WritePermit getWritePermit() {
+        return writePermit;
+    }
+
+public final boolean isCancelled() {
         return cancelled;
     }
 
@@ -65,6 +77,7 @@ public abstract class Task {
     public final <T> T callAttempt(Attempt attempt, Callable<T> body) {
         attempt.setNumber(getTaskId());
         runningAttempt = attempt;
+        attempt.setWritePermit(writePermit);
         try {
             throwIfCancelled();
             return attempt.call(body);

@@ -1,5 +1,6 @@
 package dev.cordon.trusted.map;
 
+import dev.cordon.protocol.job.Placement;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.cordon.api.RowLayout;
@@ -112,10 +113,13 @@ final class CachedSlice {
                 .orElse(null);
     }
 
-    @Nullable
+    /** A job that is placed in the trusted pool uses no result of the untrusted one, which only a sample has checked. */
+@Nullable
     CachedResult findResult() {
         CachedResult found = cache.findResult(job.getJobId(), cacheName, key, dates.getValuesList());
-        return found != null && DateValues.satisfyCondition(dateValues, found.getDateCondition()) ? found : null;
+        return found != null
+                && (job.getSpec().getPlacement() != Placement.PLACEMENT_TRUSTED || found.getUntrustedWorkerId().isEmpty())
+                && DateValues.satisfyCondition(dateValues, found.getDateCondition()) ? found : null;
     }
 
     /** Job code that maps the block must run before the result is closed. */

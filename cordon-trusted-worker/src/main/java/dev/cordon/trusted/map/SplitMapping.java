@@ -1,5 +1,8 @@
 package dev.cordon.trusted.map;
 
+import dev.cordon.protocol.job.ExternalWrite;
+import dev.cordon.protocol.files.FileEntry;
+import java.util.List;
 import dev.cordon.protocol.job.Split;
 import dev.cordon.protocol.shuffle.PartitionQuery;
 import dev.cordon.protocol.task.FailureKind;
@@ -55,6 +58,7 @@ public final class SplitMapping extends Task {
     private @Nullable CachedSplit cached;
     private boolean isReused;
     private long cpuNanos;
+    private volatile @Nullable ExternalWrite finishedWrite;
 
     public SplitMapping(TaskServices services, MapTask message, JobTable jobs, MapOutputEndpoint localStores) {
         this.services = services;
@@ -88,7 +92,7 @@ public final class SplitMapping extends Task {
 
     @Override
     public void run() {
-        if (writer.begin()) {
+        if (writer.begin() && !writer.getSlice().hasFinishedWrite()) {
             long startNanos = ThreadCpuTime.readNanos();
             Attempt attempt = new Attempt(writer.getJob(), output);
             counters = callAttempt(attempt, () -> restoreOrMapSplit(attempt));
@@ -98,7 +102,14 @@ public final class SplitMapping extends Task {
 
     @Override
     public void finish() throws IOException {
-        if (counters != null) {
+        if (writer.getSlice().hasFinishedWrite() && !writer.hasOutcome()) {
+            ExternalWrite earlier = writer.getSlice().getFinishedWrite();
+            counters = CounterValues.fromMessages(earlier.getCountersList());
+            MapStatistics statistics = MapStatistics.newBuilder()
+                    .setRowsMappedTrusted(counters.getCounter(TaskCounter.MAP_INPUT_RECORDS).getValue())
+                    .build();
+            writer.commit(new Store.SliceResult(counters, earlier.getFilesList(), statistics, ""), 0);
+        } else if (counters != null) {
             long rowCount = counters.getCounter(TaskCounter.MAP_INPUT_RECORDS).getValue();
             MapStatistics statistics = MapStatistics.newBuilder()
                     .setRowsMappedTrusted(isReused ? 0 : rowCount)
@@ -111,10 +122,15 @@ public final class SplitMapping extends Task {
             // The prefix's output records are those of its trace.
             traces.getCounters().getCounter(TaskCounter.MAP_OUTPUT_RECORDS).setValue(0);
             CounterValues.addAll(counters, traces.getCounters());
-            writer.commit(
-                    new Store.SliceResult(
-                            counters, Objects.requireNonNull(output).storeFiles(), statistics, ""),
-                    0);
+            List<FileEntry> files = Objects.requireNonNull(output).storeFiles();
+            if (getWritePermit().isGranted()) {
+                finishedWrite = ExternalWrite.newBuilder()
+                        .setFinished(true)
+                        .addAllCounters(CounterValues.toMessages(counters))
+                        .addAllFiles(files)
+                        .build();
+            }
+            writer.commit(new Store.SliceResult(counters, files, statistics, ""), 0);
         }
     }
 
@@ -127,9 +143,11 @@ public final class SplitMapping extends Task {
         if (output != null) {
             output.close();
         }
-        return WorkerEvent.newBuilder()
-                .setMapFinished(MapFinished.newBuilder().setTaskId(getTaskId()).addOutcomes(writer.getOutcome()))
-                .build();
+        MapFinished.Builder finished = MapFinished.newBuilder().setTaskId(getTaskId()).addOutcomes(writer.getOutcome());
+        if (finishedWrite instanceof ExternalWrite write) {
+            finished.setFinishedWrite(write);
+        }
+        return WorkerEvent.newBuilder().setMapFinished(finished).build();
     }
 
     private TaskCounters restoreOrMapSplit(Attempt attempt) throws Exception {
@@ -195,6 +213,7 @@ public final class SplitMapping extends Task {
             if (shuffle == null) {
                 try (RecordSink sink = task.openOutput(TaskCounter.MAP_OUTPUT_RECORDS)) {
                     mapper.run(task, sink);
+                    sink.markComplete();
                 }
             } else {
                 BatchCollector collector = new BatchCollector(attempt, configuration, shuffle);

@@ -301,7 +301,8 @@ public final class AnalyzingPlanner implements JobPlanner {
                     .setHasSideEffects(mappers.stream()
                             .anyMatch(selected -> new WiredClasses(code, selected.wiring(), analyzer)
                                     .mayHaveSideEffects(unmodified.traits())))
-                    .setExplanation(explanation.setMapsUntrusted(plan.hasUntrustedCode()));
+                    .setHasUnstablePartitions(!new PartitionStability(wiring, analyzer).isStable(unmodified.traits()))
+.setExplanation(explanation.setMapsUntrusted(plan.hasUntrustedCode()));
             boolean cachesSplits = hasPlainSplits
                     && wiring.hasReducer()
                     && unmodified.traits().getDeterministic()

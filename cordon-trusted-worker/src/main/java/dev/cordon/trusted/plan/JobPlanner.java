@@ -11,7 +11,7 @@ import org.apache.hadoop.mapred.JobConf;
 /** Plans jobs. Thread-safe. */
 public interface JobPlanner {
     /**
-     * An {@link IOException} makes the plan task run again; any other exception fails the job.
+     * An {@link IOException} makes the plan task run again; after any other exception the job runs unmodified.
      *
      * @param jobId zero for a job that is only explained
      * @param configuration the job's settings over Hadoop's defaults; its class loader defines {@code code}

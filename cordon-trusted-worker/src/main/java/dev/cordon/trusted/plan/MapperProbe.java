@@ -1,5 +1,6 @@
 package dev.cordon.trusted.plan;
 
+import java.util.concurrent.atomic.AtomicReference;
 import com.google.protobuf.ByteString;
 import dev.cordon.analysis.reducer.ReducerAnalysis.Decomposed;
 import dev.cordon.format.BlockView;
@@ -56,29 +57,33 @@ public final class MapperProbe {
     record SealedOutcome(int deferredRowCount, List<Assumption> assumptions) {}
 
     private final PlanningFiles blocks;
-    private String openBlobId = "";
-    private @Nullable BlockView openRows;
+    /** The rows of the last probe, for the next one to take. No lock is held while job code runs, since that may not end. */
+    private final AtomicReference<@Nullable OpenRows> idleRows = new AtomicReference<>();
+
+    private record OpenRows(String blobId, BlockView view) {}
 
     MapperProbe(PlanningFiles blocks) {
         this.blocks = blocks;
     }
 
     /** Returns nothing if the job fails on these rows; its map tasks then decide. Jobs share the decoded columns. */
-    synchronized Optional<Outcome> runMapper(JobRuntime job, @Nullable Decomposed combiner, Block block)
+    Optional<Outcome> runMapper(JobRuntime job, @Nullable Decomposed combiner, Block block)
             throws IOException {
-        BlockView rows = openFirstRows(block);
-        return runJobCode(job.getJob(), () -> mapRows(job.selectMapper(0), combiner, rows));
+        OpenRows rows = takeFirstRows(block);
+        Optional<Outcome> outcome = runJobCode(job.getJob(), () -> mapRows(job.selectMapper(0), combiner, rows.view));
+        idleRows.set(rows);
+        return outcome;
     }
 
     /** Runs sealed code as an untrusted worker does. Returns nothing if it fails, or maps no row. */
-    synchronized Optional<SealedOutcome> runSealedCode(UntrustedCode code, int mapperIndex, Block block)
+    Optional<SealedOutcome> runSealedCode(UntrustedCode code, int mapperIndex, Block block)
             throws IOException {
-        SanitizedJob job = SanitizedJob.load(code);
+        OpenRows rows = takeFirstRows(block);
+SanitizedJob job = SanitizedJob.load(code);
         Future<?> timeout = CompletableFuture.runAsync(
                 job::cancel, CompletableFuture.delayedExecutor(TIMEOUT_SECONDS, TimeUnit.SECONDS));
         try {
-            SanitizedMapResult result = job.beginBlock(
-                            openFirstRows(block),
+            SanitizedMapResult result = job.beginBlock(rows.view,
                             UntrustedJobSlice.newBuilder()
                                     .setMapperIndex(mapperIndex)
                                     .build())
@@ -87,19 +92,18 @@ public final class MapperProbe {
             return residue == null || residue.getDefersAllRows()
                     ? Optional.empty()
                     : Optional.of(new SealedOutcome(
-                            Residues.countDeferredRows(residue, openFirstRows(block)), residue.getAssumptionsList()));
+                            Residues.countDeferredRows(residue, rows.view), residue.getAssumptionsList()));
         } finally {
-            timeout.cancel(false);
+            idleRows.set(rows);
+timeout.cancel(false);
             job.cancel();
         }
     }
 
-    private BlockView openFirstRows(Block block) throws IOException {
-        if (openRows == null || !openBlobId.equals(block.getBlobId())) {
-            openRows = new FirstRows(blocks.openSanitized(block), ROW_COUNT, false);
-            openBlobId = block.getBlobId();
-        }
-        return openRows;
+    private OpenRows takeFirstRows(Block block) throws IOException {
+        return idleRows.getAndSet(null) instanceof OpenRows idle && idle.blobId.equals(block.getBlobId())
+                ? idle
+                : new OpenRows(block.getBlobId(), new FirstRows(blocks.openSanitized(block), ROW_COUNT, false));
     }
 
     /** Returns nothing if {@code body} fails or takes long. */

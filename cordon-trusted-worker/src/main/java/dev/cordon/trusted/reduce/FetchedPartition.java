@@ -58,10 +58,12 @@ public final class FetchedPartition implements AutoCloseable {
         RoaringBitmap covered = new RoaringBitmap();
         MergeCoverageCheck merge = new MergeCoverageCheck();
         List<StoreReference> lostStores = new ArrayList<>();
+        List<String> unreachableIds = new ArrayList<>();
         for (StoreFetch fetch : runFetches(message, query, task)) {
             StoreReference store = fetch.getStore();
             MapOutputSummary summary = fetch.getSummary();
             if (summary.hasFailure()) {
+                unreachableIds.addAll(summary.getFailure().getUnreachableWorkerIdsList());
                 lostStores.add(store);
                 continue;
             }
@@ -79,7 +81,8 @@ public final class FetchedPartition implements AutoCloseable {
             cpuNanos += summary.getCpuNanos();
         }
         if (!lostStores.isEmpty()) {
-            throw TaskException.forLostStores("A store is unreachable, missing or repeats a slice", lostStores);
+            throw new TaskException(TaskException.forLostStores("A store is unreachable, missing or repeats a slice", lostStores)
+                    .getFailure().toBuilder().addAllUnreachableWorkerIds(unreachableIds).build());
         }
         if (!covered.equals(RoaringBitmap.bitmapOfRange(0, message.getSliceCount()))) {
             throw TaskException.forLostStores(

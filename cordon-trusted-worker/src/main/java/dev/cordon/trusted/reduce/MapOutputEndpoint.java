@@ -84,7 +84,7 @@ public final class MapOutputEndpoint extends MapOutputServiceGrpc.MapOutputServi
         } catch (RuntimeException e) {
             return MapOutputSummary.newBuilder()
                     .setFailure(TaskException.classify(e, FailureKind.FAILURE_KIND_TRANSIENT)
-                            .getFailure())
+                            .getFailure().toBuilder().setStoreWorkerId(reference.getWorkerId()))
                     .build();
         }
     }

@@ -50,6 +50,7 @@ final class ReducerRunner extends TaskInputOutputContextImpl<Object, Object, Obj
                 }
             }
             runner.recordCounter.setValue(input.getRecordCount());
+            output.markComplete();
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.cordon.trusted.reduce;
 
+import dev.cordon.trusted.NodeFaults;
+import java.io.UncheckedIOException;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.shuffle.KeyRange;
 import dev.cordon.protocol.shuffle.PartitionQuery;
@@ -89,7 +91,12 @@ public final class Reduction extends Task {
             return;
         }
         for (FileEntry file : fetched.getFiles()) {
-            output.restoreFile(file);
+            try {
+                output.restoreFile(file);
+            } catch (IOException e) {
+                // Nothing repairs an unpublished blob, so only its map task can supply the file again.
+                throw NodeFaults.isLocalFault(e) ? new UncheckedIOException(e) : TaskException.forLostStores("A file of the map stage is unreadable: " + e, message.getStoresList());
+            }
         }
         for (int partition = 1; partition < getJob().getSpec().getReduceCount(); partition++) {
             laterPartitions.add(new FetchedPartition(services, localStores));
@@ -133,7 +140,7 @@ public final class Reduction extends Task {
         finished.setTaskId(message.getTaskId()).setCpuNanos(cpuNanos + fetched.getCpuNanos());
         if (failure == null) {
             fetched.describeLayouts(finished);
-            finished.addAllRanges(ranges)
+            finished.addAllRanges(ranges).setHasMapFiles(!fetched.getFiles().isEmpty())
                     .addAllFiles(files.values())
                     .addAllCounters(CounterValues.toMessages(fetched.getCounters()));
         } else if (failure.getKind() == FailureKind.FAILURE_KIND_STORE_LOST && failure.getLostStoresCount() == 0) {

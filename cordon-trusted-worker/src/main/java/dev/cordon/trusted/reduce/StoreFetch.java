@@ -70,7 +70,7 @@ final class StoreFetch implements StreamObserver<MapOutputChunk> {
     @Override
     public void onError(Throwable error) {
         failFetch(TaskException.forLostStores(error.toString(), List.of(getStore()))
-                .getFailure());
+                .getFailure().toBuilder().addUnreachableWorkerIds(getStore().getWorkerId()).build());
     }
 
     @Override

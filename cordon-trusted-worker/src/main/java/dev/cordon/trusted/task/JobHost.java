@@ -77,6 +77,7 @@ final class JobHost implements AutoCloseable {
             case SEGMENT -> queue.submit(new SegmentMapping(services, command.getSegment(), jobs), reply);
             case REDUCE -> queue.submit(new Reduction(services, command.getReduce(), jobs, mapOutput), reply);
             case CANCEL_TASK_ID -> queue.cancelTask(command.getCancelTaskId());
+            case PERMIT_WRITE_TASK_ID -> queue.permitWrite(command.getPermitWriteTaskId());
             // The listing reads the disk, and must not wait behind running tasks.
             case CACHE_LOOKUP ->
                 Thread.startVirtualThread(() -> reply.accept(WorkerEvent.newBuilder()

@@ -49,6 +49,11 @@ final class JobProcess {
     private static final Duration CONNECT_INTERVAL = Duration.ofMillis(10);
     private static final String LOG_FILE = "process.log";
     private static final int QUOTED_LOG_BYTES = 1000;
+    /** The JVM sends a heartbeat twice a second, whatever its tasks do. */
+    private static final Duration SILENCE_TIMEOUT = Duration.ofMinutes(2);
+
+    private static final int DISK_PROBE_BYTES = 1 << 20;
+    private static final int EXIT_KILLED = 128 + 9;
     private static final AtomicLong PROCESS_COUNT = new AtomicLong();
 
     private final NodeConfig config;
@@ -60,6 +65,7 @@ final class JobProcess {
     private volatile Map<Long, Long> stalledJobIdsByTask = Map.of();
     private volatile @Nullable Process process;
     private volatile boolean stopped;
+    private volatile long lastEventNanos = System.nanoTime();
     private boolean ended;
 
     /** Returns at once. Commands wait until the JVM has started. */
@@ -122,9 +128,20 @@ final class JobProcess {
         return ended;
     }
 
-    /** Kills the JVM and its subprocesses. Its files are deleted soon after. */
+    /** The JVM's tasks then fail, as after any other death. */
+    void killIfSilent(long nowNanos) {
+        if (nowNanos - lastEventNanos > SILENCE_TIMEOUT.toNanos()) {
+            killProcesses();
+        }
+    }
+
+/** Kills the JVM and its subprocesses. Its files are deleted soon after. */
     void stop() {
         stopped = true;
+        killProcesses();
+    }
+
+    private void killProcesses() {
         if (process instanceof Process running) {
             List<ProcessHandle> descendants = running.descendants().toList();
             running.toHandle().destroyForcibly();
@@ -184,7 +201,12 @@ final class JobProcess {
     }
 
     private void handleEvent(WorkerEvent event) {
-        if (event.hasHeartbeat()) {
+        lastEventNanos = System.nanoTime();
+        if (event.hasRequestWriteTaskId()) {
+            reply.accept(event);
+            return;
+        }
+if (event.hasHeartbeat()) {
             stalledJobIdsByTask = event.getHeartbeat().getStalledJobIdsByTaskMap();
             return;
         }
@@ -197,14 +219,20 @@ final class JobProcess {
         reply.accept(event);
     }
 
-    private TaskFailure describeExit(Process ended) throws IOException {
+    /** Throws if the disk is not writable, which ends any JVM, so that the exit says nothing about the job. */
+private TaskFailure describeExit(Process ended) throws IOException {
+        Files.write(directory.resolve(".disk-probe"), new byte[DISK_PROBE_BYTES]);
         String log;
         try (InputStream input = Files.newInputStream(directory.resolve(LOG_FILE))) {
             input.skipNBytes(Math.max(0, Files.size(directory.resolve(LOG_FILE)) - QUOTED_LOG_BYTES));
             log = new String(input.readAllBytes(), StandardCharsets.UTF_8);
         }
         String status = ended.isAlive() ? "stopped answering" : "exited with status " + ended.exitValue();
-        if (!ended.isAlive() && ended.exitValue() == NodeProcess.EXIT_RESTART) {
+        if (!Files.exists(directory.resolve(JobProcessMain.READY_FILE)) || (!ended.isAlive() && ended.exitValue() == EXIT_KILLED)) {
+            // The cause may be this host, or the job's JVM options or memory use. Other workers decide.
+            return TaskException.forUnexplainedError("The job's process " + status + "\n" + log.strip()).getFailure();
+        }
+if (!ended.isAlive() && ended.exitValue() == NodeProcess.EXIT_RESTART) {
             status += ", as it does after an OutOfMemoryError outside the job's code";
         }
         return new TaskException(

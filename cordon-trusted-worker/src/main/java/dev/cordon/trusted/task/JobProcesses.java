@@ -37,7 +37,7 @@ final class JobProcesses implements MapOutputEndpoint.OtherProcesses {
 
     /** Returns whether the command is a task that a job's process will answer. Other commands reach the processes too. */
     synchronized boolean forwardCommand(WorkerCommand command, JobTable jobs, Consumer<WorkerEvent> reply) {
-        if (command.hasCancelTaskId() || command.hasDropStore()) {
+        if (command.hasCancelTaskId() || command.hasDropStore() || command.hasPermitWriteTaskId()) {
             listProcesses().forEach(process -> process.sendCommand(command));
         }
         long jobId = command.hasMap()
@@ -72,7 +72,11 @@ final class JobProcesses implements MapOutputEndpoint.OtherProcesses {
         jobsById.clear();
     }
 
-    Map<Long, Long> getStalledJobIdsByTask() {
+    void killSilentProcesses(long nowNanos) {
+        listProcesses().forEach(process -> process.killIfSilent(nowNanos));
+    }
+
+Map<Long, Long> getStalledJobIdsByTask() {
         Map<Long, Long> stalled = new HashMap<>();
         listProcesses().forEach(process -> stalled.putAll(process.getStalledJobIdsByTask()));
         return stalled;

@@ -1,5 +1,7 @@
 package dev.cordon.trusted.task;
 
+import org.slf4j.LoggerFactory;
+import dev.cordon.protocol.ProtocolVersion;
 import dev.cordon.protocol.task.Heartbeat;
 import dev.cordon.protocol.task.TaskServiceGrpc;
 import dev.cordon.protocol.task.WorkerCommand;
@@ -31,7 +33,12 @@ final class LeaderSession implements AutoCloseable {
                     @Override
                     public void onNext(WorkerCommand command) {
                         lastCommandNanos = System.nanoTime();
-                        accepted = true;
+                        int version = command.getHeartbeat().getProtocolVersion();
+                        if (command.hasHeartbeat() && version != ProtocolVersion.CURRENT) {
+                            LoggerFactory.getLogger(LeaderSession.class).warn("The session ends, because {}", ProtocolVersion.describeMismatch("the coordinator leader", version));
+                            refuseCommands();
+                        }
+accepted = true;
                         synchronized (LeaderSession.this) {
                             if (!closed) {
                                 handler.accept(LeaderSession.this, command);
@@ -67,13 +74,18 @@ final class LeaderSession implements AutoCloseable {
     /** Sends the heartbeats that {@code monitor} returns, until the session breaks or the leader is silent. */
     void runUntilEnded(Supplier<Heartbeat> monitor) throws InterruptedException {
         do {
-            send(WorkerEvent.newBuilder().setHeartbeat(monitor.get()).build());
+            send(WorkerEvent.newBuilder().setHeartbeat(monitor.get().toBuilder().setProtocolVersion(ProtocolVersion.CURRENT)).build());
 
         } while (!ended.await(HEARTBEAT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
                 && System.nanoTime() - lastCommandNanos < SILENCE_TIMEOUT.toNanos());
     }
 
-    /** Whether the coordinator answered as the leader. */
+    /** The leader gets no more heartbeats, so it ends the session. */
+    private synchronized void refuseCommands() {
+        closed = true;
+    }
+
+/** Whether the coordinator answered as the leader. */
     boolean wasAccepted() {
         return accepted;
     }

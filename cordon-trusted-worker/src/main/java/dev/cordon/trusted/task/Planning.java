@@ -1,5 +1,11 @@
 package dev.cordon.trusted.task;
 
+import dev.cordon.analysis.mapper.AnalysisCancellation;
+import dev.cordon.protocol.job.JobSpec;
+import java.util.OptionalLong;
+import io.grpc.StatusRuntimeException;
+import dev.cordon.trusted.plan.UnanalyzedPlan;
+import java.io.UncheckedIOException;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.JobPlan;
@@ -65,6 +71,11 @@ final class Planning extends Task {
     }
 
     @Override
+    public OptionalLong findAnalyzedJobId() {
+        return message.getUnanalyzedReason().isEmpty() ? OptionalLong.of(message.getJobId()) : OptionalLong.empty();
+    }
+
+@Override
     public void prepare() {
         jars.getCode();
     }
@@ -83,13 +94,9 @@ final class Planning extends Task {
         try {
             JobConf configuration =
                     JobConfigurations.create(message.getSpec().getSettingsMap(), JobClassLoaders.getSharedLoader(code));
-            JobPlan plan = planner.planJob(
-                    message.getJobId(),
-                    input.getManifest().attach(message.getSpec()),
-                    code,
-                    configuration,
-                    input.getFiles(),
-                    receivedNanos);
+            JobPlan plan = message.getUnanalyzedReason().isEmpty()
+                    ? analyzeJob(input, code, configuration)
+                    : UnanalyzedPlan.create(code, configuration, message.getUnanalyzedReason());
             finished.setPlan(JobHosting.addToPlan(plan, message.getSpec(), code, configuration));
             kept.plan.set(finished.getPlan());
         } catch (RuntimeException | LinkageError | StackOverflowError e) {
@@ -99,7 +106,25 @@ final class Planning extends Task {
         }
     }
 
-    @Override
+    /** An error of the analysis says nothing about the job, whose own errors recur in its tasks. */
+    private JobPlan analyzeJob(JobInput input, JobCode code, JobConf configuration) throws IOException {
+        JobSpec spec = input.getManifest().attach(message.getSpec());
+        try {
+            return AnalysisCancellation.call(
+                    this::isCancelled,
+                    () -> planner.planJob(message.getJobId(), spec, code, configuration, input.getFiles(), receivedNanos));
+        } catch (TaskException | UncheckedIOException | StatusRuntimeException e) {
+            throw e;
+        } catch (RuntimeException | LinkageError | StackOverflowError | AssertionError e) {
+            if (TaskException.classify(e, FailureKind.FAILURE_KIND_JOB).getFailure().getKind() == FailureKind.FAILURE_KIND_TRANSIENT) {
+                throw e;
+            }
+            // The message may quote the job's constants.
+            return UnanalyzedPlan.create(code, configuration, "its analysis failed with " + e.getClass().getName());
+        }
+    }
+
+@Override
     public WorkerEvent complete(@Nullable TaskFailure failure) {
         jars.close();
         if (failure != null) {

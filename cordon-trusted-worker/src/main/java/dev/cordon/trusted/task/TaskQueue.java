@@ -40,7 +40,12 @@ final class TaskQueue implements AutoCloseable {
     /** How long job code may make no progress before other jobs get a thread in its place. */
     static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
-    private final ExecutorService ioThreads = Executors.newCachedThreadPool(
+    /** How much CPU time the analysis of one job may take, and how long with its waits for other analyses. */
+    static final Duration ANALYSIS_CPU_TIMEOUT = Duration.ofSeconds(15);
+
+    static final Duration ANALYSIS_TIMEOUT = Duration.ofMinutes(5);
+
+private final ExecutorService ioThreads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("task-io-", 0).factory());
     private final ThreadPoolExecutor cpuThreads;
     private final Set<Entry> unanswered = ConcurrentHashMap.newKeySet();
@@ -75,7 +80,8 @@ final class TaskQueue implements AutoCloseable {
 
     void submit(Task task, Consumer<WorkerEvent> reply) {
         Entry entry = new Entry(task, reply);
-        unanswered.add(entry);
+        task.getWritePermit().setRequestSender(() -> reply.accept(WorkerEvent.newBuilder().setRequestWriteTaskId(task.getTaskId()).build()));
+unanswered.add(entry);
         ioThreads.execute(() -> entry.runStep(task::prepare, () -> cpuThreads.execute(entry)));
     }
 
@@ -87,7 +93,11 @@ final class TaskQueue implements AutoCloseable {
         unanswered.stream().filter(entry -> entry.task.getTaskId() == taskId).forEach(entry -> entry.task.cancel());
     }
 
-    /** Answers the tasks that are blocked or ignore an abort, and replaces their threads. One thread calls this. */
+    void permitWrite(long taskId) {
+        unanswered.stream().filter(entry -> entry.task.getTaskId() == taskId).forEach(entry -> entry.task.getWritePermit().grant());
+    }
+
+/** Answers the tasks that are blocked or ignore an abort, and replaces their threads. One thread calls this. */
     void abandonStuckTasks(long nowNanos) {
         Map<Long, Long> stalled = new HashMap<>();
         for (Entry entry : unanswered) {
@@ -96,7 +106,10 @@ final class TaskQueue implements AutoCloseable {
                 entry.releaseOtherJobs();
                 stalled.put(entry.task.getTaskId(), attempt.getResources().getJobId());
             }
-            TaskException reason = entry.findAbandonReason(nowNanos);
+            if (entry.holdsCpuThread && entry.task.findAnalyzedJobId().isPresent() && entry.measureRunNanos(nowNanos) >= STALL_TIMEOUT.toNanos()) {
+                stalled.put(entry.task.getTaskId(), entry.task.findAnalyzedJobId().getAsLong());
+            }
+TaskException reason = entry.findAbandonReason(nowNanos);
             if (reason != null) {
                 entry.abandon(reason);
             }
@@ -132,7 +145,9 @@ final class TaskQueue implements AutoCloseable {
         private final Consumer<WorkerEvent> reply;
         private volatile @Nullable Thread stepThread;
         private volatile boolean holdsCpuThread;
-        private @Nullable Long abortNanos;
+        private volatile long initialCpuNanos;
+        private @Nullable Long runStartNanos;
+private @Nullable Long abortNanos;
         private long observedCpuNanos = -1;
         private long progressNanos;
 
@@ -143,7 +158,8 @@ final class TaskQueue implements AutoCloseable {
 
         @Override
         public void run() {
-            holdsCpuThread = true;
+            initialCpuNanos = ThreadCpuTime.readNanos();
+holdsCpuThread = true;
             try {
                 runStep(task::run, () -> ioThreads.execute(() -> runStep(task::finish, () -> answer(null))));
             } finally {
@@ -167,7 +183,13 @@ final class TaskQueue implements AutoCloseable {
             }
         }
 
-        /** The task's other jobs do not wait for a stalled one, whose work is kept. */
+        /** The time since the first call. */
+        long measureRunNanos(long nowNanos) {
+            runStartNanos = Objects.requireNonNullElse(runStartNanos, nowNanos);
+            return nowNanos - runStartNanos;
+        }
+
+/** The task's other jobs do not wait for a stalled one, whose work is kept. */
         synchronized void releaseOtherJobs() {
             if (unanswered.contains(this) && task.releaseOtherJobs() instanceof WorkerEvent answer) {
                 reply.accept(answer);
@@ -187,7 +209,12 @@ final class TaskQueue implements AutoCloseable {
             abortNanos = null;
             Thread thread = stepThread;
             long cpuNanos = thread == null || attempt != null ? -1 : ThreadCpuTime.readNanos(thread);
-            if (cpuNanos < 0 || cpuNanos != observedCpuNanos) {
+            if (holdsCpuThread && task.findAnalyzedJobId().isPresent()) {
+                return cpuNanos - initialCpuNanos > ANALYSIS_CPU_TIMEOUT.toNanos() || measureRunNanos(nowNanos) > ANALYSIS_TIMEOUT.toNanos()
+                        ? new TaskException(FailureKind.FAILURE_KIND_ANALYSIS_TIMEOUT, "its analysis took too long")
+                        : null;
+            }
+if (cpuNanos < 0 || cpuNanos != observedCpuNanos) {
                 observedCpuNanos = cpuNanos;
                 progressNanos = nowNanos;
             }

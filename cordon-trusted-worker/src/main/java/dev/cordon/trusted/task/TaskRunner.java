@@ -1,5 +1,7 @@
 package dev.cordon.trusted.task;
 
+import dev.cordon.protocol.ProtocolVersion;
+import java.util.concurrent.ThreadLocalRandom;
 import dev.cordon.protocol.catalog.PurgeState;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Role;
@@ -43,7 +45,8 @@ public final class TaskRunner implements AutoCloseable {
     private final Thread sessionThread;
     private final Set<String> faultyWorkerIds = ConcurrentHashMap.newKeySet();
     private final Map<Long, Planning.KeptPlan> plansByJobId = new ConcurrentHashMap<>();
-    private long lastNeededNanos = System.nanoTime();
+    private final long incarnation = ThreadLocalRandom.current().nextLong();
+private long lastNeededNanos = System.nanoTime();
 
     TaskRunner(Transport transport, ClusterFiles files, JobPlanner planner) throws IOException {
         this.planner = planner;
@@ -108,7 +111,7 @@ public final class TaskRunner implements AutoCloseable {
     private void runSession() throws InterruptedException {
         host.queue.cancelAll();
         processes.stopAll();
-        WorkerHello hello = WorkerHello.newBuilder()
+        WorkerHello hello = WorkerHello.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT).setIncarnation(incarnation)
                 .setThreadCount(services.transport().getConfig().threadCount())
                 .addAllStores(host.jobs.listIntactStores())
                 .addAllFaultyWorkerIds(faultyWorkerIds)
@@ -144,7 +147,8 @@ public final class TaskRunner implements AutoCloseable {
 
     private Heartbeat monitorTasks() {
         Heartbeat heartbeat = host.monitorTasks();
-        services.cache().evictIfDue();
+        processes.killSilentProcesses(System.nanoTime());
+services.cache().evictIfDue();
         if (host.jobs.isEmpty()) {
             faultyWorkerIds.clear();
         }

@@ -163,7 +163,7 @@ class ResidueTest {
         CRC32C checksum = new CRC32C();
         checksum.update(message);
         return ByteString.copyFrom(ByteBuffer.allocate(message.length + 7)
-                .put(new byte[] {'C', 'R', 1})
+                .put(new byte[] {'C', 'R', 2})
                 .putInt((int) checksum.getValue())
                 .put(message)
                 .array());

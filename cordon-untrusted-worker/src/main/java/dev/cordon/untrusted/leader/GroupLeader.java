@@ -1,5 +1,6 @@
 package dev.cordon.untrusted.leader;
 
+import dev.cordon.protocol.ProtocolVersion;
 import com.google.common.collect.Lists;
 import dev.cordon.protocol.group.Attempt;
 import dev.cordon.protocol.group.AttemptFinished;
@@ -71,6 +72,7 @@ final class GroupLeader implements EpochFence.Session {
     private final Map<String, Long> receiversByBlock = new HashMap<>();
 
     private long excludedMembers;
+    private long incompatibleMembers;
     private long tickCount;
     private long lastTickNanos = System.nanoTime();
     private volatile long lastGatewayMessageNanos = System.nanoTime();
@@ -228,6 +230,13 @@ final class GroupLeader implements EpochFence.Session {
         if (connections.get(member) != connection) {
             return;
         }
+        if (event.hasHello() && event.getHello().getProtocolVersion() != ProtocolVersion.CURRENT) {
+            LOGGER.warn("Member {}", ProtocolVersion.describeMismatch(group.getMemberId(member), event.getHello().getProtocolVersion()));
+            incompatibleMembers |= MemberSets.of(member);
+        }
+        if (MemberSets.contains(incompatibleMembers, member)) {
+            return;
+        }
         switch (event.getEventCase()) {
             case HELLO -> {
                 for (EpochBytes bytes : event.getHello().getEndedEpochsList()) {
@@ -262,6 +271,7 @@ final class GroupLeader implements EpochFence.Session {
     private void disconnect(MemberConnection connection) {
         int member = connection.getIndex();
         if (connections.remove(member, connection)) {
+            incompatibleMembers &= ~MemberSets.of(member);
             connection.close();
             if (MemberSets.contains(replicas.getLiveMembers(), member)) {
                 LOGGER.info("Member {} is gone", group.getMemberId(member));
@@ -303,7 +313,7 @@ final class GroupLeader implements EpochFence.Session {
         if (tickCount++ % TICKS_PER_STATUS == 1) {
             sendToGateway(LeaderEvent.newBuilder()
                     .setStatus(LeaderStatus.newBuilder()
-                            .setLiveMembers(replicas.getLiveMembers())
+                            .setLiveMembers(replicas.getLiveMembers()).setIncompatibleMembers(incompatibleMembers)
                             .setThreadCount(dispatcher.getThreadCount())
                             .setResultBytes(results.getResultBytes())));
         }

@@ -1,5 +1,6 @@
 package dev.cordon.untrusted.leader;
 
+import dev.cordon.protocol.ProtocolVersion;
 import com.google.protobuf.ByteString;
 import dev.cordon.protocol.link.LeaderCommand;
 import dev.cordon.protocol.link.LeaderEvent;
@@ -51,7 +52,7 @@ public final class LinkEndpoint extends LinkServiceGrpc.LinkServiceImplBase impl
 
     @Override
     public void probe(ProbeRequest request, StreamObserver<ProbeResponse> response) {
-        response.onNext(ProbeResponse.getDefaultInstance());
+        response.onNext(ProbeResponse.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT).build());
         response.onCompleted();
     }
 

@@ -1,5 +1,6 @@
 package dev.cordon.untrusted.member;
 
+import dev.cordon.protocol.ProtocolVersion;
 import com.google.protobuf.ByteString;
 import dev.cordon.protocol.group.Attempt;
 import dev.cordon.protocol.group.AttemptFinished;
@@ -206,7 +207,7 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
         @Override
         public void onInventory(List<String> blockIds) {
             send(MemberEvent.newBuilder()
-                    .setHello(MemberHello.newBuilder()
+                    .setHello(MemberHello.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT)
                             .setThreadCount(threadCount)
                             .addAllSanitizedIds(blockIds)
                             .addAllEndedEpochs(meter.listEndedEpochs(epoch))));

@@ -1,0 +1,51 @@
+package dev.cordon.coordinator.schedule;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import dev.cordon.protocol.task.Isolation;
+import java.util.List;
+import java.util.Map;
+/** Moves job code out of the workers' processes when several of them have ended while they ran the same task. */
+final class WorkerDeaths {
+    private static final int MAX_DEATH_COUNT = 3;
+
+    private record LostTask(ScheduledJob job, JobFailures.TaskKey key) {}
+
+    private record LostSession(long incarnation, List<LostTask> tasks) {}
+
+    private final JobLifecycle lifecycle;
+    private final Map<String, LostSession> lostSessionsByWorker = new HashMap<>();
+
+    WorkerDeaths(JobLifecycle lifecycle) {
+        this.lifecycle = lifecycle;
+    }
+
+    /** Call while the session still has its tasks. */
+    void onSessionLost(WorkerSession session) {
+        List<LostTask> lost = new ArrayList<>();
+        for (Task task : session.tasks.values()) {
+            task.listJobs().forEach(job -> lost.add(new LostTask(job, task.getKey())));
+        }
+        lostSessionsByWorker.put(session.workerId, new LostSession(session.incarnation, lost.stream().distinct().toList()));
+    }
+
+    /** Only a worker that returns in another process is known to have died. */
+    void onHello(WorkerSession session) {
+        LostSession lost = lostSessionsByWorker.remove(session.workerId);
+        if (lost == null || lost.incarnation == session.incarnation) {
+            return;
+        }
+        for (LostTask task : lost.tasks) {
+            ScheduledJob job = task.job;
+            if (job.failures.recordWorkerDeath(task.key) < MAX_DEATH_COUNT) {
+                continue;
+            }
+            String cause = MAX_DEATH_COUNT + " workers ended while they ran one of its tasks";
+            if (task.key.kind() == Task.Plan.class) {
+                job.unanalyzedReason = cause;
+            } else if (job.phase == ScheduledJob.Phase.RUNNING && job.plan.getIsolation() == Isolation.ISOLATION_SHARED) {
+                lifecycle.restartIsolated(job, Isolation.ISOLATION_PROCESS, cause);
+            }
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package dev.cordon.protocol.transport;
+import io.grpc.InternalMetadata;
+import io.grpc.InternalStatus;
+
+import io.grpc.Metadata;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.grpc.Status;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+class StatusDescriptionsTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "%", "é", "病", "😀", "\n"})
+    void longDescriptionFitsInATrailerAndKeepsItsEnds(String unit) {
+        Status status = StatusDescriptions.shorten(Status.NOT_FOUND.withDescription("/start" + unit.repeat(10_000) + " does not exist"));
+        Metadata trailers = new Metadata();
+        trailers.put(InternalStatus.MESSAGE_KEY, status.getDescription());
+
+        assertThat(InternalMetadata.serialize(trailers)[1]).hasSizeLessThan(7000);
+        assertThat(status.getDescription()).startsWith("/start").endsWith(" does not exist");
+    }
+
+    @Test
+    void shortDescriptionIsUnchanged() {
+        Status status = Status.NOT_FOUND.withDescription("x".repeat(5000));
+
+        assertThat(StatusDescriptions.shorten(status)).isSameAs(status);
+    }
+}

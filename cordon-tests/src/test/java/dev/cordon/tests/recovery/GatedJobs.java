@@ -1,0 +1,151 @@
+package dev.cordon.tests.recovery;
+
+import io.grpc.Context;
+import java.io.File;
+import org.apache.hadoop.util.GenericOptionsParser;
+import java.io.IOException;
+import org.apache.hadoop.io.LongWritable;
+import org.apache.hadoop.io.NullWritable;
+import java.util.Random;
+import org.apache.hadoop.io.Text;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.mapreduce.Job;
+import org.apache.hadoop.mapreduce.Mapper;
+import org.apache.hadoop.mapreduce.Partitioner;
+import org.apache.hadoop.mapreduce.Reducer;
+import org.apache.hadoop.mapreduce.lib.db.DBConfiguration;
+import org.apache.hadoop.mapreduce.lib.db.DBOutputFormat;
+import org.apache.hadoop.mapreduce.lib.db.DBWritable;
+import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
+import org.apache.hadoop.mapreduce.lib.output.NullOutputFormat;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+
+/**
+ * Jobs that copy each line once. The last task waits in its cleanup until the file {@code open} exists in the directory
+ * that {@code gate} names, after it has created a file there that is named by its process ID. Arguments: KIND INPUT TARGET
+ */
+public final class GatedJobs {
+    static final int TASK_COUNT = 3;
+
+    private GatedJobs() {}
+
+    public static class LineMapper extends Mapper<LongWritable, Text, Text, NullWritable> {
+        @Override
+        protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
+            context.write(line, NullWritable.get());
+        }
+    }
+
+    public static class RandomPartitioner extends Partitioner<Text, NullWritable> {
+        private final Random random = new Random();
+
+        @Override
+        public int getPartition(Text key, NullWritable value, int count) {
+            return random.nextInt(count);
+        }
+    }
+
+    public static class LineRow extends Text implements DBWritable {
+        @Override
+        public void write(PreparedStatement statement) throws SQLException {
+            statement.setString(1, toString());
+        }
+
+        @Override
+        public void readFields(ResultSet row) throws SQLException {
+            set(row.getString(1));
+        }
+    }
+
+    public static class RowMapper extends Mapper<LongWritable, Text, LineRow, NullWritable> {
+        @Override
+        protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
+            context.write(createRow(line), NullWritable.get());
+        }
+
+        @Override
+        protected void cleanup(Context context) throws IOException, InterruptedException {
+            waitAtGate(context);
+        }
+    }
+
+    public static class RowReducer extends Reducer<Text, NullWritable, LineRow, NullWritable> {
+        @Override
+        protected void reduce(Text line, Iterable<NullWritable> values, Context context) throws IOException, InterruptedException {
+            context.write(createRow(line), NullWritable.get());
+        }
+
+        @Override
+        protected void cleanup(Context context) throws IOException, InterruptedException {
+            waitAtGate(context);
+        }
+    }
+
+    /** Commits each row at once. */
+    public static class InsertingReducer extends RowReducer {
+        @Override
+        protected void reduce(Text line, Iterable<NullWritable> values, Context context) throws IOException {
+            try (Connection connection = new DBConfiguration(context.getConfiguration()).getConnection();
+                    PreparedStatement insert = connection.prepareStatement("insert into lines values (?)")) {
+                insert.setString(1, line.toString());
+                insert.executeUpdate();
+            } catch (SQLException | ClassNotFoundException e) {
+                throw new IOException(e);
+            }
+        }
+    }
+
+    private static LineRow createRow(Text line) {
+        LineRow row = new LineRow();
+        row.set(line);
+        return row;
+    }
+
+    private static void waitAtGate(TaskAttemptContext context) throws IOException, InterruptedException {
+        String gate = context.getConfiguration().get("gate");
+        if (context.getTaskAttemptID().getTaskID().getId() == TASK_COUNT - 1) {
+            new File(gate, Long.toString(ProcessHandle.current().pid())).createNewFile();
+            while (!new File(gate, "open").exists()) {
+                Thread.sleep(20);
+            }
+        }
+    }
+
+    public static void main(String[] allArguments) throws Exception {
+        Configuration configuration = new Configuration();
+        String[] arguments = new GenericOptionsParser(configuration, allArguments).getRemainingArgs();
+        DBConfiguration.configureDB(configuration, "org.h2.Driver", arguments[2], "test", "test");
+        Job job = Job.getInstance(configuration, arguments[0]);
+        job.setJarByClass(GatedJobs.class);
+        job.setMapperClass(LineMapper.class);
+        job.setMapOutputKeyClass(Text.class);
+        job.setMapOutputValueClass(NullWritable.class);
+        job.setReducerClass(RowReducer.class);
+        job.setNumReduceTasks(TASK_COUNT);
+        FileInputFormat.addInputPath(job, new Path(arguments[1]));
+        switch (arguments[0]) {
+            case "random" -> {
+                job.setPartitionerClass(RandomPartitioner.class);
+                FileOutputFormat.setOutputPath(job, new Path(arguments[2]));
+            }
+            case "statements" -> {
+                job.setReducerClass(InsertingReducer.class);
+                job.setOutputFormatClass(NullOutputFormat.class);
+            }
+            case "export" -> {
+                job.setMapperClass(RowMapper.class);
+                job.setNumReduceTasks(0);
+                DBOutputFormat.setOutput(job, "lines", "line");
+            }
+            default -> DBOutputFormat.setOutput(job, "lines", "line");
+        }
+        System.exit(job.waitForCompletion(false) ? 0 : 1);
+    }
+}

@@ -1,0 +1,179 @@
+package dev.cordon.tests.recovery;
+
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import dev.cordon.tests.CommandResult;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import dev.cordon.client.JobClient;
+import dev.cordon.protocol.job.JobReport;
+import java.util.List;
+import com.google.common.collect.Lists;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import dev.cordon.tests.TestCluster;
+import dev.cordon.tests.TestJars;
+import org.junit.jupiter.api.Timeout;
+import dev.cordon.protocol.transport.Transport;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.Path;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import static dev.cordon.tests.Waits.waitUntil;
+
+/** Kills or pauses a node while a job's last task runs, after its other tasks have finished. */
+@Timeout(300)
+class RepeatedTaskTest {
+    private static final List<String> LINES = IntStream.range(0, 90).mapToObj("line%02d"::formatted).toList();
+    private static final Path H2_JAR = Path.of("target/bundled-libraries/h2.jar").toAbsolutePath();
+
+    enum Fault {
+        KILL_WORKER,
+        PAUSE_WORKER,
+        KILL_LEADER,
+        PAUSE_LEADER
+    }
+
+    @TempDir
+    static Path directory;
+
+    private static TestCluster cordon;
+    private static Transport administrator;
+    private static Process database;
+    private static String url;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        int port;
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            port = socket.getLocalPort();
+        }
+        url = "jdbc:h2:tcp://127.0.0.1:" + port + "/mem:lines;DB_CLOSE_DELAY=-1";
+        database = startH2("Server", "-tcp", "-tcpPort", Integer.toString(port), "-ifNotExists");
+        assertThat(database.inputReader().readLine()).contains("running");
+        cordon = TestCluster.start(directory, 3, 0);
+        administrator = Transport.open(cordon.getCluster().getDirectory());
+        Path jar = TestJars.writeJar(directory.resolve("gated.jar"), GatedJobs.class);
+        Files.copy(H2_JAR, Files.createDirectory(directory.resolve("lib")).resolve("h2.jar"));
+        TestJars.runTool("jar", List.of("uf", jar, "-C", directory, "lib"));
+        Path input = Files.createDirectory(directory.resolve("input"));
+        for (List<String> lines : Lists.partition(LINES, LINES.size() / GatedJobs.TASK_COUNT)) {
+            Files.write(input.resolve(lines.getFirst()), lines);
+        }
+        cordon.run("fs", "-put", input, "/input").assertSuccess();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        database.destroyForcibly();
+        cordon.close();
+        administrator.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void randomPartitionsHoldEachLineOnce(Fault fault) throws Exception {
+        runJob("random", "/" + fault, fault).assertSuccess();
+
+        assertThat(cordon.run("fs", "-cat", "/" + fault + "/part-*").output().lines()).containsExactlyInAnyOrderElementsOf(LINES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"reducers, KILL_WORKER", "reducers, PAUSE_WORKER", "reducers, KILL_LEADER", "reducers, PAUSE_LEADER", "export, KILL_WORKER"})
+    void databaseGetsEachLineOnce(String kind, Fault fault) throws Exception {
+        runSql("drop table if exists lines; create table lines (line varchar)");
+
+        runJob(kind, url, fault).assertSuccess();
+
+        assertThat(listRows()).containsExactlyInAnyOrderElementsOf(LINES);
+    }
+
+    @Test
+    void jobFailsRatherThanRepeatItsOwnStatements() throws Exception {
+        runSql("drop table if exists lines; create table lines (line varchar)");
+
+        runJob("statements", url, Fault.KILL_LEADER).assertFailure(1, "has written outside the cluster");
+
+        assertThat(listRows()).isNotEmpty().doesNotHaveDuplicates();
+    }
+
+    private static CommandResult runJob(String kind, String target, Fault fault) throws Exception {
+        Path gate = Files.createTempDirectory(directory, "gate");
+        TestCluster.RunningCommand client = cordon.startCommand("jar", "gated.jar", GatedJobs.class.getName(), "-Dgate=" + gate, kind, "/input", target);
+        waitUntil(() -> gate.toFile().list().length > 0 || client.result().isDone());
+        if (!kind.equals("statements")) {
+            waitUntil(() -> client.result().isDone() || getProgress(kind) > 0.6);
+        }
+        assertThat(client.result()).isNotDone();
+        // A linearizable write follows the records of the finished tasks into the log.
+        cordon.run("job", "priority", getReport().getId(), 1).assertSuccess();
+        String leaderId = cordon.getCluster().getStatus().leaderId();
+        boolean hitsLeader = fault == Fault.KILL_LEADER || fault == Fault.PAUSE_LEADER;
+        String nodeId = hitsLeader ? leaderId : findWorkerId(Long.parseLong(gate.toFile().list()[0]));
+        long processId = cordon.getCluster().findProcess(nodeId).orElseThrow().pid();
+        boolean kills = fault == Fault.KILL_WORKER || fault == Fault.KILL_LEADER;
+        if (kills) {
+            cordon.getCluster().killNode(nodeId);
+        } else {
+            sendSignal("-STOP", processId);
+        }
+        // The paused task must not leave the gate before the leader has given it up.
+        waitUntil(() -> hitsLeader ? hasOtherLeader(leaderId) : getReport().getAttemptsFailed() > 0);
+        Files.createFile(gate.resolve("open"));
+        if (!kills) {
+            sendSignal("-CONT", processId);
+        }
+        CommandResult result = client.result().join();
+        cordon.getCluster().start();
+        return result;
+    }
+
+    private static boolean hasOtherLeader(String leaderId) throws IOException {
+        return cordon.getCluster().getStatus().leaderId() instanceof String current && !current.equals(leaderId);
+    }
+
+    private static JobReport getReport() throws IOException {
+        return new JobClient(administrator.getCoordinator()).listJobs("").getLast();
+    }
+
+    private static double getProgress(String kind) throws IOException {
+        return kind.equals("export") ? getReport().getMapProgress() : getReport().getReduceProgress();
+    }
+
+    /** The process may be the worker's own, or that of a job. */
+    private static String findWorkerId(long processId) {
+        long parentId = ProcessHandle.of(processId).flatMap(ProcessHandle::parent).orElseThrow().pid();
+        return Stream.of("trusted-1", "trusted-2", "trusted-3")
+                .filter(id -> List.of(processId, parentId).contains(cordon.getCluster().findProcess(id).orElseThrow().pid()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static void sendSignal(String signal, long processId) throws Exception {
+        assertThat(new ProcessBuilder("kill", signal, Long.toString(processId)).start().waitFor()).isZero();
+    }
+
+    private static List<String> listRows() throws Exception {
+        return runSql("select line from lines").stream().filter(row -> row.startsWith("line")).map(String::strip).toList();
+    }
+
+    private static List<String> runSql(String sql) throws Exception {
+        Process shell = startH2("Shell", "-url", url, "-user", "test", "-password", "test", "-sql", sql);
+        List<String> lines = shell.inputReader().lines().toList();
+        assertThat(shell.waitFor()).as("%s", lines).isZero();
+        return lines;
+    }
+
+    private static Process startH2(String tool, String... arguments) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx128m", "-Dh2.bindAddress=127.0.0.1", "-cp", H2_JAR.toString(), "org.h2.tools." + tool);
+        builder.command().addAll(List.of(arguments));
+        return builder.redirectErrorStream(true).start();
+    }
+}

@@ -1,0 +1,56 @@
+package dev.cordon.trusted;
+import java.net.SocketException;
+
+import java.nio.file.AccessDeniedException;
+import java.util.ArrayList;
+import java.util.concurrent.CancellationException;
+import java.nio.channels.ClosedChannelException;
+import dev.cordon.protocol.transport.ClusterUnavailableException;
+import java.util.Collections;
+import java.io.IOException;
+import java.util.IdentityHashMap;
+import java.io.InterruptedIOException;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.Set;
+import io.grpc.StatusException;
+import io.grpc.StatusRuntimeException;
+/** Recognizes the errors that a fault of a node or the network causes, and that one healthy machine would not have. */
+public final class NodeFaults {
+    /** The JDK, Hadoop and tar report an errno only as its text. */
+    private static final Pattern LOCAL_FAULT = Pattern.compile(
+            "No space left|Disk quota exceeded|File too large|File size limit exceeded|Read-only file system|Input/output error"
+                    + "|Too many open files|Cannot allocate memory|Resource temporarily unavailable|Stale file handle"
+                    + "|Structure needs cleaning|Permission denied|The disk of .* is full");
+
+    private NodeFaults() {}
+
+    /** Whether this node's disk has failed or is full, or the node lacks another resource. */
+    public static boolean isLocalFault(Throwable error) {
+        return listCauses(error).stream()
+                .anyMatch(cause -> cause instanceof AccessDeniedException
+                        || (cause instanceof IOException && LOCAL_FAULT.matcher(String.valueOf(cause.getMessage())).find()));
+    }
+
+    /** Whether a local fault, an unavailable node or a cancellation explains {@code error}. */
+    static boolean isExplained(Throwable error) {
+        return isLocalFault(error)
+                || listCauses(error).stream().anyMatch(cause -> switch (cause) {
+                    case ClusterUnavailableException _, StatusRuntimeException _, StatusException _,
+                            CancellationException _, InterruptedException _, InterruptedIOException _,
+                            ClosedChannelException _, RejectedExecutionException _, SocketException _ -> true;
+                    default -> false;
+                });
+    }
+
+    /** Returns {@code error} and each of its causes once, since they may form a cycle. */
+    static List<Throwable> listCauses(Throwable error) {
+        Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        List<Throwable> causes = new ArrayList<>();
+        for (Throwable cause = error; cause != null && seen.add(cause); cause = cause.getCause()) {
+            causes.add(cause);
+        }
+        return causes;
+    }
+}

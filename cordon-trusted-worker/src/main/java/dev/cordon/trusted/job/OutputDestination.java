@@ -1,0 +1,51 @@
+package dev.cordon.trusted.job;
+
+import org.apache.hadoop.mapreduce.lib.db.DBConfiguration;
+import org.apache.hadoop.mapred.JobConf;
+import java.sql.SQLException;
+import org.apache.hadoop.mapreduce.lib.db.DBOutputFormat;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
+import org.apache.hadoop.mapreduce.lib.output.LazyOutputFormat;
+import org.apache.hadoop.mapreduce.lib.output.NullOutputFormat;
+
+/** Where an output format puts its records. */
+enum OutputDestination {
+    /** Files that the job's commit publishes, or nowhere. */
+    CLUSTER,
+    /** A database, in one transaction that the writer's {@code close} runs. */
+    DATABASE,
+    /** Unknown, and possibly with each record. */
+    OTHER;
+
+    private static final String OLD_LAZY_FORMAT_SETTING = "mapred.lazy.output.format";
+
+    /** {@code formatClass} is the job's output format, of either API. */
+    static OutputDestination classify(Class<?> formatClass, JobConf configuration) {
+        Class<?> format = formatClass;
+        if (format == LazyOutputFormat.class || format == org.apache.hadoop.mapred.lib.LazyOutputFormat.class) {
+            format = configuration.getClass(LazyOutputFormat.OUTPUT_FORMAT, configuration.getClass(OLD_LAZY_FORMAT_SETTING, format));
+        }
+        if (DBOutputFormat.class.isAssignableFrom(format)) {
+            return DATABASE;
+        }
+        return configuration.get(FileOutputFormat.OUTDIR) != null
+                        || format == NullOutputFormat.class
+                        || format == org.apache.hadoop.mapred.lib.NullOutputFormat.class
+                        || FileOutputFormat.class.isAssignableFrom(format)
+                        || org.apache.hadoop.mapred.FileOutputFormat.class.isAssignableFrom(format)
+                ? CLUSTER
+                : OTHER;
+    }
+
+    /** Whether a writer of {@code MultipleOutputs} may be a database's. Every such writer needs these settings. */
+    static boolean mayWriteDatabase(JobConf configuration) {
+        return configuration.get(DBConfiguration.OUTPUT_TABLE_NAME_PROPERTY) != null;
+    }
+
+    /** Frees the connection of a database's writer without running its transaction. */
+    static void discardWriter(Object writer) throws SQLException {
+        if (writer instanceof DBOutputFormat<?, ?>.DBRecordWriter database) {
+            database.getConnection().close();
+        }
+    }
+}
