@@ -19,9 +19,7 @@ public final class ProcessStateGuard {
         /** It leaves something behind that only the end of the process removes, such as a thread. */
         OUTLIVES_TASK,
         /** It may change data outside the cluster, so the task must not run twice. */
-        WRITES_EXTERNALLY,
-        /** It closes record writers, which commits the rows of those that write to a database. */
-        CLOSES_WRITERS
+        WRITES_EXTERNALLY
     }
 
     /** It may block, or throw to prevent the operation. */
@@ -56,8 +54,7 @@ public final class ProcessStateGuard {
                     + "|javax?/sql/\\w*(Result|Row)Set\\.(insert|update|delete)Row"
                     + "|javax?/net/(ssl/)?\\w*URLConnection\\.getOutputStream"
                     + "|java/net/http/HttpRequest\\$Builder\\.(POST|PUT|DELETE|method)");
-    private static final Pattern WRITER_CLOSING_METHODS =
-            Pattern.compile("org/apache/hadoop/mapred.*/MultipleOutputs\\.close");
+    
 
     private ProcessStateGuard() {}
 
@@ -83,9 +80,7 @@ public final class ProcessStateGuard {
         if (EXTERNAL_WRITE_METHODS.matcher(method).matches()) {
             return Effect.WRITES_EXTERNALLY;
         }
-        if (WRITER_CLOSING_METHODS.matcher(method).matches()) {
-            return Effect.CLOSES_WRITERS;
-        }
+        
 return OUTLIVING_METHODS.matcher(method).matches() ? Effect.OUTLIVES_TASK : null;
     }
 

@@ -1,5 +1,6 @@
 package dev.cordon.runtime.hadoop;
 
+import java.util.function.Consumer;
 import dev.cordon.jvm.ProcessStateGuard;
 import dev.cordon.protocol.task.Isolation;
 import dev.cordon.protocol.transport.NodeProcess;
@@ -48,7 +49,7 @@ public final class JobExecution implements ProcessStateGuard.Listener {
     private final ClassLoader classLoader;
     private final OutputStream log;
     private final Queue<Process> subprocesses = new ConcurrentLinkedQueue<>();
-    private volatile ProcessStateGuard.Listener externalWriteListener = (_, _) -> {};
+    private volatile Consumer<String> externalWriteListener = _ -> {};
 private volatile boolean cancelled;
     private volatile long cancelledNanos;
     private volatile @Nullable RuntimeException outcome;
@@ -172,8 +173,8 @@ private volatile boolean cancelled;
 
     @Override
     public void beforeOperation(String operation, ProcessStateGuard.Effect effect) {
-        if (effect == ProcessStateGuard.Effect.WRITES_EXTERNALLY || effect == ProcessStateGuard.Effect.CLOSES_WRITERS) {
-            externalWriteListener.beforeOperation(operation, effect);
+        if (effect == ProcessStateGuard.Effect.WRITES_EXTERNALLY) {
+            externalWriteListener.accept(operation);
             return;
         }
 Isolation needed = effect == ProcessStateGuard.Effect.REPLACES_STATE
@@ -184,8 +185,8 @@ Isolation needed = effect == ProcessStateGuard.Effect.REPLACES_STATE
         }
     }
 
-    /** Call before {@link #call}. {@code listener} then decides on the operations that may write outside the cluster. */
-    public void setExternalWriteListener(ProcessStateGuard.Listener listener) {
+    /** Call before {@link #call}. {@code listener} gets each operation that may write outside the cluster, and throws to prevent it. */
+    public void setExternalWriteListener(Consumer<String> listener) {
         externalWriteListener = listener;
     }
 

@@ -109,7 +109,9 @@ public final class GatedJobs {
     }
 
     private static void waitAtGate(TaskAttemptContext context) throws IOException, InterruptedException {
-        String gate = context.getConfiguration().get("gate");
+        // This throws in an attempt that the engine has stopped, whose cleanup runs too.
+        context.progress();
+String gate = context.getConfiguration().get("gate");
         if (context.getTaskAttemptID().getTaskID().getId() == TASK_COUNT - 1) {
             new File(gate, Long.toString(ProcessHandle.current().pid())).createNewFile();
             while (!new File(gate, "open").exists()) {

@@ -46,7 +46,10 @@ class LastingFaultTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cordon = TestCluster.start(directory, WORKER_IDS.size(), 0);
+        // A second thread on each worker lets two jobs meet there.
+        LocalCluster.create(directory.resolve("cluster"), WORKER_IDS.size(), 0, 2, new LaunchOptions("768m", "", List.of("-XX:TieredStopAtLevel=1")));
+        cordon = TestCluster.open(directory);
+        cordon.getCluster().start();
         administrator = Transport.open(cordon.getCluster().getDirectory());
         TestJars.writeJar(directory.resolve("jobs.jar"), HarmfulJobs.class);
         Path input = Files.createDirectory(directory.resolve("input"));
@@ -118,8 +121,8 @@ limitFileSize("0", workerProcessIds);
 @Test
     void sideFileOfALongTaskDoesNotTimeOutAnotherJob() throws IOException {
         Path signals = Files.createTempDirectory(directory, "signals");
-        TestCluster.RunningCommand endless = startJob(selectMapper("EndlessMapper"), "-Dsignal=" + signals, "-files", "policy.yaml");
-        waitUntil(() -> signals.toFile().list().length > 1);
+        TestCluster.RunningCommand endless = cordon.startCommand("jar", "jobs.jar", JOBS, selectMapper("EndlessMapper"), "-Dsignal=" + signals, "-files", "policy.yaml", "/input/east.csv", "/endless");
+        waitUntil(() -> signals.toFile().list().length > 0);
         long endlessId = getLastJobId();
 
         assertCopiesLines("-Dmapreduce.task.timeout=15000", "-files", "policy.yaml");

@@ -36,11 +36,7 @@ private long progressNanos;
         this.output = output;
         resources = job.loadResources();
         execution = new JobExecution(resources.getJob().configuration().getClassLoader(), job.getLog());
-        execution.setExternalWriteListener((operation, effect) -> {
-            if (effect == ProcessStateGuard.Effect.WRITES_EXTERNALLY || OutputDestination.mayWriteDatabase(resources.getJob().configuration())) {
-                beforeExternalWrite(operation);
-            }
-        });
+        execution.setExternalWriteListener(this::beforeExternalWrite);
     }
 
     /** The attempt whose job code runs on this thread, or started it. */

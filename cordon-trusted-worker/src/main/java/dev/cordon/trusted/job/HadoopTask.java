@@ -158,7 +158,7 @@ public final class HadoopTask extends TaskReporter {
                             ? SequenceRecordWriter.openWorkFile((SequenceFileOutputFormat<?, ?>) format, context)
                             : format.getRecordWriter(context);
             return createSink(recordCounter, writer::write, () -> writer.close(context))
-                    .setDestination(OutputDestination.classify(format.getClass(), configuration), writer);
+                    .setDestination(OutputDestination.classify(format.getClass(), configuration));
         }
         String name = String.format(
                 Locale.ROOT, "part-%05d", context.getTaskAttemptID().getTaskID().getId());
@@ -166,7 +166,7 @@ public final class HadoopTask extends TaskReporter {
                 .getOutputFormat()
                 .getRecordWriter(FileSystem.get(configuration), configuration, name, this);
         return createSink(recordCounter, writer::write, () -> writer.close(this))
-                .setDestination(OutputDestination.classify(configuration.getOutputFormat().getClass(), configuration), writer);
+                .setDestination(OutputDestination.classify(configuration.getOutputFormat().getClass(), configuration));
     }
 
     /**

@@ -25,8 +25,11 @@ enum OutputDestination {
         if (format == LazyOutputFormat.class || format == org.apache.hadoop.mapred.lib.LazyOutputFormat.class) {
             format = configuration.getClass(LazyOutputFormat.OUTPUT_FORMAT, configuration.getClass(OLD_LAZY_FORMAT_SETTING, format));
         }
-        if (DBOutputFormat.class.isAssignableFrom(format)) {
-            return DATABASE;
+        // Each job's class loader defines its own DBOutputFormat.
+        for (Class<?> type = format; type != null; type = type.getSuperclass()) {
+            if (type.getName().equals(DBOutputFormat.class.getName())) {
+                return DATABASE;
+            }
         }
         return configuration.get(FileOutputFormat.OUTDIR) != null
                         || format == NullOutputFormat.class
@@ -37,15 +40,5 @@ enum OutputDestination {
                 : OTHER;
     }
 
-    /** Whether a writer of {@code MultipleOutputs} may be a database's. Every such writer needs these settings. */
-    static boolean mayWriteDatabase(JobConf configuration) {
-        return configuration.get(DBConfiguration.OUTPUT_TABLE_NAME_PROPERTY) != null;
-    }
-
-    /** Frees the connection of a database's writer without running its transaction. */
-    static void discardWriter(Object writer) throws SQLException {
-        if (writer instanceof DBOutputFormat<?, ?>.DBRecordWriter database) {
-            database.getConnection().close();
-        }
-    }
+    
 }

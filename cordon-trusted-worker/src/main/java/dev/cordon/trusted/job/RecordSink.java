@@ -17,7 +17,7 @@ public final class RecordSink extends RecordWriter<Object, Object>
     private final Consumer consumer;
     private final AutoCloseable closer;
     private OutputDestination destination = OutputDestination.CLUSTER;
-    private AutoCloseable discarder = () -> {};
+    
     private boolean isComplete;
 
     public interface Consumer {
@@ -31,10 +31,8 @@ public final class RecordSink extends RecordWriter<Object, Object>
         this.closer = closer;
     }
 
-    /** Declares where {@code writer}, which receives this sink's records, puts them. */
-    RecordSink setDestination(OutputDestination newDestination, Object writer) {
+    RecordSink setDestination(OutputDestination newDestination) {
         destination = newDestination;
-        discarder = () -> OutputDestination.discardWriter(writer);
         return this;
     }
 
@@ -73,8 +71,9 @@ public final class RecordSink extends RecordWriter<Object, Object>
         try {
             if (destination == OutputDestination.CLUSTER) {
                 closer.close();
-            } else {
-                closeExternalWriter();
+            } else if (isComplete) {
+                attempt.acquireWritePermit();
+                closer.close();
             }
         } catch (Exception e) {
             Throwables.throwIfUnchecked(e);
@@ -82,15 +81,5 @@ public final class RecordSink extends RecordWriter<Object, Object>
         }
     }
 
-    private void closeExternalWriter() throws Exception {
-        AutoCloseable action = discarder;
-        try {
-            if (isComplete) {
-                attempt.acquireWritePermit();
-                action = closer;
-            }
-        } finally {
-            action.close();
-        }
-    }
+    
 }
