@@ -50,7 +50,7 @@ final class PoolCommand extends PoolModeCommand {
         if (worker.getIncompatible()) {
             return "incompatible";
         }
-if (worker.getLeader()) {
+        if (worker.getLeader()) {
             return "leader";
         }
         return worker.getLive() ? "live" : "absent";

@@ -22,7 +22,7 @@ public interface ClusterCatalog extends JobCatalog {
     /** As {@link #getSetting}, from this coordinator's state. A leader's holds every change of the earlier terms. */
     ByteString getLocalSetting(String name);
 
-CompletableFuture<Void> putSetting(String name, ByteString value);
+    CompletableFuture<Void> putSetting(String name, ByteString value);
 
     /** Raises the link bytes in the reports of running and ended jobs. */
     CompletableFuture<?> recordLinkBytes(JobLinkBytes bytes);

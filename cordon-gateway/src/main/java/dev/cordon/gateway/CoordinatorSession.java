@@ -57,7 +57,8 @@ final class CoordinatorSession {
                 if (System.nanoTime() >= nextHeartbeatNanos) {
                     nextHeartbeatNanos = System.nanoTime() + HEARTBEAT_INTERVAL.toNanos();
                     sendEvent(GatewayEvent.newBuilder()
-                            .setHeartbeat(GatewayHeartbeat.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT)
+                            .setHeartbeat(GatewayHeartbeat.newBuilder()
+                                    .setProtocolVersion(ProtocolVersion.CURRENT)
                                     .setIncarnation(resources.meter().getIncarnation())
                                     .setUsage(resources.meter().getUsage())));
                 }

@@ -102,8 +102,12 @@ final class GroupAttachment {
     void start(AttachGroup request) {
         send(Outbound.Control.appointLeader(epoch, request.getRepairDelayMillis()));
         request.getExcludedWorkerIdsList().forEach(this::excludeWorker);
-        startLoop(() ->
-                readEvents(LeaderFinder.findLeader(group, epoch, request.getExcludedWorkerIdsList(), connections, index -> events.accept(GatewayEvent.newBuilder().setIncompatibleMemberIndex(index)))));
+        startLoop(() -> readEvents(LeaderFinder.findLeader(
+                group,
+                epoch,
+                request.getExcludedWorkerIdsList(),
+                connections,
+                index -> events.accept(GatewayEvent.newBuilder().setIncompatibleMemberIndex(index)))));
     }
 
     /** Sends the task, after the code of those of {@code jobs} that the leader lacks. */
@@ -267,6 +271,4 @@ final class GroupAttachment {
             }
         }
     }
-
-    
 }

@@ -42,7 +42,7 @@ final class GroupUploads {
     private final LinkConnections connections;
     private final UploadRouter router;
     private final Consumer<UploadFinished.Builder> onFinished;
-    
+
     private final BlockingQueue<BlockUpload> queue = new LinkedBlockingQueue<>();
 
     /** The queued and running uploads that have not been cancelled. */
@@ -62,7 +62,7 @@ final class GroupUploads {
         this.epoch = epoch;
         this.connections = connections;
         this.onFinished = onFinished;
-        
+
         uploader = resources.uploader();
         router = new UploadRouter(group.getSize(), resources.minSpreadBytesPerSecond());
     }
@@ -95,7 +95,12 @@ final class GroupUploads {
             sendUpload(
                     upload,
                     new BlockUploader.Destination(
-                            channel, member.id(), epoch, isLeader ? LEADER_TIMEOUT : router.isFull(leaderIndex) ? SUBSTITUTE_TIMEOUT : MEMBER_TIMEOUT),
+                            channel,
+                            member.id(),
+                            epoch,
+                            isLeader
+                                    ? LEADER_TIMEOUT
+                                    : router.isFull(leaderIndex) ? SUBSTITUTE_TIMEOUT : MEMBER_TIMEOUT),
                     startNanos,
                     status -> {
                         if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
@@ -121,7 +126,12 @@ final class GroupUploads {
                         status.getCode());
                 onRefused.accept(status);
             }
-            finishUpload(upload, startNanos, UploadFinished.newBuilder().setSucceeded(status.isOk()).setIsDiskFull(status.getCode() == Status.Code.RESOURCE_EXHAUSTED));
+            finishUpload(
+                    upload,
+                    startNanos,
+                    UploadFinished.newBuilder()
+                            .setSucceeded(status.isOk())
+                            .setIsDiskFull(status.getCode() == Status.Code.RESOURCE_EXHAUSTED));
         };
         try {
             var unused = uploader.uploadBlock(upload, destination, isCancelled).thenAccept(onAnswered);

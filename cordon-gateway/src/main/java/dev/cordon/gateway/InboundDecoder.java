@@ -89,7 +89,8 @@ final class InboundDecoder {
         checkRange(status.getResultBytes(), Long.MAX_VALUE, "result_bytes");
         return GroupStatus.newBuilder()
                 .setLeaderIndex(leaderIndex)
-                .setLiveMembers(status.getLiveMembers()).setIncompatibleMembers(status.getIncompatibleMembers() & group.getAllMembers())
+                .setLiveMembers(status.getLiveMembers())
+                .setIncompatibleMembers(status.getIncompatibleMembers() & group.getAllMembers())
                 .setThreadCount(status.getThreadCount())
                 .setBacklogBytes(Math.clamp(status.getResultBytes() - receivedResultBytes.get(), 0, MAX_BACKLOG_BYTES));
     }

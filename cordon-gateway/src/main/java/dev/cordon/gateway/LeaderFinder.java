@@ -1,6 +1,5 @@
 package dev.cordon.gateway;
 
-import java.util.function.IntConsumer;
 import dev.cordon.protocol.ProtocolVersion;
 import dev.cordon.protocol.link.LinkServiceGrpc;
 import dev.cordon.protocol.link.ProbeRequest;
@@ -18,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** Finds a live member of a group by probing members in growing batches, so that a healthy group costs one probe. */
@@ -39,7 +39,11 @@ final class LeaderFinder {
      * @param onIncompatible gets the index of each member that answers with another {@link ProtocolVersion}
      */
     static Candidate findLeader(
-            WorkerGroup group, long epoch, Collection<String> excludedIds, LinkConnections connections, IntConsumer onIncompatible)
+            WorkerGroup group,
+            long epoch,
+            Collection<String> excludedIds,
+            LinkConnections connections,
+            IntConsumer onIncompatible)
             throws IOException, InterruptedException {
         List<Integer> untried = new ArrayList<>(IntStream.range(0, group.getSize())
                 .filter(index -> !excludedIds.contains(group.getMemberId(index)))
@@ -79,19 +83,27 @@ final class LeaderFinder {
     }
 
     private static Candidate probeMember(
-            WorkerGroup group, int index, LinkConnections connections, Queue<Candidate> answered, IntConsumer onIncompatible) {
+            WorkerGroup group,
+            int index,
+            LinkConnections connections,
+            Queue<Candidate> answered,
+            IntConsumer onIncompatible) {
         Candidate candidate =
                 new Candidate(index, connections.openChannel(group.members().get(index), false));
         LinkServiceGrpc.newStub(candidate.channel)
                 .withWaitForReady()
                 .withDeadlineAfter(TIMEOUT)
-                .probe(ProbeRequest.getDefaultInstance(), new StreamReceiver<>(response -> {
-                    if (response.getProtocolVersion() == ProtocolVersion.CURRENT) {
-                        answered.add(candidate);
-                    } else {
-                        onIncompatible.accept(index);
-                    }
-                }, _ -> {}));
+                .probe(
+                        ProbeRequest.getDefaultInstance(),
+                        new StreamReceiver<>(
+                                response -> {
+                                    if (response.getProtocolVersion() == ProtocolVersion.CURRENT) {
+                                        answered.add(candidate);
+                                    } else {
+                                        onIncompatible.accept(index);
+                                    }
+                                },
+                                _ -> {}));
         return candidate;
     }
 }

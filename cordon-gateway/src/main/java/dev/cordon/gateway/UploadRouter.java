@@ -38,7 +38,7 @@ final class UploadRouter {
             fullMembers = 0;
         }
         int defaultIndex = isFull(leaderIndex) ? Long.numberOfTrailingZeros(receivers) : leaderIndex;
-if (measuredBytes < MIN_MEASURED_BYTES
+        if (measuredBytes < MIN_MEASURED_BYTES
                 || measuredBytes * 1e9 < (double) minBytesPerSecond * (nowNanos - measurementStartNanos)) {
             return defaultIndex;
         }
@@ -73,7 +73,7 @@ if (measuredBytes < MIN_MEASURED_BYTES
         return (fullMembers >>> member & 1) != 0;
     }
 
-private void restartMeasurement(long nowNanos) {
+    private void restartMeasurement(long nowNanos) {
         measurementStartNanos = nowNanos;
         measuredBytes = 0;
     }

@@ -7,6 +7,17 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class UploadRouterTest {
+    @Test
+    void fullLeaderIsSkippedUntilEveryMemberIsFull() {
+        UploadRouter group = new UploadRouter(3, 1);
+        group.recordFullDisk(0);
+        assertThat(group.startUpload(0, 0, 0b111, 0)).isEqualTo(1);
+        group.recordFullDisk(1);
+        assertThat(group.startUpload(0, 0, 0b111, 0)).isEqualTo(2);
+        group.recordFullDisk(2);
+        assertThat(group.startUpload(0, 0, 0b111, 0)).isZero();
+    }
+
     private static final long SECOND = 1_000_000_000L;
     private static final int LEADER = 3;
     private static final long LIVE_MEMBERS = 0b11101;

@@ -54,7 +54,6 @@ public final class ProcessStateGuard {
                     + "|javax?/sql/\\w*(Result|Row)Set\\.(insert|update|delete)Row"
                     + "|javax?/net/(ssl/)?\\w*URLConnection\\.getOutputStream"
                     + "|java/net/http/HttpRequest\\$Builder\\.(POST|PUT|DELETE|method)");
-    
 
     private ProcessStateGuard() {}
 
@@ -80,8 +79,8 @@ public final class ProcessStateGuard {
         if (EXTERNAL_WRITE_METHODS.matcher(method).matches()) {
             return Effect.WRITES_EXTERNALLY;
         }
-        
-return OUTLIVING_METHODS.matcher(method).matches() ? Effect.OUTLIVES_TASK : null;
+
+        return OUTLIVING_METHODS.matcher(method).matches() ? Effect.OUTLIVES_TASK : null;
     }
 
     /** {@code owner} is an internal name. */

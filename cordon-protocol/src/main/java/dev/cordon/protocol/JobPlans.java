@@ -11,12 +11,16 @@ public final class JobPlans {
 
     /** Whether a worker may keep its definition of a job, and the stores that it filled, under either plan. */
     public static boolean areEquivalent(JobPlan first, JobPlan second) {
-        return removeUnusedFields(first).equals(removeUnusedFields(second));
+        return summarize(first).equals(summarize(second));
     }
 
-    /** No task reads the explanation, and {@code untrusted_code_digest} stands for the code. */
-    private static JobPlan removeUnusedFields(JobPlan plan) {
-        return plan.toBuilder().clearExplanation().clearUntrustedCode().build();
+    /** Omits the explanation, which no task reads, and the code with its tables, for which {@code untrusted_code_digest} stands. */
+    public static JobPlan summarize(JobPlan plan) {
+        return plan.toBuilder()
+                .clearExplanation()
+                .clearUntrustedCode()
+                .clearRedactedCode()
+                .build();
     }
 
     /** A job's own process runs only unmodified classes, split by split, in the trusted pool. */

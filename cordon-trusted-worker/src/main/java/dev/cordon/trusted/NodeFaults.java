@@ -1,21 +1,22 @@
 package dev.cordon.trusted;
-import java.net.SocketException;
 
-import java.nio.file.AccessDeniedException;
-import java.util.ArrayList;
-import java.util.concurrent.CancellationException;
-import java.nio.channels.ClosedChannelException;
 import dev.cordon.protocol.transport.ClusterUnavailableException;
-import java.util.Collections;
-import java.io.IOException;
-import java.util.IdentityHashMap;
-import java.io.InterruptedIOException;
-import java.util.List;
-import java.util.regex.Pattern;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.Set;
 import io.grpc.StatusException;
 import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.SocketException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.AccessDeniedException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.regex.Pattern;
+
 /** Recognizes the errors that a fault of a node or the network causes, and that one healthy machine would not have. */
 public final class NodeFaults {
     /** The JDK, Hadoop and tar report an errno only as its text. */
@@ -30,16 +31,25 @@ public final class NodeFaults {
     public static boolean isLocalFault(Throwable error) {
         return listCauses(error).stream()
                 .anyMatch(cause -> cause instanceof AccessDeniedException
-                        || (cause instanceof IOException && LOCAL_FAULT.matcher(String.valueOf(cause.getMessage())).find()));
+                        || (cause instanceof IOException
+                                && LOCAL_FAULT
+                                        .matcher(String.valueOf(cause.getMessage()))
+                                        .find()));
     }
 
     /** Whether a local fault, an unavailable node or a cancellation explains {@code error}. */
     static boolean isExplained(Throwable error) {
         return isLocalFault(error)
                 || listCauses(error).stream().anyMatch(cause -> switch (cause) {
-                    case ClusterUnavailableException _, StatusRuntimeException _, StatusException _,
-                            CancellationException _, InterruptedException _, InterruptedIOException _,
-                            ClosedChannelException _, RejectedExecutionException _, SocketException _ -> true;
+                    case ClusterUnavailableException _,
+                            StatusRuntimeException _,
+                            StatusException _,
+                            CancellationException _,
+                            InterruptedException _,
+                            InterruptedIOException _,
+                            ClosedChannelException _,
+                            RejectedExecutionException _,
+                            SocketException _ -> true;
                     default -> false;
                 });
     }

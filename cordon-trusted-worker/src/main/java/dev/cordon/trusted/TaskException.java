@@ -1,7 +1,6 @@
 package dev.cordon.trusted;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Throwables;
 import dev.cordon.api.RowLocation;
 import dev.cordon.format.CorruptBlockException;
 import dev.cordon.protocol.task.FailureKind;
@@ -64,13 +63,17 @@ public final class TaskException extends RuntimeException {
             return inspectError(error, defaultKind);
         } catch (RuntimeException | StackOverflowError | LinkageError e) {
             // A job's exception class may override getMessage or getCause.
-            return new TaskException(defaultKind, error.getClass().getName() + ", whose description failed with " + e.getClass().getName());
+            return new TaskException(
+                    defaultKind,
+                    error.getClass().getName() + ", whose description failed with "
+                            + e.getClass().getName());
         }
     }
 
     /** Returns a transient failure that fails the job once several workers have repeated it. */
     public static TaskException forUnexplainedError(String message) {
-        return new TaskException(new TaskException(FailureKind.FAILURE_KIND_TRANSIENT, message).failure.toBuilder().setMayBePermanent(true).build());
+        return new TaskException(new TaskException(FailureKind.FAILURE_KIND_TRANSIENT, message)
+                .failure.toBuilder().setMayBePermanent(true).build());
     }
 
     private static TaskException inspectError(Throwable error, FailureKind defaultKind) {

@@ -1,19 +1,22 @@
 package dev.cordon.trusted;
 
-import dev.cordon.protocol.transport.ClusterUnavailableException;
-import dev.cordon.protocol.task.FailureKind;
-import java.io.IOException;
-import io.grpc.Status;
-import org.junit.jupiter.api.Test;
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cordon.protocol.task.FailureKind;
+import dev.cordon.protocol.transport.ClusterUnavailableException;
+import io.grpc.Status;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.junit.jupiter.api.Test;
+
 class TaskExceptionTest {
     @Test
     void cycleOfCausesIsDescribed() {
         IOException first = new IOException("first");
         first.initCause(new IOException("second", first));
 
-        assertThat(TaskException.classify(first, FailureKind.FAILURE_KIND_JOB)).hasMessageContainingAll("first", "Caused by: java.io.IOException: second");
+        assertThat(TaskException.classify(first, FailureKind.FAILURE_KIND_JOB))
+                .hasMessageContainingAll("first", "Caused by: java.io.IOException: second");
     }
 
     @Test
@@ -25,19 +28,25 @@ class TaskExceptionTest {
             }
         };
 
-        assertThat(TaskException.classify(error, FailureKind.FAILURE_KIND_JOB)).hasMessageContaining(error.getClass().getName());
+        assertThat(TaskException.classify(error, FailureKind.FAILURE_KIND_JOB))
+                .hasMessageContaining(error.getClass().getName());
     }
 
     @Test
     void onlyAnUnexplainedErrorMayBePermanent() {
-        assertThat(mayBePermanent(new IOException("expanding ../x would create a file outside the directory"))).isTrue();
+        assertThat(mayBePermanent(new IOException("expanding ../x would create a file outside the directory")))
+                .isTrue();
         assertThat(mayBePermanent(new IllegalStateException())).isTrue();
-        assertThat(mayBePermanent(new UncheckedIOException(new IOException("No space left on device")))).isFalse();
-        assertThat(mayBePermanent(new ClusterUnavailableException("No intact replica is reachable"))).isFalse();
+        assertThat(mayBePermanent(new UncheckedIOException(new IOException("No space left on device"))))
+                .isFalse();
+        assertThat(mayBePermanent(new ClusterUnavailableException("No intact replica is reachable")))
+                .isFalse();
         assertThat(mayBePermanent(Status.UNAVAILABLE.asRuntimeException())).isFalse();
     }
 
     private static boolean mayBePermanent(Throwable error) {
-        return TaskException.classify(error, FailureKind.FAILURE_KIND_TRANSIENT).getFailure().getMayBePermanent();
+        return TaskException.classify(error, FailureKind.FAILURE_KIND_TRANSIENT)
+                .getFailure()
+                .getMayBePermanent();
     }
 }

@@ -1,6 +1,7 @@
 package dev.cordon.analysis.mapper;
 
 import java.util.function.BooleanSupplier;
+
 /** Lets another thread end an analysis, whose time has no bound. */
 public final class AnalysisCancellation {
     private static final ScopedValue<BooleanSupplier> IS_CANCELLED = ScopedValue.newInstance();
@@ -8,7 +9,8 @@ public final class AnalysisCancellation {
     private AnalysisCancellation() {}
 
     /** Runs {@code body}. Its analyses throw an {@link Error} once {@code isCancelled} holds, and keep no result. */
-    public static <T, E extends Throwable> T call(BooleanSupplier isCancelled, ScopedValue.CallableOp<T, E> body) throws E {
+    public static <T, E extends Throwable> T call(BooleanSupplier isCancelled, ScopedValue.CallableOp<T, E> body)
+            throws E {
         return ScopedValue.where(IS_CANCELLED, isCancelled).call(body);
     }
 

@@ -1,6 +1,5 @@
 package dev.cordon.coordinator.catalog;
 
-import dev.cordon.protocol.transport.Failures;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
 import com.google.common.collect.HashMultimap;
@@ -9,6 +8,7 @@ import dev.cordon.coordinator.block.BlockId;
 import dev.cordon.coordinator.block.BlockIdMap;
 import dev.cordon.protocol.cataloglog.AddReplicas;
 import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.transport.Failures;
 import dev.cordon.storage.BlobNames;
 import dev.cordon.storage.Replication;
 import io.grpc.Status;

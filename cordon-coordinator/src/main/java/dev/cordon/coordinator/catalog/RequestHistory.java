@@ -1,11 +1,11 @@
 package dev.cordon.coordinator.catalog;
 
-import dev.cordon.protocol.transport.Failures;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
 import dev.cordon.protocol.catalog.Change;
 import dev.cordon.protocol.cataloglog.AppliedRequest;
 import dev.cordon.protocol.cataloglog.LogResult;
+import dev.cordon.protocol.transport.Failures;
 import io.grpc.Status;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -30,7 +30,10 @@ final class RequestHistory {
             return earlier.getResult();
         }
         if (change.getIssuedMillis() <= forgottenMillis) {
-            throw reject(Status.FAILED_PRECONDITION, "request %s is too old to tell whether it took effect" + Failures.RETRY_ADVICE, requestId);
+            throw reject(
+                    Status.FAILED_PRECONDITION,
+                    "request %s is too old to tell whether it took effect" + Failures.RETRY_ADVICE,
+                    requestId);
         }
         LogResult result = application.get();
         // A client's estimate runs ahead of the catalog clock after a failover, and must not lock out other clients.

@@ -1,11 +1,11 @@
 package dev.cordon.coordinator.catalog;
 
-import dev.cordon.protocol.job.JobState;
 import com.google.common.base.Splitter;
 import dev.cordon.protocol.cataloglog.StoredJob;
 import dev.cordon.protocol.job.InputFile;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
+import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.pool.LinkBytes;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -57,7 +57,8 @@ final class StoredJobs {
         JobReport submitted = job.getReport();
         JobReport.Builder merged = report.toBuilder().clearExternalWrites();
         if (report.getState() == JobState.JOB_STATE_RUNNING) {
-            merged.putAllExternalWrites(submitted.getExternalWritesMap()).putAllExternalWrites(report.getExternalWritesMap());
+            merged.putAllExternalWrites(submitted.getExternalWritesMap())
+                    .putAllExternalWrites(report.getExternalWritesMap());
         }
         return raiseLinkBytes(merged, submitted.getLinkBytesToUntrusted(), submitted.getLinkBytesToTrusted())
                 .setName(submitted.getName())

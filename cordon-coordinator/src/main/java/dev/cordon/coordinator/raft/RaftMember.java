@@ -252,12 +252,17 @@ public final class RaftMember {
             CheckedSupplier<CompletableFuture<RaftClientReply>, IOException> submission) {
         try {
             // Ratis completes a reply while it holds monitors that a request from a dependent stage would need.
-            return submission.get().handleAsync((reply, failure) -> {
-                if (failure != null || !reply.isSuccess()) {
-                    throw createUnavailable(String.valueOf(failure != null ? failure : reply.getException()));
-                }
-                return reply.getMessage();
-            }, Thread::startVirtualThread);
+            return submission
+                    .get()
+                    .handleAsync(
+                            (reply, failure) -> {
+                                if (failure != null || !reply.isSuccess()) {
+                                    throw createUnavailable(
+                                            String.valueOf(failure != null ? failure : reply.getException()));
+                                }
+                                return reply.getMessage();
+                            },
+                            Thread::startVirtualThread);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(createUnavailable(e.toString()));
         }

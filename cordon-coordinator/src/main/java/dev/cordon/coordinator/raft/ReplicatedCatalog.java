@@ -150,7 +150,7 @@ public final class ReplicatedCatalog implements ClusterCatalog {
     }
 
     @Override
-public CompletableFuture<Void> putSetting(String name, ByteString value) {
+    public CompletableFuture<Void> putSetting(String name, ByteString value) {
         Change.Builder change = Change.newBuilder()
                 .setRequestId(UUID.randomUUID().toString())
                 .setIssuedMillis(clock.getCatalogMillis())

@@ -39,7 +39,7 @@ final class Attempts {
         return isWriting;
     }
 
-boolean hasSucceeded() {
+    boolean hasSucceeded() {
         return hasSucceeded;
     }
 

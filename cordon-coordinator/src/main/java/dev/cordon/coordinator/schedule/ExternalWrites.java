@@ -1,13 +1,14 @@
 package dev.cordon.coordinator.schedule;
 
 import dev.cordon.protocol.job.ExternalWrite;
-import java.util.HashMap;
 import dev.cordon.protocol.task.JobSlice;
-import java.util.Map;
-import java.util.Optional;
 import dev.cordon.protocol.task.ReduceFinished;
 import dev.cordon.protocol.task.StoreKind;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+
 /**
  * The tasks of one job that have written outside the cluster, as the catalog records them. Such a task must not run
  * again, so its result outlives its store and the leader.
@@ -34,7 +35,8 @@ final class ExternalWrites {
 
     /** Has the map task add the split's recorded result to its store, in place of running the mapper again. */
     static JobSlice.Builder addFinishedWrite(ScheduledJob job, JobSlice.Builder split) {
-        return job.spec.getReduceCount() == 0 && (!job.scan.isOfBlocks() || split.getStoreKind() == StoreKind.STORE_KIND_REPLAY)
+        return job.spec.getReduceCount() == 0
+                        && (!job.scan.isOfBlocks() || split.getStoreKind() == StoreKind.STORE_KIND_REPLAY)
                         && job.writes.writesByKey.get(getSplitKey(split.getSliceIndex())) instanceof ExternalWrite write
                         && write.getFinished()
                 ? split.setFinishedWrite(write)
@@ -46,7 +48,9 @@ final class ExternalWrites {
         Map<Integer, ReduceFinished> results = new HashMap<>();
         writesByKey.forEach((key, write) -> {
             if (key >= 0 && write.getFinished()) {
-                results.put(key, ReduceFinished.newBuilder()
+                results.put(
+                        key,
+                        ReduceFinished.newBuilder()
                                 .addAllCounters(write.getCountersList())
                                 .addAllFiles(write.getFilesList())
                                 .build());

@@ -50,6 +50,10 @@ final class JobAdmission {
         stalledJobIdsByTask = jobIdsByTask;
     }
 
+    boolean isStalled(long taskId) {
+        return stalledJobIdsByTask.containsKey(taskId);
+    }
+
     void excludeJob(long jobId) {
         excludedJobIds.add(jobId);
     }

@@ -21,7 +21,6 @@ import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Serves clients' job requests from the catalog, with the scheduler's live figures for running jobs. */
@@ -52,7 +51,7 @@ public final class JobEndpoint extends JobServiceGrpc.JobServiceImplBase {
             response.onError(Status.INVALID_ARGUMENT.withDescription(problem).asRuntimeException());
             return;
         }
-// The fsync must not hold up the thread that applies catalog records.
+        // The fsync must not hold up the thread that applies catalog records.
         respond(
                 catalog.submitJob(spec.toBuilder().setUser(caller.id()).build())
                         .thenApplyAsync(
@@ -77,10 +76,15 @@ public final class JobEndpoint extends JobServiceGrpc.JobServiceImplBase {
     @Override
     public void killJob(KillJobRequest request, StreamObserver<JobReport> response) {
         long jobId = request.getJobId();
-        respond(changeJob(jobId, scheduler -> {
-            scheduler.killJob(jobId);
-            return CompletableFuture.completedFuture(null);
-        }, KILL_WAIT_MILLIS), response);
+        respond(
+                changeJob(
+                        jobId,
+                        scheduler -> {
+                            scheduler.killJob(jobId);
+                            return CompletableFuture.completedFuture(null);
+                        },
+                        KILL_WAIT_MILLIS),
+                response);
     }
 
     @Override
@@ -98,7 +102,8 @@ public final class JobEndpoint extends JobServiceGrpc.JobServiceImplBase {
                 response);
     }
 
-    private CompletableFuture<JobReport> changeJob(long jobId, Function<Scheduler, CompletableFuture<?>> change, long waitMillis) {
+    private CompletableFuture<JobReport> changeJob(
+            long jobId, Function<Scheduler, CompletableFuture<?>> change, long waitMillis) {
         Identity caller = Identity.getCaller();
         return catalog.getJob(jobId).thenCompose(report -> {
             if (caller.role() != Role.ADMINISTRATOR && !caller.id().equals(report.getUser())) {
@@ -106,7 +111,9 @@ public final class JobEndpoint extends JobServiceGrpc.JobServiceImplBase {
                         .withDescription("job " + jobId + " belongs to user " + report.getUser())
                         .asRuntimeException();
             }
-            return thread.call(change).thenCompose(changed -> changed.thenComposeAsync(_ -> waitForEnd(jobId, waitMillis), Thread::startVirtualThread));
+            return thread.call(change)
+                    .thenCompose(changed ->
+                            changed.thenComposeAsync(_ -> waitForEnd(jobId, waitMillis), Thread::startVirtualThread));
         });
     }
 

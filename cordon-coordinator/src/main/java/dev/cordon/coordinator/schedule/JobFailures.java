@@ -1,13 +1,14 @@
 package dev.cordon.coordinator.schedule;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.Comparator;
 import java.util.HashMap;
-import com.google.common.collect.HashMultiset;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Multiset;
 import java.util.Set;
+
 /** The failed attempts of one job, by worker and by task. They tell a failing worker from a task that always fails. */
 final class JobFailures {
     private static final int FAILURES_BEFORE_AVOIDANCE = 2;
@@ -42,7 +43,8 @@ final class JobFailures {
         }
         int count = hasLostStore ? ++worker.lostStoreCount : ++worker.consecutiveCount;
         if (count >= FAILURES_BEFORE_AVOIDANCE) {
-            worker.avoidedUntilNanos = nowNanos + (MIN_AVOIDANCE_NANOS << Math.min(worker.avoidanceCount++, MAX_AVOIDANCE_DOUBLINGS));
+            worker.avoidedUntilNanos =
+                    nowNanos + (MIN_AVOIDANCE_NANOS << Math.min(worker.avoidanceCount++, MAX_AVOIDANCE_DOUBLINGS));
         }
         return count >= FAILURES_BEFORE_AVOIDANCE;
     }

@@ -1,8 +1,7 @@
 package dev.cordon.coordinator.schedule;
 
-import com.google.protobuf.ByteString;
 import com.google.common.hash.Hashing;
-import java.util.stream.Stream;
+import com.google.protobuf.ByteString;
 import dev.cordon.coordinator.JobCatalog;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.protocol.JobPlans;
@@ -20,6 +19,7 @@ import io.grpc.Status;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Starts, restarts and ends jobs, and adopts the stores that workers kept through a lost session or leader. */
 final class JobLifecycle {
@@ -27,7 +27,7 @@ final class JobLifecycle {
     private final JobQueue jobs;
     private final UntrustedDispatcher untrusted;
     private final ReuseDispatcher reuse;
-private final VerificationSampler sampler;
+    private final VerificationSampler sampler;
     private final JobCatalog catalog;
     private final UntrustedPool pool;
     private final Scheduler.Environment environment;
@@ -37,7 +37,7 @@ private final VerificationSampler sampler;
             JobQueue jobs,
             UntrustedDispatcher untrusted,
             ReuseDispatcher reuse,
-VerificationSampler sampler,
+            VerificationSampler sampler,
             JobCatalog catalog,
             UntrustedPool pool,
             Scheduler.Environment environment) {
@@ -45,7 +45,7 @@ VerificationSampler sampler,
         this.jobs = jobs;
         this.untrusted = untrusted;
         this.reuse = reuse;
-this.sampler = sampler;
+        this.sampler = sampler;
         this.catalog = catalog;
         this.pool = pool;
         this.environment = environment;
@@ -56,8 +56,15 @@ this.sampler = sampler;
             fail(job, JobState.JOB_STATE_FAILED, problem);
             return;
         }
-        byte[] codeDigest = Hashing.sha256().hashBytes(workerPlan.getUntrustedCode().getCode().toByteArray()).asBytes();
-        JobPlan plan = workerPlan.toBuilder().setUntrustedCodeDigest(ByteString.copyFrom(codeDigest)).build();
+        byte[] codeDigest = Hashing.sha256()
+                .newHasher()
+                .putBytes(workerPlan.getUntrustedCode().getCode().asReadOnlyByteBuffer())
+                .putBytes(workerPlan.getRedactedCode().asReadOnlyByteBuffer())
+                .hash()
+                .asBytes();
+        JobPlan plan = workerPlan.toBuilder()
+                .setUntrustedCodeDigest(ByteString.copyFrom(codeDigest))
+                .build();
         job.hasStablePartitions = plan.getMapperTraits().getDeterministic() && !plan.getHasUnstablePartitions();
         plan.getExplanation().getReasonsList().forEach(job::addReason);
         // An earlier leader may have restarted the job under a more careful plan, which its stores still carry.
@@ -65,12 +72,13 @@ this.sampler = sampler;
         for (WorkerSession session : sessions.values()) {
             StoreState store = session.reportedStores.get(job.id);
             if (store != null && store.getPlan().getGeneration() > newest.getGeneration()) {
-                newest = store.getPlan();
+                newest = expandSummary(store.getPlan(), plan);
             }
         }
         if (plan.hasUntrustedCode()
                 && job.spec.getPlacement() != Placement.PLACEMENT_TRUSTED
-                && JobPlans.areEquivalent(plan,
+                && JobPlans.areEquivalent(
+                        plan,
                         newest.toBuilder().setGeneration(plan.getGeneration()).build())) {
             defineUntrustedCode(job, plan.getUntrustedCode());
         }
@@ -83,6 +91,18 @@ this.sampler = sampler;
             untrusted.getGroups().locateBlocks(scan);
         }
         sessions.values().forEach(session -> adoptStore(session, job));
+    }
+
+    /** Returns the plan of a store's {@code summary}, with what that omits taken from the job's new {@code plan}. */
+    private static JobPlan expandSummary(JobPlan summary, JobPlan plan) {
+        JobPlan.Builder expanded = summary.toBuilder().setExplanation(plan.getExplanation());
+        if (!summary.getUntrustedCodeDigest().equals(plan.getUntrustedCodeDigest())) {
+            // The code that filled the stores and sampled the cached dates is gone, so the job starts again inside.
+            expanded.setGeneration(summary.getGeneration() + 1).clearCacheKey().clearSplitCacheKey();
+        } else if (plan.hasRedactedCode() && summary.getIsolation() == Isolation.ISOLATION_SHARED) {
+            expanded.setRedactedCode(plan.getRedactedCode());
+        }
+        return expanded.build();
     }
 
     /** Runs the job again with ordered values, in both pools: the combiner's check fails on sanitized content alone. */
@@ -196,7 +216,7 @@ this.sampler = sampler;
         }
     }
 
-void fail(ScheduledJob job, JobState state, String failure) {
+    void fail(ScheduledJob job, JobState state, String failure) {
         if (job.phase != ScheduledJob.Phase.ENDING && job.phase != ScheduledJob.Phase.ENDED) {
             job.report.setFailure(failure);
             end(job, state);
@@ -204,7 +224,9 @@ void fail(ScheduledJob job, JobState state, String failure) {
     }
 
     void failAfterExternalWrite(ScheduledJob job, String cause) {
-        fail(job, JobState.JOB_STATE_FAILED,
+        fail(
+                job,
+                JobState.JOB_STATE_FAILED,
                 "the job has written outside the cluster, as to a database, and then " + cause
                         + "; those writes may be incomplete, so check or remove them before the job runs again");
     }
@@ -221,7 +243,7 @@ void fail(ScheduledJob job, JobState state, String failure) {
                         () -> end(job, JobState.JOB_STATE_SUCCEEDED));
     }
 
-void end(ScheduledJob job, JobState state) {
+    void end(ScheduledJob job, JobState state) {
         job.enterPhase(ScheduledJob.Phase.ENDING);
         boolean succeeded = state == JobState.JOB_STATE_SUCCEEDED;
         JobReport report = job.buildReport(environment.getCurrentMillis())
@@ -284,6 +306,4 @@ void end(ScheduledJob job, JobState state) {
                     .build());
         }
     }
-
-    
 }

@@ -1,12 +1,13 @@
 package dev.cordon.coordinator.schedule;
 
 import dev.cordon.protocol.job.CounterValue;
-import org.apache.hadoop.mapreduce.counters.LimitExceededException;
 import java.util.List;
-import org.apache.hadoop.mapreduce.MRJobConfig;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.TaskCounter;
+import org.apache.hadoop.mapreduce.counters.LimitExceededException;
+
 /** The limits on one job that protect the coordinators and the clients. */
 final class JobLimits {
     /** The scheduler keeps the result of each reduce task in memory. */
@@ -32,7 +33,8 @@ final class JobLimits {
             return Optional.of(prefix + "counters: " + groups.size() + " max=" + MRJobConfig.COUNTERS_MAX_DEFAULT);
         }
         return groupCount > MRJobConfig.COUNTER_GROUPS_MAX_DEFAULT
-                ? Optional.of(prefix + "counter groups: " + groupCount + " max=" + MRJobConfig.COUNTER_GROUPS_MAX_DEFAULT)
+                ? Optional.of(
+                        prefix + "counter groups: " + groupCount + " max=" + MRJobConfig.COUNTER_GROUPS_MAX_DEFAULT)
                 : Optional.empty();
     }
 }

@@ -72,7 +72,11 @@ final class JobQueue {
             }
         }
         return scansByVersions.computeIfAbsent(
-                inputs.stream().map(file -> new ScannedFile(file.metadata().getPath(), file.metadata().getVersion())).toList(), _ -> Scan.ofBlocks(inputs));
+                inputs.stream()
+                        .map(file -> new ScannedFile(
+                                file.metadata().getPath(), file.metadata().getVersion()))
+                        .toList(),
+                _ -> Scan.ofBlocks(inputs));
     }
 
     Scan getSplitScan(ScheduledJob job) {

@@ -44,13 +44,15 @@ final class MapTaskBuilder {
         }
         session.defineJob(job);
         assignments.add(new Task.Assignment(job, job.ledger, storeId, verify, attempts));
-        message.addJobs(ExternalWrites.addFinishedWrite(job, JobSlice.newBuilder()
-                .setJobId(job.id)
-                .setSliceIndex(slice)
-                .setStoreId(storeId)
-                .setStoreKind(isSpeculative ? StoreKind.STORE_KIND_SPECULATIVE : StoreKind.STORE_KIND_MAIN)
-                .setResultIndex(resultIndex)
-                .setVerify(verify)));
+        message.addJobs(ExternalWrites.addFinishedWrite(
+                job,
+                JobSlice.newBuilder()
+                        .setJobId(job.id)
+                        .setSliceIndex(slice)
+                        .setStoreId(storeId)
+                        .setStoreKind(isSpeculative ? StoreKind.STORE_KIND_SPECULATIVE : StoreKind.STORE_KIND_MAIN)
+                        .setResultIndex(resultIndex)
+                        .setVerify(verify)));
     }
 
     void send(Task.@Nullable Offload offload) {

@@ -123,7 +123,7 @@ final class MergeScheduler {
             if (range == null) {
                 merge.job.failures.recordWorkerFailure(session.workerId, true, environment.getNanos());
             }
-onSegmentFailed(merge, segment, range, outcome.getFailure());
+            onSegmentFailed(merge, segment, range, outcome.getFailure());
             return true;
         }
         merge.acceptSegment(session.workerId, outcome.getRangeChecksum());
@@ -150,7 +150,7 @@ onSegmentFailed(merge, segment, range, outcome.getFailure());
         ranges.listTasks(_ -> true).forEach(ranges::releaseTask);
     }
 
-/** Recomputes the merges that the untrusted pool or the link delay. */
+    /** Recomputes the merges that the untrusted pool or the link delay. */
     void tick() {
         long nowNanos = environment.getNanos();
         poolSeenNanos = ranges.hasGroups() ? nowNanos : poolSeenNanos;

@@ -96,13 +96,16 @@ final class OffloadTaskBuilder {
                 .setSanitizedId(task.scan.getSlice(task.slice).block().getSanitizedId());
         long sanitizedBytes = task.getSanitizedBytes();
         for (OffloadTask.Part part : task.parts) {
-            JobSchedulingException.runForJob(part.job, () -> message.addJobs(UntrustedJobSlice.newBuilder()
-                    .setJobId(part.job.id)
-                    .setSliceIndex(task.slice)
-                    .setMapperIndex(MapperIndexes.findMapperIndex(
-                            part.job.plan, task.scan.getSlice(task.slice).path()))
-                    .setMinHeldBytes(MergePolicy.getMinHeldBytes(part.job))
-                    .setMaxResultBytes(getMaxResultBytes(part.job, sanitizedBytes))));
+            JobSchedulingException.runForJob(
+                    part.job,
+                    () -> message.addJobs(UntrustedJobSlice.newBuilder()
+                            .setJobId(part.job.id)
+                            .setSliceIndex(task.slice)
+                            .setMapperIndex(MapperIndexes.findMapperIndex(
+                                    part.job.plan,
+                                    task.scan.getSlice(task.slice).path()))
+                            .setMinHeldBytes(MergePolicy.getMinHeldBytes(part.job))
+                            .setMaxResultBytes(getMaxResultBytes(part.job, sanitizedBytes))));
         }
         return message.build();
     }

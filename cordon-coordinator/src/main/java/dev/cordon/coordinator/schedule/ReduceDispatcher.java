@@ -75,11 +75,13 @@ final class ReduceDispatcher {
             long storeId = job.replays.openMainStore(session.workerId, newId);
             MapTask.Builder replay = MapTask.newBuilder()
                     .setTaskId(newId.getAsLong())
-                    .addJobs(ExternalWrites.addFinishedWrite(job, JobSlice.newBuilder()
-                            .setJobId(job.id)
-                            .setSliceIndex(splitIndex)
-                            .setStoreId(storeId)
-                            .setStoreKind(StoreKind.STORE_KIND_REPLAY)))
+                    .addJobs(ExternalWrites.addFinishedWrite(
+                            job,
+                            JobSlice.newBuilder()
+                                    .setJobId(job.id)
+                                    .setSliceIndex(splitIndex)
+                                    .setStoreId(storeId)
+                                    .setStoreKind(StoreKind.STORE_KIND_REPLAY)))
                     .setRevocationHash(reuse.hashRevokedOrigins())
                     .setTraces(ReduceTask.newBuilder()
                             .setSliceCount(job.scan.getSliceCount())

@@ -50,7 +50,7 @@ final class ReduceLedger {
     /** The running units that write outside the cluster. They have fetched their input, so no lost store voids them. */
     private final Map<Integer, Unit> writingUnitsByPartition = new HashMap<>();
 
-private int partitionCount;
+    private int partitionCount;
     private int epoch;
     private boolean isSplitRejected;
 

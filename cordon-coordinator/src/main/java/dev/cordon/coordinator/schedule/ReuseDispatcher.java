@@ -1,6 +1,5 @@
 package dev.cordon.coordinator.schedule;
 
-import java.util.function.Consumer;
 import com.google.common.collect.MapMaker;
 import dev.cordon.coordinator.block.CompactBlock;
 import dev.cordon.protocol.CacheNames;
@@ -15,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.WeakHashMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -42,7 +42,7 @@ final class ReuseDispatcher {
 
     private final Set<String> revokedOrigins = new TreeSet<>();
     private Consumer<Set<String>> revocationSaver = _ -> {};
-/** False only when no job has a queued slice. */
+    /** False only when no job has a queued slice. */
     private boolean mayHaveQueuedSlices;
 
     ReuseDispatcher(JobQueue jobs, Collection<WorkerSession> sessions, LongSupplier newId) {
@@ -83,7 +83,7 @@ final class ReuseDispatcher {
 
     /** Returns whether the listing was the last that its job awaited. */
     boolean onListing(WorkerSession session, CacheListing listing) {
-        
+
         ScheduledJob job = jobs.find(listing.getJobId());
         if (job == null
                 || !job.reuse.cacheName.equals(listing.getCacheName())
@@ -180,7 +180,7 @@ final class ReuseDispatcher {
         revokeOrigins(List.of(untrustedWorkerId, untrustedWorkerId + "@" + newId.getAsLong()));
     }
 
-int hashRevokedOrigins() {
+    int hashRevokedOrigins() {
         return revokedOrigins.hashCode();
     }
 

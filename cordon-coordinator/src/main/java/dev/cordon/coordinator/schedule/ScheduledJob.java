@@ -1,6 +1,5 @@
 package dev.cordon.coordinator.schedule;
 
-import java.util.Set;
 import com.google.common.base.Preconditions;
 import dev.cordon.coordinator.JobCatalog.RunningJob;
 import dev.cordon.coordinator.block.CompactFile;
@@ -13,6 +12,7 @@ import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.SealedCode;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -253,7 +253,7 @@ final class ScheduledJob {
         return report.clone().clearWaitingReason().clearInputPaths();
     }
 
-JobReport.Builder buildReport(long nowMillis) {
+    JobReport.Builder buildReport(long nowMillis) {
         JobReport.Builder built = report.clone()
                 .setElapsedSeconds(Math.max(0, nowMillis - report.getSubmittedMillis()) / 1e3)
                 .setReducerDecomposed(plan.getReducerDecomposed())

@@ -1,16 +1,10 @@
 package dev.cordon.coordinator.schedule;
 
-import java.util.stream.Collectors;
-import java.util.Collection;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.cordon.protocol.ProtocolVersion;
-import java.util.Set;
 import com.google.common.collect.Sets;
 import dev.cordon.coordinator.JobCatalog;
 import dev.cordon.coordinator.JobCatalog.RunningJob;
 import dev.cordon.coordinator.UntrustedPool;
+import dev.cordon.protocol.ProtocolVersion;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.ClusterLoad;
 import dev.cordon.protocol.job.JobExplanation;
@@ -22,15 +16,21 @@ import dev.cordon.protocol.task.WorkerCommand;
 import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.protocol.task.WorkerHello;
 import io.grpc.Status;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +56,7 @@ public final class Scheduler implements UntrustedPool.Listener {
     private static final int TERM_SHIFT = 40;
     /** A second error within this time that no job is known to have caused fails the newest job. */
     private static final long ERROR_WINDOW_NANOS = 60_000_000_000L;
+
     private static final WorkerCommand HEARTBEAT = WorkerCommand.newBuilder()
             .setHeartbeat(Heartbeat.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT))
             .build();
@@ -81,7 +82,7 @@ public final class Scheduler implements UntrustedPool.Listener {
     private final VerificationSampler sampler;
     private final WritePermits permits;
     private final WorkerDeaths deaths;
-private final UntrustedDispatcher untrusted;
+    private final UntrustedDispatcher untrusted;
     private final TrustedDispatcher trusted;
     private final ReuseDispatcher reuse;
     private final Speculator speculator;
@@ -151,7 +152,8 @@ private final UntrustedDispatcher untrusted;
         next.lastId = lastId;
         next.lastUntrustedId = lastUntrustedId;
         next.restoreRevocations(reuse.getRevokedOrigins(), revocationSaver);
-        next.errorWindowEndNanos = error instanceof JobSchedulingException ? errorWindowEndNanos : nowNanos + ERROR_WINDOW_NANOS;
+        next.errorWindowEndNanos =
+                error instanceof JobSchedulingException ? errorWindowEndNanos : nowNanos + ERROR_WINDOW_NANOS;
         untrusted.releaseAllTasks();
         merges.releaseAllTasks();
         for (WorkerSession session : sessions.values()) {
@@ -167,8 +169,10 @@ private final UntrustedDispatcher untrusted;
         ScheduledJob newest = null;
         for (ScheduledJob job : jobs.getAll()) {
             pool.releaseJob(job.id);
-            JobReport report = job.report.clone().putAllExternalWrites(job.writes.getAll()).build();
-            next.onJobStarted(new RunningJob(report, job.spec, job.inputs, TimeUnit.NANOSECONDS.toMillis(nowNanos - job.submittedNanos)));
+            JobReport report =
+                    job.report.clone().putAllExternalWrites(job.writes.getAll()).build();
+            next.onJobStarted(new RunningJob(
+                    report, job.spec, job.inputs, TimeUnit.NANOSECONDS.toMillis(nowNanos - job.submittedNanos)));
             newest = job.phase == ScheduledJob.Phase.ENDING ? newest : job;
             job.enterPhase(ScheduledJob.Phase.ENDED);
         }
@@ -176,13 +180,18 @@ private final UntrustedDispatcher untrusted;
                 ? attributed.jobId
                 : newest != null && nowNanos < errorWindowEndNanos ? newest.id : 0;
         if (next.jobs.find(failedJobId) instanceof ScheduledJob job) {
-            Throwable cause = error instanceof JobSchedulingException ? Objects.requireNonNull(error.getCause()) : error;
-            next.lifecycle.fail(job, JobState.JOB_STATE_FAILED, "the job could not be scheduled: " + cause.getClass().getName() + "; see the coordinator leader's log");
+            Throwable cause =
+                    error instanceof JobSchedulingException ? Objects.requireNonNull(error.getCause()) : error;
+            next.lifecycle.fail(
+                    job,
+                    JobState.JOB_STATE_FAILED,
+                    "the job could not be scheduled: " + cause.getClass().getName()
+                            + "; see the coordinator leader's log");
         }
         return next;
     }
 
-public void onJobStarted(RunningJob running) {
+    public void onJobStarted(RunningJob running) {
         if (jobs.find(running.report().getId()) != null) {
             return;
         }
@@ -196,7 +205,10 @@ public void onJobStarted(RunningJob running) {
         jobs.add(running, nowNanos);
         // An earlier release may have accepted the job.
         JobLimits.checkReduceCount(running.spec().getReduceCount())
-                .ifPresent(problem -> lifecycle.fail(Objects.requireNonNull(jobs.find(running.report().getId())), JobState.JOB_STATE_FAILED, problem));
+                .ifPresent(problem -> lifecycle.fail(
+                        Objects.requireNonNull(jobs.find(running.report().getId())),
+                        JobState.JOB_STATE_FAILED,
+                        problem));
     }
 
     public void onJobEnded(long jobId) {
@@ -230,9 +242,12 @@ public void onJobStarted(RunningJob running) {
                 .setProjectedRemainingSeconds(finish.getRemainingSeconds());
         if (sessions.size() < MIN_OUTPUT_REPLICAS) {
             report.setWaitingReason("the output needs " + MIN_OUTPUT_REPLICAS + " trusted workers, and "
-                    + sessions.size() + " can be reached" + refusalsByWorker.values().stream().map("; "::concat).collect(Collectors.joining()));
+                    + sessions.size() + " can be reached"
+                    + refusalsByWorker.values().stream().map("; "::concat).collect(Collectors.joining()));
         }
-        refusalsByWorker.values().forEach(refusal -> report.addPlacementReasons("a trusted worker is refused, because " + refusal));
+        refusalsByWorker
+                .values()
+                .forEach(refusal -> report.addPlacementReasons("a trusted worker is refused, because " + refusal));
         return report.build();
     }
 
@@ -301,6 +316,8 @@ public void onJobStarted(RunningJob running) {
                 outcomes.onStalledTasks(session, event.getHeartbeat().getStalledJobIdsByTaskMap());
             }
             case PLAN_FINISHED -> {
+                // The worker's heartbeats may wait behind a burst of large plans.
+                session.connection.send(HEARTBEAT);
                 outcomes.onPlanFinished(session, event.getPlanFinished());
                 needsDecision = true;
             }
@@ -327,7 +344,7 @@ public void onJobStarted(RunningJob running) {
         if (sessions.remove(session.workerId, session)) {
             session.connection.close();
             deaths.onSessionLost(session);
-outcomes.onSessionLost(session);
+            outcomes.onSessionLost(session);
             reuse.onSessionLost(session);
             reservationDeadlinesByWorker.put(session.workerId, environment.getNanos() + RECONNECT_NANOS);
         }
@@ -355,7 +372,7 @@ outcomes.onSessionLost(session);
         sampler.forgetPasses(workerId);
     }
 
-@Override
+    @Override
     public void onResidencyChanged() {
         untrusted.getGroups().onResidencyChanged();
     }
@@ -486,7 +503,7 @@ outcomes.onSessionLost(session);
         hello.getFaultyWorkerIdsList().forEach(outcomes::excludeWorker);
         jobs.getAll().forEach(job -> lifecycle.adoptStore(session, job));
         reuse.onSessionOpened(session);
-session.connection.send(HEARTBEAT);
+        session.connection.send(HEARTBEAT);
     }
 
     private void releaseReservations(String workerId) {
@@ -502,7 +519,9 @@ session.connection.send(HEARTBEAT);
             lifecycle.end(job, stateToRecord);
         } else if (timeoutMillis > 0 && TimeUnit.NANOSECONDS.toMillis(nowNanos - job.submittedNanos) > timeoutMillis) {
             lifecycle.fail(job, JobState.JOB_STATE_FAILED, "the job exceeded its timeout of " + timeoutMillis + " ms");
-        } else if (job.phase == ScheduledJob.Phase.RUNNING && !job.writes.getAll().isEmpty() && job.reduces.getUnfinishedCount() == 0) {
+        } else if (job.phase == ScheduledJob.Phase.RUNNING
+                && !job.writes.getAll().isEmpty()
+                && job.reduces.getUnfinishedCount() == 0) {
             // An earlier leader has recorded the results of all partitions.
             lifecycle.commit(job);
         } else if (saves && job.phase == ScheduledJob.Phase.RUNNING && job.getLinkBytes() != job.savedLinkBytes) {

@@ -1,19 +1,19 @@
 package dev.cordon.coordinator.schedule;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.cordon.coordinator.ClusterCatalog;
-import dev.cordon.protocol.transport.NodeProcess;
-import java.util.Set;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cordon.coordinator.JobCatalog;
 import dev.cordon.coordinator.JobCatalog.RunningJob;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.protocol.job.JobReport;
+import dev.cordon.protocol.transport.NodeProcess;
 import io.grpc.Status;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -116,7 +116,12 @@ public final class SchedulerThread implements JobCatalog.Listener, UntrustedPool
         onLeadershipLost();
         execute(() -> {
             scheduler = new Scheduler(term, workerCount, catalog, pool, this);
-            scheduler.restoreRevocations(catalog.getLocalSetting(REVOKED_ORIGINS_SETTING).toStringUtf8().lines().toList(), this::saveRevocations);
+            scheduler.restoreRevocations(
+                    catalog.getLocalSetting(REVOKED_ORIGINS_SETTING)
+                            .toStringUtf8()
+                            .lines()
+                            .toList(),
+                    this::saveRevocations);
         });
     }
 
@@ -160,7 +165,7 @@ public final class SchedulerThread implements JobCatalog.Listener, UntrustedPool
         post(current -> current.onWorkerChanged(workerId));
     }
 
-@Override
+    @Override
     public void onResidencyChanged() {
         post(Scheduler::onResidencyChanged);
     }

@@ -34,6 +34,8 @@ final class Speculator {
                 if (hasIdleThread
                         && excessNanos > 0
                         && excessNanos > OVERDUE_CPU_MULTIPLE * estimateCpuNanos(task)
+                        // An analysis that is known to be computing would take as long anywhere.
+                        && !(task instanceof Task.Plan && session.admission.isStalled(taskId))
                         && mayRepeat(task)) {
                     sessions.values().stream()
                             .filter(other -> other != session && other.hasIdleThread() && mayRun(other, task))

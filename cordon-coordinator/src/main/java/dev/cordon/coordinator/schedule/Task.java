@@ -45,7 +45,7 @@ sealed interface Task {
         return new JobFailures.TaskKey(getClass(), index);
     }
 
-record Plan(ScheduledJob job, Attempts attempts) implements Task {
+    record Plan(ScheduledJob job, Attempts attempts) implements Task {
         boolean isCurrent() {
             return job.phase == ScheduledJob.Phase.PLANNING && !attempts.hasSucceeded();
         }

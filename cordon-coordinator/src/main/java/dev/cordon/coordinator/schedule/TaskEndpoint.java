@@ -34,7 +34,8 @@ public final class TaskEndpoint extends TaskServiceGrpc.TaskServiceImplBase {
             public void onNext(WorkerEvent event) {
                 int version = event.getHello().getProtocolVersion();
                 if (event.hasHello() && version != ProtocolVersion.CURRENT) {
-                    thread.post(scheduler -> scheduler.onWorkerRefused(session.workerId, ProtocolVersion.describeMismatch(session.workerId, version)));
+                    thread.post(scheduler -> scheduler.onWorkerRefused(
+                            session.workerId, ProtocolVersion.describeMismatch(session.workerId, version)));
                     thread.execute(connection::close);
                     return;
                 }

@@ -1,9 +1,9 @@
 package dev.cordon.coordinator.schedule;
 
-import dev.cordon.protocol.job.JobExplanation;
-import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.coordinator.UntrustedPool;
+import dev.cordon.protocol.job.JobExplanation;
 import dev.cordon.protocol.job.JobState;
+import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.Isolation;
 import dev.cordon.protocol.task.MapFinished;
@@ -30,7 +30,7 @@ final class TaskOutcomes {
     private final ReuseDispatcher reuse;
     private final VerificationSampler sampler;
     private final WorkerAvoidance avoidance;
-private final UntrustedPool pool;
+    private final UntrustedPool pool;
     private final Scheduler.Environment environment;
 
     TaskOutcomes(
@@ -39,14 +39,14 @@ private final UntrustedPool pool;
             ReuseDispatcher reuse,
             VerificationSampler sampler,
             WorkerAvoidance avoidance,
-UntrustedPool pool,
+            UntrustedPool pool,
             Scheduler.Environment environment) {
         this.jobs = jobs;
         this.lifecycle = lifecycle;
         this.reuse = reuse;
         this.sampler = sampler;
         this.avoidance = avoidance;
-this.pool = pool;
+        this.pool = pool;
         this.environment = environment;
     }
 
@@ -55,7 +55,9 @@ this.pool = pool;
         if (task instanceof Task.Explain(var explanation)) {
             if (finished.getFailure().getKind() == FailureKind.FAILURE_KIND_ANALYSIS_TIMEOUT) {
                 explanation.complete(JobExplanation.newBuilder()
-                        .addReasons(PlacementReason.newBuilder().setMessage("the job runs unmodified, because " + finished.getFailure().getMessage()))
+                        .addReasons(PlacementReason.newBuilder()
+                                .setMessage("the job runs unmodified, because "
+                                        + finished.getFailure().getMessage()))
                         .build());
             } else if (finished.hasFailure()) {
                 explanation.completeExceptionally((finished.getFailure().getKind() == FailureKind.FAILURE_KIND_JOB
@@ -70,7 +72,9 @@ this.pool = pool;
             ScheduledJob job = plan.job();
             job.addTrustedCpu(finished.getCpuNanos());
             FailureKind kind = finished.getFailure().getKind();
-            if (job.unanalyzedReason.isEmpty() && (kind == FailureKind.FAILURE_KIND_ANALYSIS_TIMEOUT || kind == FailureKind.FAILURE_KIND_OUT_OF_MEMORY)) {
+            if (job.unanalyzedReason.isEmpty()
+                    && (kind == FailureKind.FAILURE_KIND_ANALYSIS_TIMEOUT
+                            || kind == FailureKind.FAILURE_KIND_OUT_OF_MEMORY)) {
                 job.unanalyzedReason = "its analysis needed too much time or memory";
                 // A speculative attempt would need as much.
                 plan.attempts().recordSuccess();
@@ -82,7 +86,7 @@ this.pool = pool;
                 plan.attempts().recordSuccess();
                 job.recordProgress();
                 job.failures.recordSuccess(plan.getKey(), session.workerId);
-lifecycle.start(job, finished.getPlan());
+                lifecycle.start(job, finished.getPlan());
             }
         }
     }
@@ -125,7 +129,7 @@ lifecycle.start(job, finished.getPlan());
                     assignment.ledger().addSupersededTask(task.slice());
                 }
                 assignment.job().failures.recordSuccess(task.getKey(), session.workerId);
-acceptSlice(task, assignment, outcome);
+                acceptSlice(task, assignment, outcome);
             }
             if (kind == FailureKind.FAILURE_KIND_MISMATCH || kind == FailureKind.FAILURE_KIND_REWRITE_MISMATCH) {
                 onMismatch(
@@ -160,7 +164,8 @@ acceptSlice(task, assignment, outcome);
 
     /** Adopts the revocations that a worker has stored, if their leader failed before the catalog had them. */
     void onRevocationsReported(List<String> origins) {
-        List<String> unknown = origins.stream().filter(origin -> !reuse.isRevoked(origin)).toList();
+        List<String> unknown =
+                origins.stream().filter(origin -> !reuse.isRevoked(origin)).toList();
         reuse.revokeOrigins(unknown);
         unknown.forEach(this::discardResultsOf);
     }
@@ -440,12 +445,15 @@ acceptSlice(task, assignment, outcome);
         }
         String storeWorkerId = failure.getStoreWorkerId();
         FailureKind kind = failure.getKind();
-        boolean isNodeFault = kind == FailureKind.FAILURE_KIND_TRANSIENT || kind == FailureKind.FAILURE_KIND_REPLICAS_UNAVAILABLE;
+        boolean isNodeFault =
+                kind == FailureKind.FAILURE_KIND_TRANSIENT || kind == FailureKind.FAILURE_KIND_REPLICAS_UNAVAILABLE;
         if (isNodeFault && !storeWorkerId.isEmpty()) {
             if (job.failures.recordWorkerFailure(storeWorkerId, true, nowNanos)) {
                 lifecycle.dropStores(job, storeWorkerId);
             }
-        } else if (isNodeFault || (kind == FailureKind.FAILURE_KIND_STORE_LOST && (task instanceof Task.Map || failure.getMayBePermanent()))) {
+        } else if (isNodeFault
+                || (kind == FailureKind.FAILURE_KIND_STORE_LOST
+                        && (task instanceof Task.Map || failure.getMayBePermanent()))) {
             job.failures.recordWorkerFailure(session.workerId, !isNodeFault, nowNanos);
         }
         avoidance.updateJob(job, nowNanos);
@@ -457,7 +465,7 @@ acceptSlice(task, assignment, outcome);
                         nowNanos);
     }
 
-private void onMismatch(ScheduledJob job, FailureKind kind, String workerId) {
+    private void onMismatch(ScheduledJob job, FailureKind kind, String workerId) {
         String reason = kind == FailureKind.FAILURE_KIND_MISMATCH
                 ? "a sampled result of untrusted worker " + workerId + " differed from the unmodified classes"
                 : "a sampled result of the rewritten classes differed from the unmodified classes";
@@ -479,7 +487,8 @@ private void onMismatch(ScheduledJob job, FailureKind kind, String workerId) {
                 if (job.writes.getAll().isEmpty()) {
                     lifecycle.restart(job, "restarted without the results of excluded worker " + workerId);
                 } else {
-                    lifecycle.failAfterExternalWrite(job, "worker " + workerId + ", whose results it had used, was excluded");
+                    lifecycle.failAfterExternalWrite(
+                            job, "worker " + workerId + ", whose results it had used, was excluded");
                 }
             }
         }

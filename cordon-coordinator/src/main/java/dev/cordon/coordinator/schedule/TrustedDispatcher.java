@@ -71,7 +71,9 @@ final class TrustedDispatcher {
     void dispatchPlans(long nowNanos) {
         for (ScheduledJob job : jobs.getAll()) {
             if (job.phase == ScheduledJob.Phase.UNPLANNED && !job.isBackingOff(nowNanos) && !sessions.isEmpty()) {
-                List<WorkerSession> preferred = sessions.values().stream().filter(session -> !job.avoidedWorkerIds.contains(session.workerId)).toList();
+                List<WorkerSession> preferred = sessions.values().stream()
+                        .filter(session -> !job.avoidedWorkerIds.contains(session.workerId))
+                        .toList();
                 List<WorkerSession> candidates = preferred.isEmpty() ? List.copyOf(sessions.values()) : preferred;
                 Map<String, String> settings = job.spec.getSettingsMap();
                 String mapperName = settings.getOrDefault(

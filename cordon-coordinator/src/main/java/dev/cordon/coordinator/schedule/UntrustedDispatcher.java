@@ -1,17 +1,17 @@
 package dev.cordon.coordinator.schedule;
 
-import java.util.Map;
-import java.util.function.Predicate;
-import java.util.TreeMap;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.coordinator.UntrustedPool.JobResult;
 import dev.cordon.coordinator.UntrustedPool.TaskResult;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** Keeps the worker groups busy with offloaded jobs, as far as the link and the gateways' buffers allow. */
 final class UntrustedDispatcher {
@@ -43,7 +43,7 @@ final class UntrustedDispatcher {
 
     private final Map<Integer, Responsiveness> responsivenessByGroup = new TreeMap<>();
     private long tickNanos;
-private final UntrustedPool pool;
+    private final UntrustedPool pool;
     private final LinkRateEstimator linkRate;
     private final WorkerGroups groups;
     private final ReadyResults ready;
@@ -115,14 +115,16 @@ private final UntrustedPool pool;
         boolean isPoolSilent = responsivenessByGroup.values().stream().allMatch(isSilent);
         responsivenessByGroup.forEach((index, group) -> {
             if (isPoolSilent || (index == task.group && isSilent.test(group))) {
-                group.suspendedUntilNanos = nowNanos + (MIN_SUSPENSION_NANOS << Math.min(group.suspensionCount++, MAX_SUSPENSION_DOUBLINGS));
-                task.parts.forEach(part -> part.job.addReason("blocks stay inside, because an untrusted group finished no task in time"));
+                group.suspendedUntilNanos = nowNanos
+                        + (MIN_SUSPENSION_NANOS << Math.min(group.suspensionCount++, MAX_SUSPENSION_DOUBLINGS));
+                task.parts.forEach(part ->
+                        part.job.addReason("blocks stay inside, because an untrusted group finished no task in time"));
                 onGroupLost(index);
             }
         });
     }
 
-String describeQueues() {
+    String describeQueues() {
         return String.format(
                 Locale.ROOT,
                 "%d tasks outside (%.1f CPU-s, %.0f kB), %d results ready, backlog %d kB, link rate %.0f kB/s",
@@ -143,7 +145,7 @@ String describeQueues() {
             responsiveness.activeNanos = tickNanos;
             responsiveness.suspensionCount = 0;
         }
-if (result.jobs().size() != task.parts.size()) {
+        if (result.jobs().size() != task.parts.size()) {
             abandon(task, true);
             return;
         }
@@ -202,7 +204,7 @@ if (result.jobs().size() != task.parts.size()) {
         ready.getAll().forEach(result -> pool.releaseTask(result.task().group, result.task().id));
     }
 
-/** Gives the task's open slices back. */
+    /** Gives the task's open slices back. */
     void abandon(OffloadTask task, boolean trustedOnly) {
         for (OffloadTask.Part part : task.getOpenParts()) {
             part.close();

@@ -1,6 +1,7 @@
 package dev.cordon.coordinator.schedule;
 
 import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -9,10 +10,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Multiset;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Stream;
+
 /** Decides which workers get none of a job's tasks: those that fail them, and those that other workers cannot reach. */
 final class WorkerAvoidance {
     private static final long MIN_DISCONNECTION_NANOS = 30_000_000_000L;
@@ -57,7 +58,9 @@ final class WorkerAvoidance {
     void updatePartitionedWorkers(long nowNanos) {
         List<Route> routes = new ArrayList<>();
         disconnections.forEach((route, disconnection) -> {
-            if (nowNanos < disconnection.endNanos && sessions.containsKey(route.readerId) && sessions.containsKey(route.holderId)) {
+            if (nowNanos < disconnection.endNanos
+                    && sessions.containsKey(route.readerId)
+                    && sessions.containsKey(route.holderId)) {
                 routes.add(route);
             }
         });

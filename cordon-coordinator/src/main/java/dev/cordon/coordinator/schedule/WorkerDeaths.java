@@ -1,10 +1,11 @@
 package dev.cordon.coordinator.schedule;
 
+import dev.cordon.protocol.task.Isolation;
 import java.util.ArrayList;
 import java.util.HashMap;
-import dev.cordon.protocol.task.Isolation;
 import java.util.List;
 import java.util.Map;
+
 /** Moves job code out of the workers' processes when several of them have ended while they ran the same task. */
 final class WorkerDeaths {
     private static final int MAX_DEATH_COUNT = 3;
@@ -26,7 +27,9 @@ final class WorkerDeaths {
         for (Task task : session.tasks.values()) {
             task.listJobs().forEach(job -> lost.add(new LostTask(job, task.getKey())));
         }
-        lostSessionsByWorker.put(session.workerId, new LostSession(session.incarnation, lost.stream().distinct().toList()));
+        lostSessionsByWorker.put(
+                session.workerId,
+                new LostSession(session.incarnation, lost.stream().distinct().toList()));
     }
 
     /** Only a worker that returns in another process is known to have died. */
@@ -43,7 +46,8 @@ final class WorkerDeaths {
             String cause = MAX_DEATH_COUNT + " workers ended while they ran one of its tasks";
             if (task.key.kind() == Task.Plan.class) {
                 job.unanalyzedReason = cause;
-            } else if (job.phase == ScheduledJob.Phase.RUNNING && job.plan.getIsolation() == Isolation.ISOLATION_SHARED) {
+            } else if (job.phase == ScheduledJob.Phase.RUNNING
+                    && job.plan.getIsolation() == Isolation.ISOLATION_SHARED) {
                 lifecycle.restartIsolated(job, Isolation.ISOLATION_PROCESS, cause);
             }
         }

@@ -121,7 +121,11 @@ public final class WorkerSession {
 
     void sendPlan(long taskId, Task.Plan task) {
         plannedJobIds.add(task.job().id);
-        sendPlan(taskId, task, task.job().spec, PlanTask.newBuilder().setJobId(task.job().id).setUnanalyzedReason(task.job().unanalyzedReason));
+        sendPlan(
+                taskId,
+                task,
+                task.job().spec,
+                PlanTask.newBuilder().setJobId(task.job().id).setUnanalyzedReason(task.job().unanalyzedReason));
     }
 
     void sendExplanation(long taskId, Task.Explain task, JobSpec spec, List<FileEntry> inputs) {

@@ -1,15 +1,16 @@
 package dev.cordon.coordinator.schedule;
 
-import java.util.concurrent.CompletableFuture;
-import dev.cordon.protocol.job.ExternalWrite;
 import dev.cordon.coordinator.JobCatalog;
+import dev.cordon.protocol.job.ExternalWrite;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.task.MapFinished;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.cordon.protocol.task.ReduceFinished;
 import dev.cordon.protocol.task.WorkerCommand;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** Lets one attempt of each task write outside the cluster, and fails a job that would need a second one. */
 final class WritePermits {
     private final JobLifecycle lifecycle;
@@ -29,7 +30,8 @@ final class WritePermits {
             return;
         }
         switch (task) {
-            case Task.Reduce reduce when !reduce.attempts().isWriting() -> {
+            case Task.Reduce reduce
+            when !reduce.attempts().isWriting() -> {
                 if (tryRecordStart(session, taskId, reduce.job(), reduce.unit().partition())) {
                     reduce.attempts().recordWrite();
                     reduce.job().reduces.addWritingUnit(reduce.unit());
@@ -37,9 +39,13 @@ final class WritePermits {
             }
             case Task.Replay replay ->
                 tryRecordStart(session, taskId, replay.job(), ExternalWrites.getSplitKey(replay.splitIndex()));
-            case Task.Map map when !map.assignments().getFirst().job().scan.isOfBlocks() ->
-                tryRecordStart(session, taskId, map.assignments().getFirst().job(), ExternalWrites.getSplitKey(map.slice()));
-            default -> session.connection.send(WorkerCommand.newBuilder().setCancelTaskId(taskId).build());
+            case Task.Map map
+            when !map.assignments().getFirst().job().scan.isOfBlocks() ->
+                tryRecordStart(
+                        session, taskId, map.assignments().getFirst().job(), ExternalWrites.getSplitKey(map.slice()));
+            default ->
+                session.connection.send(
+                        WorkerCommand.newBuilder().setCancelTaskId(taskId).build());
         }
     }
 
@@ -47,7 +53,10 @@ final class WritePermits {
         if (finished.hasFinishedWrite() && task instanceof Task.Replay replay) {
             recordEnd(replay.job(), ExternalWrites.getSplitKey(replay.splitIndex()), finished.getFinishedWrite());
         } else if (finished.hasFinishedWrite() && task instanceof Task.Map map) {
-            recordEnd(map.assignments().getFirst().job(), ExternalWrites.getSplitKey(map.slice()), finished.getFinishedWrite());
+            recordEnd(
+                    map.assignments().getFirst().job(),
+                    ExternalWrites.getSplitKey(map.slice()),
+                    finished.getFinishedWrite());
         }
     }
 
@@ -76,7 +85,8 @@ final class WritePermits {
         Optional<Integer> repeatedKey =
                 job.writes.getAll().containsKey(key) ? Optional.of(key) : job.writes.findRepeatedPartition(job.reduces);
         if (repeatedKey.isPresent()) {
-            lifecycle.failAfterExternalWrite(job, ExternalWrites.describeTask(repeatedKey.get()) + " would have to run again");
+            lifecycle.failAfterExternalWrite(
+                    job, ExternalWrites.describeTask(repeatedKey.get()) + " would have to run again");
             return false;
         }
         if (job.phase != ScheduledJob.Phase.RUNNING) {
@@ -96,7 +106,8 @@ final class WritePermits {
                                 job.writes.getAll().remove(key);
                             }
                             session.connection.send(
-                                    (isPermitted ? answer.setPermitWriteTaskId(taskId) : answer.setCancelTaskId(taskId)).build());
+                                    (isPermitted ? answer.setPermitWriteTaskId(taskId) : answer.setCancelTaskId(taskId))
+                                            .build());
                         },
                         environment);
         return true;
@@ -109,6 +120,7 @@ final class WritePermits {
 
     private CompletableFuture<JobReport> saveWrite(ScheduledJob job, int key, ExternalWrite write) {
         job.writes.getAll().put(key, write);
-        return catalog.updateJob(job.buildStoredReport().putExternalWrites(key, write).build());
+        return catalog.updateJob(
+                job.buildStoredReport().putExternalWrites(key, write).build());
     }
 }

@@ -42,6 +42,7 @@ final class GroupState {
     long liveMembers;
     /** The members that were last seen with another protocol version. */
     long incompatibleMembers;
+
     long membershipChangedNanos;
     /** Blocks were withdrawn after the last status, so {@code liveMembers} may still list their holders. */
     boolean isStatusStale;
@@ -49,6 +50,7 @@ final class GroupState {
     int uploadFailureCount;
     /** A disk was full, and no upload has succeeded nor any block been removed since. */
     boolean isFull;
+
     long nextUploadNanos;
     int importFailureCount;
     long nextImportNanos;

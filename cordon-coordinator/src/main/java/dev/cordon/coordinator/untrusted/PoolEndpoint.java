@@ -1,9 +1,8 @@
 package dev.cordon.coordinator.untrusted;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.cordon.protocol.ProtocolVersion;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cordon.protocol.ProtocolVersion;
 import dev.cordon.protocol.cataloglog.JobLinkBytes;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.pool.ChangePoolModeRequest;
@@ -28,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,7 +75,7 @@ public final class PoolEndpoint extends PoolServiceGrpc.PoolServiceImplBase {
                         isOpen.set(true);
                         pool.postOrElse(state -> state.openSession(session), session::close);
                     }
-pool.post(state -> state.onGatewayEvent(session, event));
+                    pool.post(state -> state.onGatewayEvent(session, event));
                     unrecorded.putAllBytesByJob(event.getJobBytesMap());
                     if (event.hasHeartbeat()) {
                         recordLinkBytes(

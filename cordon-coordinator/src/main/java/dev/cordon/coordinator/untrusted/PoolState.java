@@ -1,6 +1,5 @@
 package dev.cordon.coordinator.untrusted;
 
-import java.util.Collections;
 import com.google.common.collect.Lists;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.coordinator.UntrustedPool.JobResult;
@@ -29,6 +28,7 @@ import dev.cordon.protocol.untrusted.UntrustedTask;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -300,7 +300,7 @@ final class PoolState {
         if (groups.values().stream().allMatch(group -> !group.isReachable() || group.isFull)) {
             return "the disks of the untrusted workers are full";
         }
-return groups.values().stream().allMatch(group -> !group.isReachable() || group.uploadFailureCount > 0)
+        return groups.values().stream().allMatch(group -> !group.isReachable() || group.uploadFailureCount > 0)
                 ? "uploads are failing; the gateways' logs give the cause"
                 : "";
     }
@@ -322,7 +322,8 @@ return groups.values().stream().allMatch(group -> !group.isReachable() || group.
                         .setId(group.workers.getMemberId(index))
                         .setGroup(group.getNumber())
                         .setLive((group.liveMembers >>> index & 1) != 0)
-                        .setRemovingBlocks(removingBlocks).setIncompatible((group.incompatibleMembers >>> index & 1) != 0)
+                        .setRemovingBlocks(removingBlocks)
+                        .setIncompatible((group.incompatibleMembers >>> index & 1) != 0)
                         .setLeader(attachment != null && attachment.leaderIndex == index)
                         .setExcluded(excludedWorkerIds.contains(group.workers.getMemberId(index)))
                         .setGatewayId(attachment == null ? "" : attachment.gateway.gatewayId);
@@ -403,7 +404,7 @@ return groups.values().stream().allMatch(group -> !group.isReachable() || group.
                     }
                 }
                 group.incompatibleMembers = status.getIncompatibleMembers();
-group.setLiveMembers(status.getLiveMembers(), clock.getNanos());
+                group.setLiveMembers(status.getLiveMembers(), clock.getNanos());
                 listener.onGroupStatus(group.getNumber(), status.getThreadCount(), status.getBacklogBytes());
             }
             case BLOCKS_ADDED -> {
@@ -414,7 +415,9 @@ group.setLiveMembers(status.getLiveMembers(), clock.getNanos());
             }
             case BLOCKS_REMOVED -> {
                 group.isStatusStale = true;
-                if (group.isFull && !Collections.disjoint(attachment.removingIds, event.getBlocksRemoved().getSanitizedIdsList())) {
+                if (group.isFull
+                        && !Collections.disjoint(
+                                attachment.removingIds, event.getBlocksRemoved().getSanitizedIdsList())) {
                     group.isFull = false;
                     uploads.clearBackoff(group, clock.getNanos());
                 }
@@ -434,7 +437,7 @@ group.setLiveMembers(status.getLiveMembers(), clock.getNanos());
             case UPLOAD_FINISHED -> uploads.onUploadFinished(group, event.getUploadFinished(), clock.getNanos());
             case ENDED_EPOCH -> epochReports.addReport(event.getEndedEpoch(), gateways.values());
             case INCOMPATIBLE_MEMBER_INDEX -> group.incompatibleMembers |= 1L << event.getIncompatibleMemberIndex();
-case HEARTBEAT, DETACHED, EVENT_NOT_SET -> {}
+            case HEARTBEAT, DETACHED, EVENT_NOT_SET -> {}
         }
     }
 

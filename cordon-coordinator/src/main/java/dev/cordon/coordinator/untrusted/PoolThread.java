@@ -1,12 +1,12 @@
 package dev.cordon.coordinator.untrusted;
 
-import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.coordinator.untrusted.PoolCatalog.ExpectedBlock;
 import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.task.SealedCode;
+import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.protocol.untrusted.UntrustedTask;
 import io.grpc.Status;
 import java.time.Duration;

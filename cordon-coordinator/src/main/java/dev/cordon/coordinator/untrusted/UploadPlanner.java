@@ -84,7 +84,7 @@ final class UploadPlanner {
             return;
         }
         group.isFull = !upload.getSucceeded() && (group.isFull || upload.getIsDiskFull());
-if (upload.getSucceeded()) {
+        if (upload.getSucceeded()) {
             clearBackoff(group, nowNanos);
         } else {
             group.nextUploadNanos =
@@ -97,7 +97,7 @@ if (upload.getSucceeded()) {
     }
 
     /** A full group keeps its backoff, since neither a new attachment nor a new block gives it room. */
-void clearBackoff(GroupState group, long nowNanos) {
+    void clearBackoff(GroupState group, long nowNanos) {
         if (group.isFull) {
             return;
         }

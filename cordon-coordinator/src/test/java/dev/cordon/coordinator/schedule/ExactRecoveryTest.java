@@ -1,39 +1,41 @@
 package dev.cordon.coordinator.schedule;
 
-import java.util.ArrayDeque;
-import dev.cordon.protocol.Bitmaps;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
+import dev.cordon.coordinator.UntrustedPool;
+import dev.cordon.coordinator.schedule.ScriptedCluster.Call;
+import dev.cordon.protocol.Bitmaps;
+import dev.cordon.protocol.JobPlans;
 import dev.cordon.protocol.job.CounterValue;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Deque;
 import dev.cordon.protocol.job.ExternalWrite;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import dev.cordon.protocol.task.JobPlan;
-import dev.cordon.protocol.task.JobSlice;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
-import java.util.List;
+import dev.cordon.protocol.job.Placement;
+import dev.cordon.protocol.task.JobPlan;
+import dev.cordon.protocol.task.JobSlice;
 import dev.cordon.protocol.task.MapFinished;
 import dev.cordon.protocol.task.MapStatistics;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.cordon.protocol.job.Placement;
 import dev.cordon.protocol.task.ReduceFinished;
 import dev.cordon.protocol.task.ReplayPlan;
-import org.roaringbitmap.RoaringBitmap;
 import dev.cordon.protocol.task.SealedCode;
 import dev.cordon.protocol.task.SliceKind;
 import dev.cordon.protocol.task.SliceOutcome;
-import io.grpc.Status;
 import dev.cordon.protocol.task.StoreState;
-import org.junit.jupiter.api.Test;
-import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.protocol.task.UntrustedResultReference;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.cordon.protocol.task.WorkerCommand;
 import dev.cordon.protocol.task.WorkerEvent;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.cordon.coordinator.schedule.ScriptedCluster.Call;
+import io.grpc.Status;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Recovery combines no results of different plans or random choices, and repeats no write outside the cluster. */
 class ExactRecoveryTest {
@@ -62,8 +64,16 @@ class ExactRecoveryTest {
         cluster.submit();
         cluster.runFor(2);
         ScriptedCluster.Worker holder = cluster.workers.getFirst();
-        JobPlan firstPlan = holder.commands.stream().filter(WorkerCommand::hasDefineJob).findFirst().orElseThrow().getDefineJob().getPlan();
-        holder.hello.addStores(StoreState.newBuilder().setJobId(1).setStoreId(7).setPlan(firstPlan)
+        JobPlan firstPlan = holder.commands.stream()
+                .filter(WorkerCommand::hasDefineJob)
+                .findFirst()
+                .orElseThrow()
+                .getDefineJob()
+                .getPlan();
+        holder.hello.addStores(StoreState.newBuilder()
+                .setJobId(1)
+                .setStoreId(7)
+                .setPlan(firstPlan)
                 .setCoverage(Bitmaps.encode(RoaringBitmap.bitmapOfRange(0, ScriptedCluster.SLICE_COUNT))));
         switch (change) {
             case "aliases" -> cluster.plan.addAliasedTexts("Whitfield");
@@ -76,7 +86,42 @@ class ExactRecoveryTest {
         cluster.failOver();
         cluster.runFor(3);
 
-        assertThat(cluster.listCalls(call -> call.command().hasMap())).hasSize(change.equals("nothing") ? 0 : ScriptedCluster.SLICE_COUNT);
+        assertThat(cluster.listCalls(call -> call.command().hasMap()))
+                .hasSize(change.equals("nothing") ? 0 : ScriptedCluster.SLICE_COUNT);
+    }
+
+    @Test
+    void restartedPlanIsRebuiltFromTheSummaryInAHello() {
+        cluster.plan.setRedactedCode(ByteString.copyFromUtf8("code with a large table"));
+        startReducers();
+        ScriptedCluster.Worker holder = cluster.workers.getFirst();
+        JobPlan restarted = holder.commands.stream()
+                .filter(WorkerCommand::hasDefineJob)
+                .findFirst()
+                .orElseThrow()
+                .getDefineJob()
+                .getPlan()
+                .toBuilder()
+                .setGeneration(1)
+                .build();
+        holder.hello.addStores(StoreState.newBuilder()
+                .setJobId(1)
+                .setStoreId(7)
+                .setPlan(JobPlans.summarize(restarted))
+                .setCoverage(Bitmaps.encode(RoaringBitmap.bitmapOf(0))));
+        holder.commands.clear();
+
+        cluster.failOver();
+        cluster.runFor(3);
+
+        assertThat(holder.hello.getStores(0).getPlan().hasRedactedCode()).isFalse();
+        assertThat(holder.commands)
+                .noneMatch(WorkerCommand::hasDropStore)
+                .filteredOn(WorkerCommand::hasDefineJob)
+                .singleElement()
+                .matches(command -> command.getDefineJob().getPlan().getGeneration() == 1)
+                .matches(command ->
+                        command.getDefineJob().getPlan().getRedactedCode().equals(restarted.getRedactedCode()));
     }
 
     @ParameterizedTest
@@ -86,7 +131,8 @@ class ExactRecoveryTest {
         Call writer = findPartition(0);
         writer.requestWrite();
         cluster.runFor(1);
-        writer.finishReduce(ReduceFinished.newBuilder().addCounters(CounterValue.newBuilder().setName("rows").setValue(5)));
+        writer.finishReduce(ReduceFinished.newBuilder()
+                .addCounters(CounterValue.newBuilder().setName("rows").setValue(5)));
         cluster.runFor(1);
 
         cluster.intercepts = _ -> false;
@@ -94,7 +140,9 @@ class ExactRecoveryTest {
 
         assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
         assertThat(cluster.listCalls(call -> call.isPartition(0))).containsExactly(writer);
-        assertThat(cluster.endedJobs.get(jobId).getCountersList()).extracting(CounterValue::getValue).containsExactly(5L);
+        assertThat(cluster.endedJobs.get(jobId).getCountersList())
+                .extracting(CounterValue::getValue)
+                .containsExactly(5L);
     }
 
     @ParameterizedTest
@@ -109,7 +157,8 @@ class ExactRecoveryTest {
         loseNode(losesLeader, writer.worker());
 
         assertThat(cluster.permittedTaskIds).containsExactly(writer.getTaskId());
-        assertThat(cluster.endedJobs.get(jobId).getFailure()).contains("has written outside the cluster", "reduce task 0");
+        assertThat(cluster.endedJobs.get(jobId).getFailure())
+                .contains("has written outside the cluster", "reduce task 0");
     }
 
     @Test
@@ -156,17 +205,27 @@ class ExactRecoveryTest {
         cluster.submit("/input", JobSpec.newBuilder());
         cluster.runFor(2);
         Call writer = cluster.listCalls(call -> call.command().hasMap()).getFirst();
-        ExternalWrite write = ExternalWrite.newBuilder().setFinished(true).addCounters(CounterValue.newBuilder().setValue(5)).build();
+        ExternalWrite write = ExternalWrite.newBuilder()
+                .setFinished(true)
+                .addCounters(CounterValue.newBuilder().setValue(5))
+                .build();
         writer.requestWrite();
         cluster.runFor(1);
-        writer.worker().send(WorkerEvent.newBuilder().setMapFinished(MapFinished.newBuilder().setTaskId(writer.getTaskId()).setFinishedWrite(write).addOutcomes(SliceOutcome.getDefaultInstance())));
+        writer.worker()
+                .send(WorkerEvent.newBuilder()
+                        .setMapFinished(MapFinished.newBuilder()
+                                .setTaskId(writer.getTaskId())
+                                .setFinishedWrite(write)
+                                .addOutcomes(SliceOutcome.getDefaultInstance())));
         cluster.runFor(1);
         cluster.calls.clear();
 
         cluster.intercepts = _ -> false;
         loseNode(true, writer.worker());
 
-        assertThat(cluster.listCalls(call -> call.command().hasMap()).stream().map(call -> call.command().getMap().getJobs(0)).filter(JobSlice::hasFinishedWrite))
+        assertThat(cluster.listCalls(call -> call.command().hasMap()).stream()
+                        .map(call -> call.command().getMap().getJobs(0))
+                        .filter(JobSlice::hasFinishedWrite))
                 .singleElement()
                 .returns(writer.command().getMap().getJobs(0).getSliceIndex(), JobSlice::getSliceIndex)
                 .returns(write, JobSlice::getFinishedWrite);
@@ -182,20 +241,26 @@ class ExactRecoveryTest {
         cluster.runFor(5);
 
         assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
-        assertThat(cluster.listCalls(call -> call.command().hasMap())).hasSize((hasMapFiles ? 2 : 1) * ScriptedCluster.SLICE_COUNT);
+        assertThat(cluster.listCalls(call -> call.command().hasMap()))
+                .hasSize((hasMapFiles ? 2 : 1) * ScriptedCluster.SLICE_COUNT);
     }
 
     @ParameterizedTest
     @CsvSource({"120, 50, ''", "121, 1, Too many counters", "51, 51, Too many counter groups"})
     void counterLimitsApplyToTheSumOfAllPartitions(int counterCount, int groupCount, String expectedFailure) {
-        finishReducersWith(partition -> ReduceFinished.newBuilder().addAllCounters(IntStream.range(0, counterCount)
-                .filter(index -> index % 3 == partition)
-                .mapToObj(index -> CounterValue.newBuilder().setGroup("g" + index % groupCount).setName("c" + index).build())
-                .toList()));
+        finishReducersWith(partition -> ReduceFinished.newBuilder()
+                .addAllCounters(IntStream.range(0, counterCount)
+                        .filter(index -> index % 3 == partition)
+                        .mapToObj(index -> CounterValue.newBuilder()
+                                .setGroup("g" + index % groupCount)
+                                .setName("c" + index)
+                                .build())
+                        .toList()));
         long jobId = cluster.submit();
         cluster.runFor(5);
 
-        assertThat(cluster.getState(jobId)).isEqualTo(expectedFailure.isEmpty() ? JobState.JOB_STATE_SUCCEEDED : JobState.JOB_STATE_FAILED);
+        assertThat(cluster.getState(jobId))
+                .isEqualTo(expectedFailure.isEmpty() ? JobState.JOB_STATE_SUCCEEDED : JobState.JOB_STATE_FAILED);
         assertThat(cluster.endedJobs.get(jobId).getFailure()).contains(expectedFailure);
     }
 
@@ -210,7 +275,9 @@ class ExactRecoveryTest {
         cluster.failOver();
         cluster.runFor(12);
 
-        assertThat(absent.commands).anyMatch(command -> command.getCacheLookup().getRevokedOriginsList().contains("u1"));
+        assertThat(absent.commands)
+                .anyMatch(command ->
+                        command.getCacheLookup().getRevokedOriginsList().contains("u1"));
     }
 
     @Test
@@ -222,7 +289,9 @@ class ExactRecoveryTest {
             cluster.runFor(5);
         }
 
-        assertThat(cluster.listCalls(call -> call.command().getMap().hasTraces()).stream().map(call -> call.command().getMap().getRevocationHash()).distinct())
+        assertThat(cluster.listCalls(call -> call.command().getMap().hasTraces()).stream()
+                        .map(call -> call.command().getMap().getRevocationHash())
+                        .distinct())
                 .hasSize(2);
     }
 
@@ -236,23 +305,40 @@ class ExactRecoveryTest {
         cluster.runFor(2);
 
         assertThat(completeResult(0, 0)).isTrue();
-        assertThat(completeResult(1, 1)).as("whether it is compared after an answer without a comparison").isTrue();
+        assertThat(completeResult(1, 1))
+                .as("whether it is compared after an answer without a comparison")
+                .isTrue();
         // This comparison exhausts the share of the random sample.
         cluster.deliver(scheduler -> scheduler.onWorkerChanged("u1"));
-        assertThat(completeResult(2, 1_000_000_000_000L)).as("whether it is compared after its restart").isTrue();
+        assertThat(completeResult(2, 1_000_000_000_000L))
+                .as("whether it is compared after its restart")
+                .isTrue();
         assertThat(completeResult(3, 0)).isFalse();
         cluster.deliver(scheduler -> scheduler.onWorkerChanged("u1"));
-        assertThat(completeResult(4, 0)).as("whether it is compared after its second restart").isTrue();
+        assertThat(completeResult(4, 0))
+                .as("whether it is compared after its second restart")
+                .isTrue();
     }
 
     /** Returns whether the scheduler ordered a comparison of the result. */
     private boolean completeResult(int taskIndex, long verificationCpuNanos) {
-        UntrustedResultReference reference = UntrustedResultReference.newBuilder().setUntrustedWorkerId("u1").setTaskId(cluster.untrustedTasks.get(taskIndex).getTaskId()).build();
-        cluster.deliver(scheduler -> scheduler.onTaskFinished(new UntrustedPool.TaskResult(reference, List.of(new UntrustedPool.JobResult(false, 10, 0, 1000, List.of())))));
+        UntrustedResultReference reference = UntrustedResultReference.newBuilder()
+                .setUntrustedWorkerId("u1")
+                .setTaskId(cluster.untrustedTasks.get(taskIndex).getTaskId())
+                .build();
+        cluster.deliver(scheduler -> scheduler.onTaskFinished(new UntrustedPool.TaskResult(
+                reference, List.of(new UntrustedPool.JobResult(false, 10, 0, 1000, List.of())))));
         cluster.runFor(0.2);
         Call completion = cluster.calls.getLast();
-        completion.worker().send(WorkerEvent.newBuilder().setMapFinished(MapFinished.newBuilder().setTaskId(completion.getTaskId())
-                .addOutcomes(SliceOutcome.newBuilder().setVerificationCpuNanos(verificationCpuNanos).setStatistics(MapStatistics.newBuilder().setCpuNanos(verificationCpuNanos)))));
+        completion
+                .worker()
+                .send(WorkerEvent.newBuilder()
+                        .setMapFinished(MapFinished.newBuilder()
+                                .setTaskId(completion.getTaskId())
+                                .addOutcomes(SliceOutcome.newBuilder()
+                                        .setVerificationCpuNanos(verificationCpuNanos)
+                                        .setStatistics(
+                                                MapStatistics.newBuilder().setCpuNanos(verificationCpuNanos)))));
         cluster.runFor(0.2);
         return completion.command().getMap().getJobs(0).getVerify();
     }
@@ -266,7 +352,8 @@ class ExactRecoveryTest {
     private void finishReducersWith(IntFunction<ReduceFinished.Builder> resultOfPartition) {
         cluster.intercepts = call -> {
             if (call.command().hasReduce()) {
-                call.finishReduce(resultOfPartition.apply(call.command().getReduce().getPartition()));
+                call.finishReduce(
+                        resultOfPartition.apply(call.command().getReduce().getPartition()));
             }
             return call.command().hasReduce();
         };

@@ -1,26 +1,27 @@
 package dev.cordon.coordinator.schedule;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import dev.cordon.protocol.task.FailureKind;
-import java.util.function.Function;
-import dev.cordon.protocol.task.Isolation;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import dev.cordon.coordinator.schedule.ScriptedCluster.Call;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
-import java.util.List;
-import com.google.common.collect.Lists;
-import dev.cordon.protocol.task.MapFinished;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.cordon.protocol.job.Placement;
-import java.util.function.Predicate;
+import dev.cordon.protocol.task.FailureKind;
+import dev.cordon.protocol.task.Isolation;
+import dev.cordon.protocol.task.MapFinished;
 import dev.cordon.protocol.task.SealedCode;
 import dev.cordon.protocol.task.SliceKind;
 import dev.cordon.protocol.task.StoreReference;
 import dev.cordon.protocol.task.TaskFailure;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.cordon.protocol.task.WorkerEvent;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.cordon.coordinator.schedule.ScriptedCluster.Call;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One job's error ends only that job, and a fault that never heals only costs the node that has it. */
 class FaultContainmentTest {
@@ -37,7 +38,9 @@ class FaultContainmentTest {
         cluster.submit("/loaded", JobSpec.newBuilder().setReduceCount(3));
         cluster.runFor(2);
 
-        assertThat(cluster.listCalls(call -> call.command().hasMap())).isNotEmpty().allMatch(call -> call.command().getMap().getPath().equals("/loaded"));
+        assertThat(cluster.listCalls(call -> call.command().hasMap()))
+                .isNotEmpty()
+                .allMatch(call -> call.command().getMap().getPath().equals("/loaded"));
     }
 
     @ParameterizedTest
@@ -54,7 +57,9 @@ class FaultContainmentTest {
         cluster.intercepts = call -> {
             if (call.command().hasMap() && call.command().getMap().getJobs(0).getJobId() == 1) {
                 // An answer without an outcome makes the scheduler throw.
-                call.worker().send(WorkerEvent.newBuilder().setMapFinished(MapFinished.newBuilder().setTaskId(call.getTaskId())));
+                call.worker()
+                        .send(WorkerEvent.newBuilder()
+                                .setMapFinished(MapFinished.newBuilder().setTaskId(call.getTaskId())));
                 return true;
             }
             return false;
@@ -71,7 +76,9 @@ class FaultContainmentTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3})
     void jobAvoidsAWorkerThatFailsEveryTask(int workerIndex) {
-        failCalls(call -> call.worker() == cluster.workers.get(workerIndex), _ -> TaskFailure.newBuilder().setMayBePermanent(true));
+        failCalls(
+                call -> call.worker() == cluster.workers.get(workerIndex),
+                _ -> TaskFailure.newBuilder().setMayBePermanent(true));
         long jobId = cluster.submit();
         cluster.runFor(10);
 
@@ -81,7 +88,8 @@ class FaultContainmentTest {
     @Test
     void jobAvoidsAWorkerThatCannotServeItsStore() {
         failCalls(
-                call -> listHolders(call).contains("t1"), _ -> TaskFailure.newBuilder().setStoreWorkerId("t1").setMayBePermanent(true));
+                call -> listHolders(call).contains("t1"),
+                _ -> TaskFailure.newBuilder().setStoreWorkerId("t1").setMayBePermanent(true));
         long jobId = cluster.submit();
         cluster.runFor(30);
 
@@ -91,13 +99,18 @@ class FaultContainmentTest {
     @ParameterizedTest
     @ValueSource(strings = {"t0", "t1", "t2", "t3"})
     void jobsAvoidAWorkerThatIsPartitionedFromTheOthers(String partitionedId) {
-        Function<Call, List<StoreReference>> listUnreachable = call -> call.command().getReduce().getStoresList().stream()
-                .filter(store -> store.getWorkerId().equals(partitionedId) != call.worker().id.equals(partitionedId))
-                .toList();
-        failCalls(call -> !listUnreachable.apply(call).isEmpty(), call -> TaskFailure.newBuilder()
-                .setKind(FailureKind.FAILURE_KIND_STORE_LOST)
-                .addAllLostStores(listUnreachable.apply(call))
-                .addAllUnreachableWorkerIds(Lists.transform(listUnreachable.apply(call), StoreReference::getWorkerId)));
+        Function<Call, List<StoreReference>> listUnreachable =
+                call -> call.command().getReduce().getStoresList().stream()
+                        .filter(store -> store.getWorkerId().equals(partitionedId)
+                                != call.worker().id.equals(partitionedId))
+                        .toList();
+        failCalls(
+                call -> !listUnreachable.apply(call).isEmpty(),
+                call -> TaskFailure.newBuilder()
+                        .setKind(FailureKind.FAILURE_KIND_STORE_LOST)
+                        .addAllLostStores(listUnreachable.apply(call))
+                        .addAllUnreachableWorkerIds(
+                                Lists.transform(listUnreachable.apply(call), StoreReference::getWorkerId)));
         long firstId = cluster.submit();
         cluster.runFor(10);
         long secondId = cluster.submit();
@@ -110,17 +123,23 @@ class FaultContainmentTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void errorOnEveryWorkerFailsTheJobUnlessAFaultExplainsIt(boolean mayBePermanent) {
-        failCalls(call -> call.isPartition(1), _ -> TaskFailure.newBuilder().setMessage("the cause").setMayBePermanent(mayBePermanent));
+        failCalls(
+                call -> call.isPartition(1),
+                _ -> TaskFailure.newBuilder().setMessage("the cause").setMayBePermanent(mayBePermanent));
         long jobId = cluster.submit();
         cluster.runFor(60);
 
-        assertThat(cluster.getState(jobId)).isEqualTo(mayBePermanent ? JobState.JOB_STATE_FAILED : JobState.JOB_STATE_RUNNING);
+        assertThat(cluster.getState(jobId))
+                .isEqualTo(mayBePermanent ? JobState.JOB_STATE_FAILED : JobState.JOB_STATE_RUNNING);
     }
 
     @ParameterizedTest
     @EnumSource(names = {"FAILURE_KIND_ANALYSIS_TIMEOUT", "FAILURE_KIND_OUT_OF_MEMORY"})
     void jobIsPlannedWithoutAnAnalysisThatExceedsItsLimits(FailureKind kind) {
-        failCalls(call -> call.command().hasPlan() && call.command().getPlan().getUnanalyzedReason().isEmpty(), _ -> TaskFailure.newBuilder().setKind(kind));
+        failCalls(
+                call -> call.command().hasPlan()
+                        && call.command().getPlan().getUnanalyzedReason().isEmpty(),
+                _ -> TaskFailure.newBuilder().setKind(kind));
         long jobId = cluster.submit();
         cluster.runFor(5);
 
@@ -130,7 +149,10 @@ class FaultContainmentTest {
     @Test
     void taskThatKillsItsWorkersMovesToAProcessOfItsOwn() {
         cluster.intercepts = call -> {
-            boolean kills = call.isPartition(1) && call.worker().commands.stream().noneMatch(command -> command.getDefineJob().getPlan().getIsolation() != Isolation.ISOLATION_SHARED);
+            boolean kills = call.isPartition(1)
+                    && call.worker().commands.stream()
+                            .noneMatch(command ->
+                                    command.getDefineJob().getPlan().getIsolation() != Isolation.ISOLATION_SHARED);
             if (kills) {
                 call.worker().kill(1);
             }
@@ -147,7 +169,8 @@ class FaultContainmentTest {
         cluster.plan.setSliceKind(SliceKind.SLICE_KIND_BLOCK).setUntrustedCode(SealedCode.getDefaultInstance());
         cluster.clock.repeat(0.25, () -> cluster.deliver(scheduler -> scheduler.onGroupStatus(0, 8, 0)));
         cluster.runFor(1);
-        long jobId = cluster.submit("/input", JobSpec.newBuilder().setReduceCount(3).setPlacement(Placement.PLACEMENT_UNTRUSTED));
+        long jobId = cluster.submit(
+                "/input", JobSpec.newBuilder().setReduceCount(3).setPlacement(Placement.PLACEMENT_UNTRUSTED));
         cluster.runFor(90);
 
         assertThat(cluster.untrustedTasks).isNotEmpty();

@@ -1,42 +1,43 @@
 package dev.cordon.coordinator.schedule;
 
-import java.util.ArrayList;
-import dev.cordon.protocol.files.Block;
-import java.util.Collections;
+import dev.cordon.coordinator.JobCatalog;
+import dev.cordon.coordinator.JobCatalog.RunningJob;
+import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.coordinator.block.CompactBlock;
 import dev.cordon.coordinator.block.CompactFile;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
-import dev.cordon.protocol.task.Heartbeat;
-import java.util.stream.IntStream;
-import dev.cordon.coordinator.JobCatalog;
-import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
-import java.util.List;
-import java.util.Map;
-import dev.cordon.protocol.task.MapFinished;
-import dev.cordon.protocol.untrusted.MapperTraits;
-import org.jspecify.annotations.Nullable;
-import dev.cordon.protocol.task.PlanFinished;
-import java.util.function.Predicate;
-import dev.cordon.protocol.task.ReduceFinished;
-import dev.cordon.coordinator.JobCatalog.RunningJob;
-import dev.cordon.protocol.task.SealedCode;
-import java.util.Set;
-import dev.cordon.protocol.task.SliceOutcome;
 import dev.cordon.protocol.job.Split;
-import io.grpc.Status;
-import java.util.function.Supplier;
+import dev.cordon.protocol.task.Heartbeat;
+import dev.cordon.protocol.task.JobPlan;
+import dev.cordon.protocol.task.MapFinished;
+import dev.cordon.protocol.task.PlanFinished;
+import dev.cordon.protocol.task.ReduceFinished;
+import dev.cordon.protocol.task.SealedCode;
+import dev.cordon.protocol.task.SliceOutcome;
 import dev.cordon.protocol.task.TaskFailure;
-import java.util.TreeMap;
-import dev.cordon.coordinator.UntrustedPool;
-import dev.cordon.protocol.untrusted.UntrustedTask;
 import dev.cordon.protocol.task.WorkerCommand;
 import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.protocol.task.WorkerHello;
+import dev.cordon.protocol.untrusted.MapperTraits;
+import dev.cordon.protocol.untrusted.UntrustedTask;
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Drives the real scheduler with workers whose answers a test chooses. Unless it does, every task succeeds. */
 final class ScriptedCluster implements JobCatalog, UntrustedPool {
     static final int SLICE_COUNT = 6;
@@ -46,7 +47,9 @@ final class ScriptedCluster implements JobCatalog, UntrustedPool {
         long getTaskId() {
             return command.hasPlan()
                     ? command.getPlan().getTaskId()
-                    : command.hasMap() ? command.getMap().getTaskId() : command.getReduce().getTaskId();
+                    : command.hasMap()
+                            ? command.getMap().getTaskId()
+                            : command.getReduce().getTaskId();
         }
 
         boolean isPartition(int partition) {
@@ -62,7 +65,11 @@ final class ScriptedCluster implements JobCatalog, UntrustedPool {
             if (command.hasPlan()) {
                 answer.getPlanFinishedBuilder().setTaskId(getTaskId()).setFailure(failure);
             } else if (command.hasMap()) {
-                answer.getMapFinishedBuilder().setTaskId(getTaskId()).addAllOutcomes(Collections.nCopies(command.getMap().getJobsCount(), SliceOutcome.newBuilder().setFailure(failure).build()));
+                answer.getMapFinishedBuilder()
+                        .setTaskId(getTaskId())
+                        .addAllOutcomes(Collections.nCopies(
+                                command.getMap().getJobsCount(),
+                                SliceOutcome.newBuilder().setFailure(failure).build()));
             } else {
                 answer.getReduceFinishedBuilder().setTaskId(getTaskId()).setFailure(failure);
             }
@@ -104,13 +111,22 @@ final class ScriptedCluster implements JobCatalog, UntrustedPool {
 
     long submit(String inputPath, JobSpec.Builder spec) {
         List<CompactBlock> blocks = IntStream.range(0, SLICE_COUNT)
-                .mapToObj(index -> Block.newBuilder().setLength(100).setBlobId("%032d".formatted(index)).setSanitizedId("%032d".formatted(index)).build())
+                .mapToObj(index -> Block.newBuilder()
+                        .setLength(100)
+                        .setBlobId("%032d".formatted(index))
+                        .setSanitizedId("%032d".formatted(index))
+                        .build())
                 .map(block -> new CompactBlock(block, List.of()))
                 .toList();
         RunningJob job = new RunningJob(
-                JobReport.newBuilder().setId(++lastJobId).setSubmittedMillis(clock.getCurrentMillis()).build(),
-                spec.addAllSplits(Collections.nCopies(SLICE_COUNT, Split.getDefaultInstance())).build(),
-                List.of(new CompactFile(FileEntry.newBuilder().setPath(inputPath).setVersion(1).build(), blocks)),
+                JobReport.newBuilder()
+                        .setId(++lastJobId)
+                        .setSubmittedMillis(clock.getCurrentMillis())
+                        .build(),
+                spec.addAllSplits(Collections.nCopies(SLICE_COUNT, Split.getDefaultInstance()))
+                        .build(),
+                List.of(new CompactFile(
+                        FileEntry.newBuilder().setPath(inputPath).setVersion(1).build(), blocks)),
                 0);
         runningJobs.put(lastJobId, job);
         deliver(current -> current.onJobStarted(job));
@@ -214,7 +230,8 @@ final class ScriptedCluster implements JobCatalog, UntrustedPool {
             if (command.hasPermitWriteTaskId()) {
                 permittedTaskIds.add(command.getPermitWriteTaskId());
             } else if (command.hasCancelTaskId()) {
-                listCalls(call -> call.getTaskId() == command.getCancelTaskId()).forEach(call -> call.fail(TaskFailure.newBuilder()));
+                listCalls(call -> call.getTaskId() == command.getCancelTaskId())
+                        .forEach(call -> call.fail(TaskFailure.newBuilder()));
             } else if (command.hasPlan() || command.hasMap() || command.hasReduce()) {
                 Call call = new Call(this, command);
                 calls.add(call);
@@ -226,10 +243,16 @@ final class ScriptedCluster implements JobCatalog, UntrustedPool {
 
         private void succeed(Call call) {
             if (call.command.hasPlan()) {
-                send(WorkerEvent.newBuilder().setPlanFinished(PlanFinished.newBuilder().setTaskId(call.getTaskId()).setPlan(plan)));
+                send(WorkerEvent.newBuilder()
+                        .setPlanFinished(PlanFinished.newBuilder()
+                                .setTaskId(call.getTaskId())
+                                .setPlan(plan)));
             } else if (call.command.hasMap()) {
-                send(WorkerEvent.newBuilder().setMapFinished(MapFinished.newBuilder().setTaskId(call.getTaskId())
-                        .addAllOutcomes(Collections.nCopies(call.command.getMap().getJobsCount(), SliceOutcome.getDefaultInstance()))));
+                send(WorkerEvent.newBuilder()
+                        .setMapFinished(MapFinished.newBuilder()
+                                .setTaskId(call.getTaskId())
+                                .addAllOutcomes(Collections.nCopies(
+                                        call.command.getMap().getJobsCount(), SliceOutcome.getDefaultInstance()))));
             } else {
                 call.finishReduce(ReduceFinished.newBuilder());
             }
@@ -250,8 +273,15 @@ final class ScriptedCluster implements JobCatalog, UntrustedPool {
 
     @Override
     public CompletableFuture<JobReport> updateJob(JobReport report) {
-        runningJobs.computeIfPresent(report.getId(), (_, job) -> new RunningJob(
-                job.report().toBuilder().putAllExternalWrites(report.getExternalWritesMap()).build(), job.spec(), job.inputs(), job.ageMillis()));
+        runningJobs.computeIfPresent(
+                report.getId(),
+                (_, job) -> new RunningJob(
+                        job.report().toBuilder()
+                                .putAllExternalWrites(report.getExternalWritesMap())
+                                .build(),
+                        job.spec(),
+                        job.inputs(),
+                        job.ageMillis()));
         return CompletableFuture.completedFuture(report);
     }
 

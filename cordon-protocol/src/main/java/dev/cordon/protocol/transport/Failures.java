@@ -20,7 +20,7 @@ public final class Failures {
     /** Ends the description of a refusal that a fault has caused, so that the same operation may succeed later. */
     public static final String RETRY_ADVICE = "; write it again";
 
-private Failures() {}
+    private Failures() {}
 
     public static boolean advisesRetry(Status status) {
         return status.getDescription() instanceof String description && description.endsWith(RETRY_ADVICE);

@@ -1,7 +1,8 @@
 package dev.cordon.protocol.transport;
 
-import io.grpc.Status;
 import com.google.common.base.Strings;
+import io.grpc.Status;
+
 /** gRPC sends a status description in a trailer, and a trailer over 8 KiB fails every call on its connection. */
 final class StatusDescriptions {
     private static final int MAX_ENCODED_BYTES = 6000;
@@ -21,6 +22,7 @@ final class StatusDescriptions {
         }
         return headLength == tailStart
                 ? status
-                : status.withDescription(description.substring(0, headLength) + " ... " + description.substring(tailStart));
+                : status.withDescription(
+                        description.substring(0, headLength) + " ... " + description.substring(tailStart));
     }
 }

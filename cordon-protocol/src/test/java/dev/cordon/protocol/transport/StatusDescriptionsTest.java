@@ -1,18 +1,21 @@
 package dev.cordon.protocol.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.grpc.InternalMetadata;
 import io.grpc.InternalStatus;
-
 import io.grpc.Metadata;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.grpc.Status;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class StatusDescriptionsTest {
     @ParameterizedTest
     @ValueSource(strings = {"a", "%", "é", "病", "😀", "\n"})
     void longDescriptionFitsInATrailerAndKeepsItsEnds(String unit) {
-        Status status = StatusDescriptions.shorten(Status.NOT_FOUND.withDescription("/start" + unit.repeat(10_000) + " does not exist"));
+        Status status = StatusDescriptions.shorten(
+                Status.NOT_FOUND.withDescription("/start" + unit.repeat(10_000) + " does not exist"));
         Metadata trailers = new Metadata();
         trailers.put(InternalStatus.MESSAGE_KEY, status.getDescription());
 

@@ -177,7 +177,8 @@ public final class GuardRewriter {
         @Override
         public void visitInvokeDynamicInsn(String name, String descriptor, Handle bootstrap, Object... arguments) {
             for (int index = 0; index < arguments.length; index++) {
-                if (arguments[index] instanceof Handle handle && PROCESS_STARTERS.contains(handle.getOwner() + "." + handle.getName())) {
+                if (arguments[index] instanceof Handle handle
+                        && PROCESS_STARTERS.contains(handle.getOwner() + "." + handle.getName())) {
                     super.visitMethodInsn(Opcodes.INVOKESTATIC, GUARD, "beforeUnrecordedSubprocess", "()V", false);
                 }
                 if (arguments[index] instanceof Handle handle

@@ -1,6 +1,5 @@
 package dev.cordon.runtime.hadoop;
 
-import java.util.function.Consumer;
 import dev.cordon.jvm.ProcessStateGuard;
 import dev.cordon.protocol.task.Isolation;
 import dev.cordon.protocol.transport.NodeProcess;
@@ -20,6 +19,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,7 @@ public final class JobExecution implements ProcessStateGuard.Listener {
     private final OutputStream log;
     private final Queue<Process> subprocesses = new ConcurrentLinkedQueue<>();
     private volatile Consumer<String> externalWriteListener = _ -> {};
-private volatile boolean cancelled;
+    private volatile boolean cancelled;
     private volatile long cancelledNanos;
     private volatile @Nullable RuntimeException outcome;
     private volatile long initialAllocatedBytes;
@@ -177,7 +177,7 @@ private volatile boolean cancelled;
             externalWriteListener.accept(operation);
             return;
         }
-Isolation needed = effect == ProcessStateGuard.Effect.REPLACES_STATE
+        Isolation needed = effect == ProcessStateGuard.Effect.REPLACES_STATE
                 ? Isolation.ISOLATION_EXCLUSIVE
                 : Isolation.ISOLATION_PROCESS;
         if (requireIsolation(needed, "its code calls " + operation)) {

@@ -57,7 +57,7 @@ public final class JobGuard {
         JobExecution.beforeOperationOfCurrent("ProcessBuilder.start", ProcessStateGuard.Effect.OUTLIVES_TASK);
     }
 
-public static Process addSubprocess(Process process) {
+    public static Process addSubprocess(Process process) {
         JobExecution.addSubprocess(process);
         return process;
     }

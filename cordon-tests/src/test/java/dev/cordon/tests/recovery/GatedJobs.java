@@ -2,30 +2,29 @@ package dev.cordon.tests.recovery;
 
 import io.grpc.Context;
 import java.io.File;
-import org.apache.hadoop.util.GenericOptionsParser;
 import java.io.IOException;
-import org.apache.hadoop.io.LongWritable;
-import org.apache.hadoop.io.NullWritable;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.Random;
-import org.apache.hadoop.io.Text;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.io.LongWritable;
+import org.apache.hadoop.io.NullWritable;
+import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapreduce.Job;
 import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.Partitioner;
 import org.apache.hadoop.mapreduce.Reducer;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.hadoop.mapreduce.lib.db.DBConfiguration;
 import org.apache.hadoop.mapreduce.lib.db.DBOutputFormat;
 import org.apache.hadoop.mapreduce.lib.db.DBWritable;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.NullOutputFormat;
-import org.apache.hadoop.mapreduce.TaskAttemptContext;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.sql.SQLException;
+import org.apache.hadoop.util.GenericOptionsParser;
 
 /**
  * Jobs that copy each line once. The last task waits in its cleanup until the file {@code open} exists in the directory
@@ -78,7 +77,8 @@ public final class GatedJobs {
 
     public static class RowReducer extends Reducer<Text, NullWritable, LineRow, NullWritable> {
         @Override
-        protected void reduce(Text line, Iterable<NullWritable> values, Context context) throws IOException, InterruptedException {
+        protected void reduce(Text line, Iterable<NullWritable> values, Context context)
+                throws IOException, InterruptedException {
             context.write(createRow(line), NullWritable.get());
         }
 
@@ -111,7 +111,7 @@ public final class GatedJobs {
     private static void waitAtGate(TaskAttemptContext context) throws IOException, InterruptedException {
         // This throws in an attempt that the engine has stopped, whose cleanup runs too.
         context.progress();
-String gate = context.getConfiguration().get("gate");
+        String gate = context.getConfiguration().get("gate");
         if (context.getTaskAttemptID().getTaskID().getId() == TASK_COUNT - 1) {
             new File(gate, Long.toString(ProcessHandle.current().pid())).createNewFile();
             while (!new File(gate, "open").exists()) {

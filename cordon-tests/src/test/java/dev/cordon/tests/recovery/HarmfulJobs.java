@@ -2,21 +2,21 @@ package dev.cordon.tests.recovery;
 
 import io.grpc.Context;
 import java.io.File;
-import org.apache.hadoop.util.GenericOptionsParser;
 import java.io.IOException;
-import org.apache.hadoop.io.LongWritable;
-import org.apache.hadoop.mapreduce.MRJobConfig;
-import org.apache.hadoop.io.NullWritable;
 import java.util.regex.Pattern;
-import org.apache.hadoop.io.Text;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.io.LongWritable;
+import org.apache.hadoop.io.NullWritable;
+import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapreduce.Job;
+import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.Reducer;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.MultipleOutputs;
+import org.apache.hadoop.util.GenericOptionsParser;
 import org.apache.hadoop.util.Shell;
 
 /** Copies lines, unless a setting selects one of these classes. Arguments: INPUT OUTPUT */
@@ -54,15 +54,22 @@ public final class HarmfulJobs {
     public static class ShellMapper extends LineMapper {
         @Override
         protected void setup(Context context) throws IOException {
-            Shell.execCommand("sh", "-c", "echo $$ > $0.new; mv $0.new $0; exec sleep 600", context.getConfiguration().get("signal"));
+            Shell.execCommand(
+                    "sh",
+                    "-c",
+                    "echo $$ > $0.new; mv $0.new $0; exec sleep 600",
+                    context.getConfiguration().get("signal"));
         }
     }
 
     /** Makes progress, and so keeps the name of its side file, until its job is killed. */
-public static class EndlessMapper extends LineMapper {
+    public static class EndlessMapper extends LineMapper {
         @Override
         protected void setup(Context context) throws IOException, InterruptedException {
-            new File(context.getConfiguration().get("signal"), Long.toString(ProcessHandle.current().pid())).createNewFile();
+            new File(
+                            context.getConfiguration().get("signal"),
+                            Long.toString(ProcessHandle.current().pid()))
+                    .createNewFile();
             while (true) {
                 context.progress();
                 Thread.sleep(100);

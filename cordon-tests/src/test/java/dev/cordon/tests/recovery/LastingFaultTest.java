@@ -1,32 +1,32 @@
 package dev.cordon.tests.recovery;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Order;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import dev.cordon.tests.CommandResult;
-import java.nio.file.Files;
-import java.io.IOException;
+import static dev.cordon.tests.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.cordon.client.JobClient;
-import java.util.List;
-import org.apache.hadoop.mapreduce.MRJobConfig;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import dev.cordon.local.LaunchOptions;
+import dev.cordon.local.LocalCluster;
+import dev.cordon.protocol.transport.Transport;
+import dev.cordon.tests.CommandResult;
 import dev.cordon.tests.TestCluster;
 import dev.cordon.tests.TestJars;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
-import dev.cordon.protocol.transport.Transport;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Path;
-import static dev.cordon.tests.Waits.waitUntil;
+import org.junit.jupiter.api.io.TempDir;
 
 /** One job's error, or one worker's fault that never heals, neither ends a worker nor stops another job. */
 @Timeout(400)
@@ -47,7 +47,12 @@ class LastingFaultTest {
     @BeforeAll
     static void startCluster() throws IOException {
         // A second thread on each worker lets two jobs meet there.
-        LocalCluster.create(directory.resolve("cluster"), WORKER_IDS.size(), 0, 2, new LaunchOptions("768m", "", List.of("-XX:TieredStopAtLevel=1")));
+        LocalCluster.create(
+                directory.resolve("cluster"),
+                WORKER_IDS.size(),
+                0,
+                2,
+                new LaunchOptions("768m", "", List.of("-XX:TieredStopAtLevel=1")));
         cordon = TestCluster.open(directory);
         cordon.getCluster().start();
         administrator = Transport.open(cordon.getCluster().getDirectory());
@@ -78,10 +83,13 @@ class LastingFaultTest {
 
     @Test
     void errorThatEveryAttemptRepeatsFailsItsJob() throws IOException {
-        Files.write(directory.resolve("truncated.zip"), Arrays.copyOf(Files.readAllBytes(directory.resolve("jobs.jar")), 200));
+        Files.write(
+                directory.resolve("truncated.zip"),
+                Arrays.copyOf(Files.readAllBytes(directory.resolve("jobs.jar")), 200));
 
         runJob("-archives", "truncated.zip").assertFailure(1, "truncated.zip");
-        runJob("-D" + MRJobConfig.REDUCE_CLASS_ATTR + "=" + JOBS + "$LongNameReducer").assertFailure(1, "File name too long");
+        runJob("-D" + MRJobConfig.REDUCE_CLASS_ATTR + "=" + JOBS + "$LongNameReducer")
+                .assertFailure(1, "File name too long");
         runJob(selectMapper("CyclicCauseMapper")).assertFailure(1, "first of a cycle");
         runJob("-Dmapreduce.job.reduces=-1").assertFailure(1, "mapreduce.job.reduces is -1");
         runJob("-Dmapreduce.job.reduces=" + Integer.MAX_VALUE).assertFailure(1, "mapreduce.job.reduces is 2147483647");
@@ -91,7 +99,14 @@ class LastingFaultTest {
     void jobsAvoidAWorkerWithAFullDisk() throws Exception {
         for (long processId : workerProcessIds) {
             // No worker has this jar yet.
-            TestJars.runTool("jar", List.of("uf", directory.resolve("jobs.jar"), "-C", directory, Files.createTempFile(directory, "round", "").getFileName()));
+            TestJars.runTool(
+                    "jar",
+                    List.of(
+                            "uf",
+                            directory.resolve("jobs.jar"),
+                            "-C",
+                            directory,
+                            Files.createTempFile(directory, "round", "").getFileName()));
             limitFileSize("0", List.of(processId));
             try {
                 assertCopiesLines();
@@ -107,21 +122,32 @@ class LastingFaultTest {
     @Test
     void failedWriteOfAnExportFailsOnlyTheExport() throws Exception {
         for (String workerId : WORKER_IDS) {
-            Path external = Files.createDirectories(cordon.getCluster().getNodeDirectory(workerId).resolve("external"));
+            Path external = Files.createDirectories(
+                    cordon.getCluster().getNodeDirectory(workerId).resolve("external"));
             Files.writeString(external.resolve("write-roots.txt"), "file://" + directory.resolve("exports") + "\n");
         }
-limitFileSize("0", workerProcessIds);
+        limitFileSize("0", workerProcessIds);
         try {
-            cordon.run("export", "/input", directory.resolve("exports/full").toUri()).assertFailure(1, "File too large");
+            cordon.run("export", "/input", directory.resolve("exports/full").toUri())
+                    .assertFailure(1, "File too large");
         } finally {
             limitFileSize("unlimited", workerProcessIds);
         }
     }
 
-@Test
+    @Test
     void sideFileOfALongTaskDoesNotTimeOutAnotherJob() throws IOException {
         Path signals = Files.createTempDirectory(directory, "signals");
-        TestCluster.RunningCommand endless = cordon.startCommand("jar", "jobs.jar", JOBS, selectMapper("EndlessMapper"), "-Dsignal=" + signals, "-files", "policy.yaml", "/input/east.csv", "/endless");
+        TestCluster.RunningCommand endless = cordon.startCommand(
+                "jar",
+                "jobs.jar",
+                JOBS,
+                selectMapper("EndlessMapper"),
+                "-Dsignal=" + signals,
+                "-files",
+                "policy.yaml",
+                "/input/east.csv",
+                "/endless");
         waitUntil(() -> signals.toFile().list().length > 0);
         long endlessId = getLastJobId();
 
@@ -138,6 +164,30 @@ limitFileSize("0", workerProcessIds);
     }
 
     @Test
+    void pausedProcessOfAJobIsReplaced() throws Exception {
+        Path signals = Files.createTempDirectory(directory, "signals");
+        TestCluster.RunningCommand endless = cordon.startCommand(
+                "jar",
+                "jobs.jar",
+                JOBS,
+                selectMapper("EndlessMapper"),
+                "-Dsignal=" + signals,
+                "-Dmapreduce.map.java.opts=-Duser.timezone=Asia/Tokyo",
+                "/input/east.csv",
+                "/paused");
+        waitUntil(() -> signals.toFile().list().length > 0);
+
+        assertThat(new ProcessBuilder("kill", "-STOP", signals.toFile().list()[0])
+                        .start()
+                        .waitFor())
+                .isZero();
+
+        waitUntil(() -> signals.toFile().list().length > 1);
+        cordon.run("job", "kill", getLastJobId()).assertSuccess();
+        endless.result().join().assertFailure(1, "killed");
+    }
+
+    @Test
     void subprocessOfALibraryEndsWithItsJob() throws IOException {
         Path signal = directory.resolve("subprocess");
         TestCluster.RunningCommand job = startJob(selectMapper("ShellMapper"), "-Dsignal=" + signal);
@@ -147,14 +197,17 @@ limitFileSize("0", workerProcessIds);
         cordon.run("job", "kill", getLastJobId()).assertSuccess();
 
         job.result().join().assertFailure(1, "killed");
-        waitUntil(() -> ProcessHandle.of(processId).flatMap(process -> process.info().command()).isEmpty());
+        waitUntil(() -> ProcessHandle.of(processId)
+                .flatMap(process -> process.info().command())
+                .isEmpty());
     }
 
     /** It comes last, since a worker with an abandoned thread restarts once it is idle. */
     @Test
     @Order(Integer.MAX_VALUE)
     void loopInThePlannersProbeFailsOnlyItsJob() throws IOException {
-        TestCluster.RunningCommand looping = startJob(selectMapper("BacktrackingMapper"), "-Dmapreduce.task.timeout=3000");
+        TestCluster.RunningCommand looping =
+                startJob(selectMapper("BacktrackingMapper"), "-Dmapreduce.task.timeout=3000");
 
         assertCopiesLines();
 
@@ -167,7 +220,10 @@ limitFileSize("0", workerProcessIds);
 
     private static void assertCopiesLines(String... options) throws IOException {
         runJob(options).assertSuccess();
-        assertThat(cordon.run("fs", "-cat", "/output-" + outputCount + "/part-*").output().lines()).isEqualTo(LINES);
+        assertThat(cordon.run("fs", "-cat", "/output-" + outputCount + "/part-*")
+                        .output()
+                        .lines())
+                .isEqualTo(LINES);
     }
 
     private static CommandResult runJob(String... options) throws IOException {
@@ -182,16 +238,25 @@ limitFileSize("0", workerProcessIds);
     }
 
     private static long getLastJobId() throws IOException {
-        return new JobClient(administrator.getCoordinator()).listJobs("").getLast().getId();
+        return new JobClient(administrator.getCoordinator())
+                .listJobs("")
+                .getLast()
+                .getId();
     }
 
     private static List<Long> listWorkerProcessIds() {
-        return WORKER_IDS.stream().map(id -> cordon.getCluster().findProcess(id).orElseThrow().pid()).toList();
+        return WORKER_IDS.stream()
+                .map(id -> cordon.getCluster().findProcess(id).orElseThrow().pid())
+                .toList();
     }
 
     private static void limitFileSize(String limit, List<Long> processIds) throws Exception {
         for (long processId : processIds) {
-            assertThat(new ProcessBuilder("prlimit", "--pid", Long.toString(processId), "--fsize=" + limit + ":unlimited").start().waitFor()).isZero();
+            assertThat(new ProcessBuilder(
+                                    "prlimit", "--pid", Long.toString(processId), "--fsize=" + limit + ":unlimited")
+                            .start()
+                            .waitFor())
+                    .isZero();
         }
     }
 }

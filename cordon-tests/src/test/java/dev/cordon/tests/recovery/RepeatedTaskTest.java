@@ -1,36 +1,39 @@
 package dev.cordon.tests.recovery;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import dev.cordon.tests.CommandResult;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
+import static dev.cordon.tests.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
 import dev.cordon.client.JobClient;
 import dev.cordon.protocol.job.JobReport;
-import java.util.List;
-import com.google.common.collect.Lists;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import dev.cordon.protocol.transport.Transport;
+import dev.cordon.tests.CommandResult;
 import dev.cordon.tests.TestCluster;
 import dev.cordon.tests.TestJars;
-import org.junit.jupiter.api.Timeout;
-import dev.cordon.protocol.transport.Transport;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Path;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import static dev.cordon.tests.Waits.waitUntil;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Kills or pauses a node while a job's last task runs, after its other tasks have finished. */
 @Timeout(300)
 class RepeatedTaskTest {
-    private static final List<String> LINES = IntStream.range(0, 90).mapToObj("line%02d"::formatted).toList();
-    private static final Path H2_JAR = Path.of("target/bundled-libraries/h2.jar").toAbsolutePath();
+    private static final List<String> LINES =
+            IntStream.range(0, 90).mapToObj("line%02d"::formatted).toList();
+    private static final Path H2_JAR =
+            Path.of("target/bundled-libraries/h2.jar").toAbsolutePath();
 
     enum Fault {
         KILL_WORKER,
@@ -80,11 +83,18 @@ class RepeatedTaskTest {
     void randomPartitionsHoldEachLineOnce(Fault fault) throws Exception {
         runJob("random", "/" + fault, fault).assertSuccess();
 
-        assertThat(cordon.run("fs", "-cat", "/" + fault + "/part-*").output().lines()).containsExactlyInAnyOrderElementsOf(LINES);
+        assertThat(cordon.run("fs", "-cat", "/" + fault + "/part-*").output().lines())
+                .containsExactlyInAnyOrderElementsOf(LINES);
     }
 
     @ParameterizedTest
-    @CsvSource({"reducers, KILL_WORKER", "reducers, PAUSE_WORKER", "reducers, KILL_LEADER", "reducers, PAUSE_LEADER", "export, KILL_WORKER"})
+    @CsvSource({
+        "reducers, KILL_WORKER",
+        "reducers, PAUSE_WORKER",
+        "reducers, KILL_LEADER",
+        "reducers, PAUSE_LEADER",
+        "export, KILL_WORKER"
+    })
     void databaseGetsEachLineOnce(String kind, Fault fault) throws Exception {
         runSql("drop table if exists lines; create table lines (line varchar)");
 
@@ -104,7 +114,8 @@ class RepeatedTaskTest {
 
     private static CommandResult runJob(String kind, String target, Fault fault) throws Exception {
         Path gate = Files.createTempDirectory(directory, "gate");
-        TestCluster.RunningCommand client = cordon.startCommand("jar", "gated.jar", GatedJobs.class.getName(), "-Dgate=" + gate, kind, "/input", target);
+        TestCluster.RunningCommand client = cordon.startCommand(
+                "jar", "gated.jar", GatedJobs.class.getName(), "-Dgate=" + gate, kind, "/input", target);
         waitUntil(() -> gate.toFile().list().length > 0 || client.result().isDone());
         if (!kind.equals("statements")) {
             waitUntil(() -> client.result().isDone() || getProgress(kind) > 0.6);
@@ -114,7 +125,9 @@ class RepeatedTaskTest {
         cordon.run("job", "priority", getReport().getId(), 1).assertSuccess();
         String leaderId = cordon.getCluster().getStatus().leaderId();
         boolean hitsLeader = fault == Fault.KILL_LEADER || fault == Fault.PAUSE_LEADER;
-        String nodeId = hitsLeader ? leaderId : findWorkerId(Long.parseLong(gate.toFile().list()[0]));
+        String nodeId = hitsLeader
+                ? leaderId
+                : findWorkerId(Long.parseLong(gate.toFile().list()[0]));
         long processId = cordon.getCluster().findProcess(nodeId).orElseThrow().pid();
         boolean kills = fault == Fault.KILL_WORKER || fault == Fault.KILL_LEADER;
         if (kills) {
@@ -142,24 +155,39 @@ class RepeatedTaskTest {
     }
 
     private static double getProgress(String kind) throws IOException {
-        return kind.equals("export") ? getReport().getMapProgress() : getReport().getReduceProgress();
+        return kind.equals("export")
+                ? getReport().getMapProgress()
+                : getReport().getReduceProgress();
     }
 
     /** The process may be the worker's own, or that of a job. */
     private static String findWorkerId(long processId) {
-        long parentId = ProcessHandle.of(processId).flatMap(ProcessHandle::parent).orElseThrow().pid();
+        long parentId = ProcessHandle.of(processId)
+                .flatMap(ProcessHandle::parent)
+                .orElseThrow()
+                .pid();
         return Stream.of("trusted-1", "trusted-2", "trusted-3")
-                .filter(id -> List.of(processId, parentId).contains(cordon.getCluster().findProcess(id).orElseThrow().pid()))
+                .filter(id -> List.of(processId, parentId)
+                        .contains(cordon.getCluster()
+                                .findProcess(id)
+                                .orElseThrow()
+                                .pid()))
                 .findFirst()
                 .orElseThrow();
     }
 
     private static void sendSignal(String signal, long processId) throws Exception {
-        assertThat(new ProcessBuilder("kill", signal, Long.toString(processId)).start().waitFor()).isZero();
+        assertThat(new ProcessBuilder("kill", signal, Long.toString(processId))
+                        .start()
+                        .waitFor())
+                .isZero();
     }
 
     private static List<String> listRows() throws Exception {
-        return runSql("select line from lines").stream().filter(row -> row.startsWith("line")).map(String::strip).toList();
+        return runSql("select line from lines").stream()
+                .filter(row -> row.startsWith("line"))
+                .map(String::strip)
+                .toList();
     }
 
     private static List<String> runSql(String sql) throws Exception {
@@ -172,7 +200,11 @@ class RepeatedTaskTest {
     private static Process startH2(String tool, String... arguments) throws IOException {
         ProcessBuilder builder = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx128m", "-Dh2.bindAddress=127.0.0.1", "-cp", H2_JAR.toString(), "org.h2.tools." + tool);
+                "-Xmx128m",
+                "-Dh2.bindAddress=127.0.0.1",
+                "-cp",
+                H2_JAR.toString(),
+                "org.h2.tools." + tool);
         builder.command().addAll(List.of(arguments));
         return builder.redirectErrorStream(true).start();
     }

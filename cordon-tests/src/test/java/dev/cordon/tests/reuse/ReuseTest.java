@@ -120,8 +120,10 @@ class ReuseTest {
                 applyChange(change);
             }
             JobReport inside = getReport(runNight("trusted"), "fold");
-            assertThat(inside.getRowsMappedTrusted()).as("rows whose cached result came from the untrusted pool").isPositive();
-assertMappedRows(runNight("trusted"), "fold", 0);
+            assertThat(inside.getRowsMappedTrusted())
+                    .as("rows whose cached result came from the untrusted pool")
+                    .isPositive();
+            assertMappedRows(runNight("trusted"), "fold", 0);
         }
     }
 

@@ -1,5 +1,4 @@
 package dev.cordon.trusted.ingest;
-import org.apache.hadoop.fs.FSError;
 
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.loader.FileTaskRunner;
@@ -30,6 +29,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import org.apache.hadoop.fs.FSError;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.UnsupportedFileSystemException;
 import org.apache.hadoop.security.AccessControlException;

@@ -1,7 +1,7 @@
 package dev.cordon.trusted.input;
 
-import dev.cordon.trusted.NodeFaults;
 import dev.cordon.protocol.task.FailureKind;
+import dev.cordon.trusted.NodeFaults;
 import dev.cordon.trusted.TaskException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -88,7 +88,8 @@ public final class SideFiles {
             if (NodeFaults.isLocalFault(e)) {
                 throw e;
             }
-            throw new IllegalArgumentException(name + " is not a zip, jar or tar archive that can be unpacked: " + e, e);
+            throw new IllegalArgumentException(
+                    name + " is not a zip, jar or tar archive that can be unpacked: " + e, e);
         }
         return unpacked;
     }

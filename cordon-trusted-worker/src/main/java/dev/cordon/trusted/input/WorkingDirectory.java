@@ -1,12 +1,8 @@
 package dev.cordon.trusted.input;
 
-import java.time.Duration;
-import dev.cordon.protocol.task.Isolation;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.cordon.runtime.ProcessRequiredException;
-import java.util.concurrent.TimeUnit;
 import dev.cordon.protocol.task.FailureKind;
+import dev.cordon.protocol.task.Isolation;
+import dev.cordon.runtime.ProcessRequiredException;
 import dev.cordon.runtime.StorageException;
 import dev.cordon.trusted.TaskException;
 import java.io.Closeable;
@@ -15,10 +11,14 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The links through which job code opens side files by name. A process has one working directory, so attempts that
@@ -28,7 +28,7 @@ public final class WorkingDirectory {
     /** How long a name may stay with the same attempts before a waiting job gets a working directory of its own. */
     private static final Duration LINK_TIMEOUT = Duration.ofSeconds(20);
 
-private final Path directory;
+    private final Path directory;
     private final Map<String, Link> links = new HashMap<>();
 
     private record Link(Path target, int userCount, long changedNanos) {
@@ -53,9 +53,12 @@ private final Path directory;
     public synchronized Closeable linkFiles(Map<String, Path> targets) throws InterruptedException {
         long startNanos = System.nanoTime();
         for (String name; (name = findConflict(targets)) != null; ) {
-            long waitedNanos = System.nanoTime() - Math.max(startNanos, Objects.requireNonNull(links.get(name)).changedNanos);
+            long waitedNanos =
+                    System.nanoTime() - Math.max(startNanos, Objects.requireNonNull(links.get(name)).changedNanos);
             if (waitedNanos >= LINK_TIMEOUT.toNanos()) {
-                throw new ProcessRequiredException(Isolation.ISOLATION_PROCESS, "a long task of another job uses the name of one of its side files");
+                throw new ProcessRequiredException(
+                        Isolation.ISOLATION_PROCESS,
+                        "a long task of another job uses the name of one of its side files");
             }
             TimeUnit.NANOSECONDS.timedWait(this, LINK_TIMEOUT.toNanos() - waitedNanos);
         }
@@ -83,12 +86,13 @@ private final Path directory;
 
     private @Nullable String findConflict(Map<String, Path> targets) {
         return targets.keySet().stream()
-                .filter(name -> links.get(name) instanceof Link link && !link.target().equals(targets.get(name)))
+                .filter(name ->
+                        links.get(name) instanceof Link link && !link.target().equals(targets.get(name)))
                 .findFirst()
                 .orElse(null);
     }
 
-private synchronized void unlinkFiles(List<String> names) {
+    private synchronized void unlinkFiles(List<String> names) {
         for (String name : names) {
             if (links.computeIfPresent(
                             name,

@@ -1,7 +1,7 @@
 package dev.cordon.trusted.job;
 
-import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.jvm.ProcessStateGuard;
+import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.trusted.TaskException;
@@ -27,7 +27,7 @@ public final class Attempt {
     /** The wait for another job is not the task's own lack of progress. */
     private volatile boolean waitsForSideFiles;
 
-private long progressNanos;
+    private long progressNanos;
     private long silentNanos;
 
     /** Without {@code output}, the job's file system refuses writes under the output path. */
@@ -75,7 +75,7 @@ private long progressNanos;
         job.addAttempt(this);
         CURRENT.set(this);
         waitsForSideFiles = true;
-try (Closeable _ = resources.linkSideFiles()) {
+        try (Closeable _ = resources.linkSideFiles()) {
             execution.recordProgress();
             waitsForSideFiles = false;
             return execution.call(body);
@@ -116,7 +116,7 @@ try (Closeable _ = resources.linkSideFiles()) {
         execution.recordProgress();
     }
 
-boolean hasSubprocesses() {
+    boolean hasSubprocesses() {
         return execution.hasSubprocesses();
     }
 
@@ -128,11 +128,13 @@ boolean hasSubprocesses() {
     void enforceTimeout(long nowNanos) {
         long timeoutMillis = resources.getTaskTimeoutMillis();
         boolean waitedForSideFiles = waitsForSideFiles;
-if (execution.takeProgress()) {
+        if (execution.takeProgress()) {
             progressNanos = nowNanos;
         }
         silentNanos = nowNanos - progressNanos;
-        if (timeoutMillis > 0 && !waitedForSideFiles && Duration.ofNanos(silentNanos).toMillis() > timeoutMillis) {
+        if (timeoutMillis > 0
+                && !waitedForSideFiles
+                && Duration.ofNanos(silentNanos).toMillis() > timeoutMillis) {
             abort(new TaskException(
                     FailureKind.FAILURE_KIND_JOB,
                     "A task read, wrote and reported nothing for " + timeoutMillis + " ms (mapreduce.task.timeout)"));

@@ -1,8 +1,7 @@
 package dev.cordon.trusted.job;
-import java.nio.file.FileSystemException;
 
-import dev.cordon.protocol.transport.Failures;
 import dev.cordon.protocol.task.FailureKind;
+import dev.cordon.protocol.transport.Failures;
 import dev.cordon.runtime.StorageException;
 import dev.cordon.trusted.TaskException;
 import io.grpc.Status;
@@ -12,6 +11,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.util.Set;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSInputStream;

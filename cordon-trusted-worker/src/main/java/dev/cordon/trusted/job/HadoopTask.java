@@ -166,7 +166,8 @@ public final class HadoopTask extends TaskReporter {
                 .getOutputFormat()
                 .getRecordWriter(FileSystem.get(configuration), configuration, name, this);
         return createSink(recordCounter, writer::write, () -> writer.close(this))
-                .setDestination(OutputDestination.classify(configuration.getOutputFormat().getClass(), configuration));
+                .setDestination(OutputDestination.classify(
+                        configuration.getOutputFormat().getClass(), configuration));
     }
 
     /**

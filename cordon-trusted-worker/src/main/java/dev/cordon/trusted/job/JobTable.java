@@ -2,7 +2,6 @@ package dev.cordon.trusted.job;
 
 import dev.cordon.protocol.JobPlans;
 import dev.cordon.protocol.task.JobDefinition;
-import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.StoreReference;
 import dev.cordon.protocol.task.StoreState;
 import dev.cordon.trusted.store.Store;
@@ -66,7 +65,8 @@ public final class JobTable {
             if (state == null) {
                 releaseJob(entry.getKey());
             } else {
-                states.add(state.setPlan(entry.getValue().getPlan()).build());
+                states.add(state.setPlan(JobPlans.summarize(entry.getValue().getPlan()))
+                        .build());
             }
         }
         return states;
@@ -88,6 +88,4 @@ public final class JobTable {
     public void releaseAll() {
         jobs.keySet().forEach(this::releaseJob);
     }
-
-    
 }

@@ -1,8 +1,6 @@
 package dev.cordon.trusted.job;
 
-import org.apache.hadoop.mapreduce.lib.db.DBConfiguration;
 import org.apache.hadoop.mapred.JobConf;
-import java.sql.SQLException;
 import org.apache.hadoop.mapreduce.lib.db.DBOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.LazyOutputFormat;
@@ -23,7 +21,8 @@ enum OutputDestination {
     static OutputDestination classify(Class<?> formatClass, JobConf configuration) {
         Class<?> format = formatClass;
         if (format == LazyOutputFormat.class || format == org.apache.hadoop.mapred.lib.LazyOutputFormat.class) {
-            format = configuration.getClass(LazyOutputFormat.OUTPUT_FORMAT, configuration.getClass(OLD_LAZY_FORMAT_SETTING, format));
+            format = configuration.getClass(
+                    LazyOutputFormat.OUTPUT_FORMAT, configuration.getClass(OLD_LAZY_FORMAT_SETTING, format));
         }
         // Each job's class loader defines its own DBOutputFormat.
         for (Class<?> type = format; type != null; type = type.getSuperclass()) {
@@ -39,6 +38,4 @@ enum OutputDestination {
                 ? CLUSTER
                 : OTHER;
     }
-
-    
 }

@@ -17,7 +17,7 @@ public final class RecordSink extends RecordWriter<Object, Object>
     private final Consumer consumer;
     private final AutoCloseable closer;
     private OutputDestination destination = OutputDestination.CLUSTER;
-    
+
     private boolean isComplete;
 
     public interface Consumer {
@@ -41,7 +41,7 @@ public final class RecordSink extends RecordWriter<Object, Object>
         isComplete = true;
     }
 
-@Override
+    @Override
     public void write(Object key, Object value) throws IOException, InterruptedException {
         attempt.recordProgress();
         if (destination == OutputDestination.OTHER) {
@@ -80,6 +80,4 @@ public final class RecordSink extends RecordWriter<Object, Object>
             throw e instanceof IOException cause ? cause : new IOException(e);
         }
     }
-
-    
 }

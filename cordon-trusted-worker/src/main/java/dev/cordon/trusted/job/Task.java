@@ -1,10 +1,10 @@
 package dev.cordon.trusted.job;
 
-import java.util.OptionalLong;
 import dev.cordon.protocol.task.TaskFailure;
 import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.trusted.TaskException;
 import java.io.IOException;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ public abstract class Task {
     }
 
     private final WritePermit writePermit = new WritePermit();
-private volatile boolean cancelled;
+    private volatile boolean cancelled;
     private volatile @Nullable Attempt runningAttempt;
 
     public abstract long getTaskId();
@@ -36,7 +36,7 @@ private volatile boolean cancelled;
         return OptionalLong.empty();
     }
 
-/** Fetches what the task needs. */
+    /** Fetches what the task needs. */
     public abstract void prepare() throws IOException;
 
     public abstract void run() throws IOException;
@@ -60,7 +60,7 @@ private volatile boolean cancelled;
         return writePermit;
     }
 
-public final boolean isCancelled() {
+    public final boolean isCancelled() {
         return cancelled;
     }
 
@@ -76,8 +76,8 @@ public final boolean isCancelled() {
 
     public final <T> T callAttempt(Attempt attempt, Callable<T> body) {
         attempt.setNumber(getTaskId());
-        runningAttempt = attempt;
         attempt.setWritePermit(writePermit);
+        runningAttempt = attempt;
         try {
             throwIfCancelled();
             return attempt.call(body);

@@ -1,7 +1,8 @@
 package dev.cordon.trusted.job;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
 /** The leader's permission for one task to write outside the cluster, which it gives to one attempt only. Thread-safe. */
 public final class WritePermit {
     private final AtomicBoolean isRequested = new AtomicBoolean();

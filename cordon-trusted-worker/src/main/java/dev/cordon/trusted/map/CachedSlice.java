@@ -1,6 +1,5 @@
 package dev.cordon.trusted.map;
 
-import dev.cordon.protocol.job.Placement;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.cordon.api.RowLayout;
@@ -12,6 +11,7 @@ import dev.cordon.protocol.cache.CachedResult;
 import dev.cordon.protocol.date.DateCondition;
 import dev.cordon.protocol.date.DateDependence;
 import dev.cordon.protocol.date.DateUses;
+import dev.cordon.protocol.job.Placement;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.MapStatistics;
 import dev.cordon.protocol.task.MapTask;
@@ -114,12 +114,15 @@ final class CachedSlice {
     }
 
     /** A job that is placed in the trusted pool uses no result of the untrusted one, which only a sample has checked. */
-@Nullable
+    @Nullable
     CachedResult findResult() {
         CachedResult found = cache.findResult(job.getJobId(), cacheName, key, dates.getValuesList());
         return found != null
-                && (job.getSpec().getPlacement() != Placement.PLACEMENT_TRUSTED || found.getUntrustedWorkerId().isEmpty())
-                && DateValues.satisfyCondition(dateValues, found.getDateCondition()) ? found : null;
+                        && (job.getSpec().getPlacement() != Placement.PLACEMENT_TRUSTED
+                                || found.getUntrustedWorkerId().isEmpty())
+                        && DateValues.satisfyCondition(dateValues, found.getDateCondition())
+                ? found
+                : null;
     }
 
     /** Job code that maps the block must run before the result is closed. */

@@ -1,8 +1,7 @@
 package dev.cordon.trusted.map;
 
-import dev.cordon.protocol.job.ExternalWrite;
 import dev.cordon.protocol.files.FileEntry;
-import java.util.List;
+import dev.cordon.protocol.job.ExternalWrite;
 import dev.cordon.protocol.job.Split;
 import dev.cordon.protocol.shuffle.PartitionQuery;
 import dev.cordon.protocol.task.FailureKind;
@@ -37,6 +36,7 @@ import dev.cordon.trusted.reduce.MapOutputEndpoint;
 import dev.cordon.trusted.store.CounterValues;
 import dev.cordon.trusted.store.Store;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.InputSplit;
@@ -106,7 +106,8 @@ public final class SplitMapping extends Task {
             ExternalWrite earlier = writer.getSlice().getFinishedWrite();
             counters = CounterValues.fromMessages(earlier.getCountersList());
             MapStatistics statistics = MapStatistics.newBuilder()
-                    .setRowsMappedTrusted(counters.getCounter(TaskCounter.MAP_INPUT_RECORDS).getValue())
+                    .setRowsMappedTrusted(
+                            counters.getCounter(TaskCounter.MAP_INPUT_RECORDS).getValue())
                     .build();
             writer.commit(new Store.SliceResult(counters, earlier.getFilesList(), statistics, ""), 0);
         } else if (counters != null) {
@@ -143,7 +144,8 @@ public final class SplitMapping extends Task {
         if (output != null) {
             output.close();
         }
-        MapFinished.Builder finished = MapFinished.newBuilder().setTaskId(getTaskId()).addOutcomes(writer.getOutcome());
+        MapFinished.Builder finished =
+                MapFinished.newBuilder().setTaskId(getTaskId()).addOutcomes(writer.getOutcome());
         if (finishedWrite instanceof ExternalWrite write) {
             finished.setFinishedWrite(write);
         }

@@ -302,7 +302,7 @@ public final class AnalyzingPlanner implements JobPlanner {
                             .anyMatch(selected -> new WiredClasses(code, selected.wiring(), analyzer)
                                     .mayHaveSideEffects(unmodified.traits())))
                     .setHasUnstablePartitions(!new PartitionStability(wiring, analyzer).isStable(unmodified.traits()))
-.setExplanation(explanation.setMapsUntrusted(plan.hasUntrustedCode()));
+                    .setExplanation(explanation.setMapsUntrusted(plan.hasUntrustedCode()));
             boolean cachesSplits = hasPlainSplits
                     && wiring.hasReducer()
                     && unmodified.traits().getDeterministic()

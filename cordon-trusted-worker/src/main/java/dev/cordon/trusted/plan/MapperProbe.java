@@ -1,6 +1,5 @@
 package dev.cordon.trusted.plan;
 
-import java.util.concurrent.atomic.AtomicReference;
 import com.google.protobuf.ByteString;
 import dev.cordon.analysis.reducer.ReducerAnalysis.Decomposed;
 import dev.cordon.format.BlockView;
@@ -32,6 +31,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,8 +67,7 @@ public final class MapperProbe {
     }
 
     /** Returns nothing if the job fails on these rows; its map tasks then decide. Jobs share the decoded columns. */
-    Optional<Outcome> runMapper(JobRuntime job, @Nullable Decomposed combiner, Block block)
-            throws IOException {
+    Optional<Outcome> runMapper(JobRuntime job, @Nullable Decomposed combiner, Block block) throws IOException {
         OpenRows rows = takeFirstRows(block);
         Optional<Outcome> outcome = runJobCode(job.getJob(), () -> mapRows(job.selectMapper(0), combiner, rows.view));
         idleRows.set(rows);
@@ -76,14 +75,14 @@ public final class MapperProbe {
     }
 
     /** Runs sealed code as an untrusted worker does. Returns nothing if it fails, or maps no row. */
-    Optional<SealedOutcome> runSealedCode(UntrustedCode code, int mapperIndex, Block block)
-            throws IOException {
+    Optional<SealedOutcome> runSealedCode(UntrustedCode code, int mapperIndex, Block block) throws IOException {
         OpenRows rows = takeFirstRows(block);
-SanitizedJob job = SanitizedJob.load(code);
+        SanitizedJob job = SanitizedJob.load(code);
         Future<?> timeout = CompletableFuture.runAsync(
                 job::cancel, CompletableFuture.delayedExecutor(TIMEOUT_SECONDS, TimeUnit.SECONDS));
         try {
-            SanitizedMapResult result = job.beginBlock(rows.view,
+            SanitizedMapResult result = job.beginBlock(
+                            rows.view,
                             UntrustedJobSlice.newBuilder()
                                     .setMapperIndex(mapperIndex)
                                     .build())
@@ -95,7 +94,7 @@ SanitizedJob job = SanitizedJob.load(code);
                             Residues.countDeferredRows(residue, rows.view), residue.getAssumptionsList()));
         } finally {
             idleRows.set(rows);
-timeout.cancel(false);
+            timeout.cancel(false);
             job.cancel();
         }
     }

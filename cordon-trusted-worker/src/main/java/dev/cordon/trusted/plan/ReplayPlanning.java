@@ -78,7 +78,8 @@ record ReplayPlanning(JobCode code, TrappedCode traps, StateSlicer.Sliced sliced
                 .setKeepsReduceKey(bySplit.getKeepsReduceKey())
                 // A worker digests only the prefix's setup.
                 .setSplitCacheKey(bySplit.getDigestsSetup() ? "" : bySplit.getSplitCacheKey())
-                .setHasSideEffects(bySplit.getHasSideEffects()).setHasUnstablePartitions(bySplit.getHasUnstablePartitions())
+                .setHasSideEffects(bySplit.getHasSideEffects())
+                .setHasUnstablePartitions(bySplit.getHasUnstablePartitions())
                 .setExplanation(
                         explanation.addAllReasons(prefix.getExplanation().getReasonsList()))
                 .build();

@@ -1,11 +1,12 @@
 package dev.cordon.trusted.plan;
 
 import dev.cordon.analysis.JobCode;
-import org.apache.hadoop.mapred.JobConf;
-import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.analysis.mapper.MapperAnalyzer;
-import dev.cordon.protocol.untrusted.MapperTraits;
+import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.SliceKind;
+import dev.cordon.protocol.untrusted.MapperTraits;
+import org.apache.hadoop.mapred.JobConf;
+
 /** The plan that assumes nothing about a job's code: its unmodified classes run in the trusted pool, split by split. */
 public final class UnanalyzedPlan {
     private UnanalyzedPlan() {}
@@ -15,14 +16,17 @@ public final class UnanalyzedPlan {
         boolean hasOwnCommitter = new WiredClasses(code, wiring, new MapperAnalyzer(code)).hasOwnCommitter();
         JobPlan.Builder plan = JobPlan.newBuilder()
                 .setSliceKind(SliceKind.SLICE_KIND_SPLIT)
-                .setMapperTraits(MapperTraits.newBuilder().setHasMutableStatics(true).setHasSplitEffects(true))
+                .setMapperTraits(
+                        MapperTraits.newBuilder().setHasMutableStatics(true).setHasSplitEffects(true))
                 .setPartitionCount(hasOwnCommitter ? 1 : Math.max(1, configuration.getNumReduceTasks()))
                 .setHasOwnCommitter(hasOwnCommitter)
                 .setSortsInMapTask(wiring.hasReducer())
                 .setHasSideEffects(true)
                 .setHasUnstablePartitions(true)
                 .setReuseObstacle(reason);
-        Reasons.create("the job runs unmodified, because " + reason, "split very long methods, or load their rules from a side file")
+        Reasons.create(
+                        "the job runs unmodified, because " + reason,
+                        "split very long methods, or load their rules from a side file")
                 .ifPresent(plan.getExplanationBuilder()::addReasons);
         return plan.build();
     }

@@ -81,8 +81,12 @@ public final class FetchedPartition implements AutoCloseable {
             cpuNanos += summary.getCpuNanos();
         }
         if (!lostStores.isEmpty()) {
-            throw new TaskException(TaskException.forLostStores("A store is unreachable, missing or repeats a slice", lostStores)
-                    .getFailure().toBuilder().addAllUnreachableWorkerIds(unreachableIds).build());
+            throw new TaskException(
+                    TaskException.forLostStores("A store is unreachable, missing or repeats a slice", lostStores)
+                            .getFailure()
+                            .toBuilder()
+                            .addAllUnreachableWorkerIds(unreachableIds)
+                            .build());
         }
         if (!covered.equals(RoaringBitmap.bitmapOfRange(0, message.getSliceCount()))) {
             throw TaskException.forLostStores(

@@ -83,8 +83,8 @@ public final class MapOutputEndpoint extends MapOutputServiceGrpc.MapOutputServi
                     .build();
         } catch (RuntimeException e) {
             return MapOutputSummary.newBuilder()
-                    .setFailure(TaskException.classify(e, FailureKind.FAILURE_KIND_TRANSIENT)
-                            .getFailure().toBuilder().setStoreWorkerId(reference.getWorkerId()))
+                    .setFailure(TaskException.classify(e, FailureKind.FAILURE_KIND_TRANSIENT).getFailure().toBuilder()
+                            .setStoreWorkerId(reference.getWorkerId()))
                     .build();
         }
     }

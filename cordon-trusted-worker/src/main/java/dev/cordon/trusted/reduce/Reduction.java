@@ -1,7 +1,5 @@
 package dev.cordon.trusted.reduce;
 
-import dev.cordon.trusted.NodeFaults;
-import java.io.UncheckedIOException;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.shuffle.KeyRange;
 import dev.cordon.protocol.shuffle.PartitionQuery;
@@ -16,6 +14,7 @@ import dev.cordon.runtime.hadoop.TaskCounters;
 import dev.cordon.runtime.shuffle.KeyRanges;
 import dev.cordon.runtime.shuffle.Shuffle;
 import dev.cordon.runtime.shuffle.StatefulMerge;
+import dev.cordon.trusted.NodeFaults;
 import dev.cordon.trusted.TaskException;
 import dev.cordon.trusted.job.Attempt;
 import dev.cordon.trusted.job.AttemptOutput;
@@ -28,6 +27,7 @@ import dev.cordon.trusted.job.TaskServices;
 import dev.cordon.trusted.job.WorkerJob;
 import dev.cordon.trusted.store.CounterValues;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -95,7 +95,10 @@ public final class Reduction extends Task {
                 output.restoreFile(file);
             } catch (IOException e) {
                 // Nothing repairs an unpublished blob, so only its map task can supply the file again.
-                throw NodeFaults.isLocalFault(e) ? new UncheckedIOException(e) : TaskException.forLostStores("A file of the map stage is unreadable: " + e, message.getStoresList());
+                throw NodeFaults.isLocalFault(e)
+                        ? new UncheckedIOException(e)
+                        : TaskException.forLostStores(
+                                "A file of the map stage is unreadable: " + e, message.getStoresList());
             }
         }
         for (int partition = 1; partition < getJob().getSpec().getReduceCount(); partition++) {
@@ -140,7 +143,8 @@ public final class Reduction extends Task {
         finished.setTaskId(message.getTaskId()).setCpuNanos(cpuNanos + fetched.getCpuNanos());
         if (failure == null) {
             fetched.describeLayouts(finished);
-            finished.addAllRanges(ranges).setHasMapFiles(!fetched.getFiles().isEmpty())
+            finished.addAllRanges(ranges)
+                    .setHasMapFiles(!fetched.getFiles().isEmpty())
                     .addAllFiles(files.values())
                     .addAllCounters(CounterValues.toMessages(fetched.getCounters()));
         } else if (failure.getKind() == FailureKind.FAILURE_KIND_STORE_LOST && failure.getLostStoresCount() == 0) {

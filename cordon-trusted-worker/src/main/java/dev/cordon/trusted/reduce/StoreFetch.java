@@ -69,8 +69,9 @@ final class StoreFetch implements StreamObserver<MapOutputChunk> {
 
     @Override
     public void onError(Throwable error) {
-        failFetch(TaskException.forLostStores(error.toString(), List.of(getStore()))
-                .getFailure().toBuilder().addUnreachableWorkerIds(getStore().getWorkerId()).build());
+        failFetch(TaskException.forLostStores(error.toString(), List.of(getStore())).getFailure().toBuilder()
+                .addUnreachableWorkerIds(getStore().getWorkerId())
+                .build());
     }
 
     @Override

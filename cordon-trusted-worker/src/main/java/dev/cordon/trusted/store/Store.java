@@ -132,8 +132,13 @@ public final class Store {
             case FAILURE_KIND_OUT_OF_MEMORY, FAILURE_KIND_NEEDS_PROCESS ->
                 new TaskException(
                         error.getFailure().toBuilder().addLostStores(reference).build());
-            default -> new TaskException(TaskException.forLostStores(error.getFailure().getMessage(), List.of(reference))
-                    .getFailure().toBuilder().setMayBePermanent(error.getFailure().getMayBePermanent()).build());
+            default ->
+                new TaskException(
+                        TaskException.forLostStores(error.getFailure().getMessage(), List.of(reference))
+                                .getFailure()
+                                .toBuilder()
+                                .setMayBePermanent(error.getFailure().getMayBePermanent())
+                                .build());
         };
     }
 

@@ -50,7 +50,9 @@ final class JobProcess {
     private static final String LOG_FILE = "process.log";
     private static final int QUOTED_LOG_BYTES = 1000;
     /** The JVM sends a heartbeat twice a second, whatever its tasks do. */
-    private static final Duration SILENCE_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
     private static final int DISK_PROBE_BYTES = 1 << 20;
     private static final int EXIT_KILLED = 128 + 9;
@@ -65,7 +67,7 @@ final class JobProcess {
     private volatile Map<Long, Long> stalledJobIdsByTask = Map.of();
     private volatile @Nullable Process process;
     private volatile boolean stopped;
-    private volatile long lastEventNanos = System.nanoTime();
+    private volatile long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     private boolean ended;
 
     /** Returns at once. Commands wait until the JVM has started. */
@@ -130,12 +132,12 @@ final class JobProcess {
 
     /** The JVM's tasks then fail, as after any other death. */
     void killIfSilent(long nowNanos) {
-        if (nowNanos - lastEventNanos > SILENCE_TIMEOUT.toNanos()) {
+        if (nowNanos - deadlineNanos > 0) {
             killProcesses();
         }
     }
 
-/** Kills the JVM and its subprocesses. Its files are deleted soon after. */
+    /** Kills the JVM and its subprocesses. Its files are deleted soon after. */
     void stop() {
         stopped = true;
         killProcesses();
@@ -201,12 +203,12 @@ final class JobProcess {
     }
 
     private void handleEvent(WorkerEvent event) {
-        lastEventNanos = System.nanoTime();
+        deadlineNanos = System.nanoTime() + SILENCE_TIMEOUT.toNanos();
         if (event.hasRequestWriteTaskId()) {
             reply.accept(event);
             return;
         }
-if (event.hasHeartbeat()) {
+        if (event.hasHeartbeat()) {
             stalledJobIdsByTask = event.getHeartbeat().getStalledJobIdsByTaskMap();
             return;
         }
@@ -220,7 +222,7 @@ if (event.hasHeartbeat()) {
     }
 
     /** Throws if the disk is not writable, which ends any JVM, so that the exit says nothing about the job. */
-private TaskFailure describeExit(Process ended) throws IOException {
+    private TaskFailure describeExit(Process ended) throws IOException {
         Files.write(directory.resolve(".disk-probe"), new byte[DISK_PROBE_BYTES]);
         String log;
         try (InputStream input = Files.newInputStream(directory.resolve(LOG_FILE))) {
@@ -228,11 +230,13 @@ private TaskFailure describeExit(Process ended) throws IOException {
             log = new String(input.readAllBytes(), StandardCharsets.UTF_8);
         }
         String status = ended.isAlive() ? "stopped answering" : "exited with status " + ended.exitValue();
-        if (!Files.exists(directory.resolve(JobProcessMain.READY_FILE)) || (!ended.isAlive() && ended.exitValue() == EXIT_KILLED)) {
+        if (!Files.exists(directory.resolve(JobProcessMain.READY_FILE))
+                || (!ended.isAlive() && ended.exitValue() == EXIT_KILLED)) {
             // The cause may be this host, or the job's JVM options or memory use. Other workers decide.
-            return TaskException.forUnexplainedError("The job's process " + status + "\n" + log.strip()).getFailure();
+            return TaskException.forUnexplainedError("The job's process " + status + "\n" + log.strip())
+                    .getFailure();
         }
-if (!ended.isAlive() && ended.exitValue() == NodeProcess.EXIT_RESTART) {
+        if (!ended.isAlive() && ended.exitValue() == NodeProcess.EXIT_RESTART) {
             status += ", as it does after an OutOfMemoryError outside the job's code";
         }
         return new TaskException(

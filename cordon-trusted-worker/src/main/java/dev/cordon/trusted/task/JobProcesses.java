@@ -76,7 +76,7 @@ final class JobProcesses implements MapOutputEndpoint.OtherProcesses {
         listProcesses().forEach(process -> process.killIfSilent(nowNanos));
     }
 
-Map<Long, Long> getStalledJobIdsByTask() {
+    Map<Long, Long> getStalledJobIdsByTask() {
         Map<Long, Long> stalled = new HashMap<>();
         listProcesses().forEach(process -> stalled.putAll(process.getStalledJobIdsByTask()));
         return stalled;

@@ -1,6 +1,5 @@
 package dev.cordon.trusted.task;
 
-import org.slf4j.LoggerFactory;
 import dev.cordon.protocol.ProtocolVersion;
 import dev.cordon.protocol.task.Heartbeat;
 import dev.cordon.protocol.task.TaskServiceGrpc;
@@ -15,19 +14,25 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
 
 /** One session with a coordinator. No command is handled, and no event sent, once it is closed. */
 final class LeaderSession implements AutoCloseable {
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
 
+    /** The leader can answer only once the hello has arrived, and all workers send theirs at the same time. */
+    private static final long MIN_HELLO_BYTES_PER_SECOND = 1 << 20;
+
     private final CountDownLatch ended = new CountDownLatch(1);
     private final ClientCallStreamObserver<WorkerEvent> events;
-    private volatile long lastCommandNanos = System.nanoTime();
+    private volatile long lastCommandNanos;
     private volatile boolean accepted;
     private boolean closed;
 
     LeaderSession(Channel channel, WorkerHello hello, BiConsumer<LeaderSession, WorkerCommand> handler) {
+        lastCommandNanos =
+                System.nanoTime() + TimeUnit.SECONDS.toNanos(hello.getSerializedSize() / MIN_HELLO_BYTES_PER_SECOND);
         events = (ClientCallStreamObserver<WorkerEvent>) TaskServiceGrpc.newStub(channel)
                 .openSession(new StreamObserver<>() {
                     @Override
@@ -35,10 +40,13 @@ final class LeaderSession implements AutoCloseable {
                         lastCommandNanos = System.nanoTime();
                         int version = command.getHeartbeat().getProtocolVersion();
                         if (command.hasHeartbeat() && version != ProtocolVersion.CURRENT) {
-                            LoggerFactory.getLogger(LeaderSession.class).warn("The session ends, because {}", ProtocolVersion.describeMismatch("the coordinator leader", version));
+                            LoggerFactory.getLogger(LeaderSession.class)
+                                    .warn(
+                                            "The session ends, because {}",
+                                            ProtocolVersion.describeMismatch("the coordinator leader", version));
                             refuseCommands();
                         }
-accepted = true;
+                        accepted = true;
                         synchronized (LeaderSession.this) {
                             if (!closed) {
                                 handler.accept(LeaderSession.this, command);
@@ -74,7 +82,9 @@ accepted = true;
     /** Sends the heartbeats that {@code monitor} returns, until the session breaks or the leader is silent. */
     void runUntilEnded(Supplier<Heartbeat> monitor) throws InterruptedException {
         do {
-            send(WorkerEvent.newBuilder().setHeartbeat(monitor.get().toBuilder().setProtocolVersion(ProtocolVersion.CURRENT)).build());
+            send(WorkerEvent.newBuilder()
+                    .setHeartbeat(monitor.get().toBuilder().setProtocolVersion(ProtocolVersion.CURRENT))
+                    .build());
 
         } while (!ended.await(HEARTBEAT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
                 && System.nanoTime() - lastCommandNanos < SILENCE_TIMEOUT.toNanos());
@@ -85,7 +95,7 @@ accepted = true;
         closed = true;
     }
 
-/** Whether the coordinator answered as the leader. */
+    /** Whether the coordinator answered as the leader. */
     boolean wasAccepted() {
         return accepted;
     }

@@ -1,12 +1,8 @@
 package dev.cordon.trusted.task;
 
+import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.mapper.AnalysisCancellation;
 import dev.cordon.protocol.job.JobSpec;
-import java.util.OptionalLong;
-import io.grpc.StatusRuntimeException;
-import dev.cordon.trusted.plan.UnanalyzedPlan;
-import java.io.UncheckedIOException;
-import dev.cordon.analysis.JobCode;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.PlanFinished;
@@ -24,8 +20,12 @@ import dev.cordon.trusted.job.Task;
 import dev.cordon.trusted.job.TaskServices;
 import dev.cordon.trusted.plan.JobHosting;
 import dev.cordon.trusted.plan.JobPlanner;
+import dev.cordon.trusted.plan.UnanalyzedPlan;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.mapred.JobConf;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +75,7 @@ final class Planning extends Task {
         return message.getUnanalyzedReason().isEmpty() ? OptionalLong.of(message.getJobId()) : OptionalLong.empty();
     }
 
-@Override
+    @Override
     public void prepare() {
         jars.getCode();
     }
@@ -112,19 +112,26 @@ final class Planning extends Task {
         try {
             return AnalysisCancellation.call(
                     this::isCancelled,
-                    () -> planner.planJob(message.getJobId(), spec, code, configuration, input.getFiles(), receivedNanos));
+                    () -> planner.planJob(
+                            message.getJobId(), spec, code, configuration, input.getFiles(), receivedNanos));
         } catch (TaskException | UncheckedIOException | StatusRuntimeException e) {
             throw e;
         } catch (RuntimeException | LinkageError | StackOverflowError | AssertionError e) {
-            if (TaskException.classify(e, FailureKind.FAILURE_KIND_JOB).getFailure().getKind() == FailureKind.FAILURE_KIND_TRANSIENT) {
+            if (TaskException.classify(e, FailureKind.FAILURE_KIND_JOB)
+                            .getFailure()
+                            .getKind()
+                    == FailureKind.FAILURE_KIND_TRANSIENT) {
                 throw e;
             }
             // The message may quote the job's constants.
-            return UnanalyzedPlan.create(code, configuration, "its analysis failed with " + e.getClass().getName());
+            return UnanalyzedPlan.create(
+                    code,
+                    configuration,
+                    "its analysis failed with " + e.getClass().getName());
         }
     }
 
-@Override
+    @Override
     public WorkerEvent complete(@Nullable TaskFailure failure) {
         jars.close();
         if (failure != null) {

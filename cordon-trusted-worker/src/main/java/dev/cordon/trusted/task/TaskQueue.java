@@ -41,11 +41,13 @@ final class TaskQueue implements AutoCloseable {
     static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
     /** How much CPU time the analysis of one job may take, and how long with its waits for other analyses. */
-    static final Duration ANALYSIS_CPU_TIMEOUT = Duration.ofSeconds(15);
+    static final Duration ANALYSIS_CPU_TIMEOUT = Duration.ofSeconds(10);
 
     static final Duration ANALYSIS_TIMEOUT = Duration.ofMinutes(5);
+    /** As {@link #STALL_TIMEOUT}, and short enough that the leader knows before it would repeat the analysis elsewhere. */
+    static final Duration ANALYSIS_STALL_TIMEOUT = Duration.ofSeconds(3);
 
-private final ExecutorService ioThreads = Executors.newCachedThreadPool(
+    private final ExecutorService ioThreads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("task-io-", 0).factory());
     private final ThreadPoolExecutor cpuThreads;
     private final Set<Entry> unanswered = ConcurrentHashMap.newKeySet();
@@ -80,8 +82,11 @@ private final ExecutorService ioThreads = Executors.newCachedThreadPool(
 
     void submit(Task task, Consumer<WorkerEvent> reply) {
         Entry entry = new Entry(task, reply);
-        task.getWritePermit().setRequestSender(() -> reply.accept(WorkerEvent.newBuilder().setRequestWriteTaskId(task.getTaskId()).build()));
-unanswered.add(entry);
+        task.getWritePermit()
+                .setRequestSender(() -> reply.accept(WorkerEvent.newBuilder()
+                        .setRequestWriteTaskId(task.getTaskId())
+                        .build()));
+        unanswered.add(entry);
         ioThreads.execute(() -> entry.runStep(task::prepare, () -> cpuThreads.execute(entry)));
     }
 
@@ -94,29 +99,42 @@ unanswered.add(entry);
     }
 
     void permitWrite(long taskId) {
-        unanswered.stream().filter(entry -> entry.task.getTaskId() == taskId).forEach(entry -> entry.task.getWritePermit().grant());
+        unanswered.stream()
+                .filter(entry -> entry.task.getTaskId() == taskId)
+                .forEach(entry -> entry.task.getWritePermit().grant());
     }
 
-/** Answers the tasks that are blocked or ignore an abort, and replaces their threads. One thread calls this. */
+    /** Answers the tasks that are blocked or ignore an abort, and replaces their threads. One thread calls this. */
     void abandonStuckTasks(long nowNanos) {
         Map<Long, Long> stalled = new HashMap<>();
+        int blockedCount = 0;
         for (Entry entry : unanswered) {
             if (entry.task.getRunningAttempt() instanceof Attempt attempt
                     && attempt.getSilentNanos() >= STALL_TIMEOUT.toNanos()) {
                 entry.releaseOtherJobs();
                 stalled.put(entry.task.getTaskId(), attempt.getResources().getJobId());
             }
-            if (entry.holdsCpuThread && entry.task.findAnalyzedJobId().isPresent() && entry.measureRunNanos(nowNanos) >= STALL_TIMEOUT.toNanos()) {
-                stalled.put(entry.task.getTaskId(), entry.task.findAnalyzedJobId().getAsLong());
+            if (entry.holdsCpuThread
+                    && entry.task.findAnalyzedJobId().isPresent()
+                    && entry.measureRunNanos(nowNanos) >= ANALYSIS_STALL_TIMEOUT.toNanos()) {
+                // One that waits for another job's analysis of the same jar may be faster on another worker.
+                if (entry.stepThread instanceof Thread thread && thread.getState() == Thread.State.BLOCKED) {
+                    blockedCount++;
+                } else {
+                    stalled.put(
+                            entry.task.getTaskId(),
+                            entry.task.findAnalyzedJobId().getAsLong());
+                }
             }
-TaskException reason = entry.findAbandonReason(nowNanos);
+            TaskException reason = entry.findAbandonReason(nowNanos);
             if (reason != null) {
                 entry.abandon(reason);
             }
         }
         abandoned.removeIf(entry -> !entry.holdsCpuThread);
         stalledJobIdsByTask = stalled;
-        int poolSize = initialState != null ? threadCount : threadCount + abandoned.size() + stalled.size();
+        int poolSize =
+                initialState != null ? threadCount : threadCount + abandoned.size() + stalled.size() + blockedCount;
         if (poolSize != cpuThreads.getCorePoolSize()) {
             cpuThreads.setMaximumPoolSize(Math.max(poolSize, cpuThreads.getCorePoolSize()));
             cpuThreads.setCorePoolSize(poolSize);
@@ -147,7 +165,7 @@ TaskException reason = entry.findAbandonReason(nowNanos);
         private volatile boolean holdsCpuThread;
         private volatile long initialCpuNanos;
         private @Nullable Long runStartNanos;
-private @Nullable Long abortNanos;
+        private @Nullable Long abortNanos;
         private long observedCpuNanos = -1;
         private long progressNanos;
 
@@ -159,7 +177,7 @@ private @Nullable Long abortNanos;
         @Override
         public void run() {
             initialCpuNanos = ThreadCpuTime.readNanos();
-holdsCpuThread = true;
+            holdsCpuThread = true;
             try {
                 runStep(task::run, () -> ioThreads.execute(() -> runStep(task::finish, () -> answer(null))));
             } finally {
@@ -189,7 +207,7 @@ holdsCpuThread = true;
             return nowNanos - runStartNanos;
         }
 
-/** The task's other jobs do not wait for a stalled one, whose work is kept. */
+        /** The task's other jobs do not wait for a stalled one, whose work is kept. */
         synchronized void releaseOtherJobs() {
             if (unanswered.contains(this) && task.releaseOtherJobs() instanceof WorkerEvent answer) {
                 reply.accept(answer);
@@ -210,11 +228,12 @@ holdsCpuThread = true;
             Thread thread = stepThread;
             long cpuNanos = thread == null || attempt != null ? -1 : ThreadCpuTime.readNanos(thread);
             if (holdsCpuThread && task.findAnalyzedJobId().isPresent()) {
-                return cpuNanos - initialCpuNanos > ANALYSIS_CPU_TIMEOUT.toNanos() || measureRunNanos(nowNanos) > ANALYSIS_TIMEOUT.toNanos()
+                return cpuNanos - initialCpuNanos > ANALYSIS_CPU_TIMEOUT.toNanos()
+                                || measureRunNanos(nowNanos) > ANALYSIS_TIMEOUT.toNanos()
                         ? new TaskException(FailureKind.FAILURE_KIND_ANALYSIS_TIMEOUT, "its analysis took too long")
                         : null;
             }
-if (cpuNanos < 0 || cpuNanos != observedCpuNanos) {
+            if (cpuNanos < 0 || cpuNanos != observedCpuNanos) {
                 observedCpuNanos = cpuNanos;
                 progressNanos = nowNanos;
             }

@@ -1,7 +1,6 @@
 package dev.cordon.trusted.task;
 
 import dev.cordon.protocol.ProtocolVersion;
-import java.util.concurrent.ThreadLocalRandom;
 import dev.cordon.protocol.catalog.PurgeState;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Role;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
@@ -46,7 +46,7 @@ public final class TaskRunner implements AutoCloseable {
     private final Set<String> faultyWorkerIds = ConcurrentHashMap.newKeySet();
     private final Map<Long, Planning.KeptPlan> plansByJobId = new ConcurrentHashMap<>();
     private final long incarnation = ThreadLocalRandom.current().nextLong();
-private long lastNeededNanos = System.nanoTime();
+    private long lastNeededNanos = System.nanoTime();
 
     TaskRunner(Transport transport, ClusterFiles files, JobPlanner planner) throws IOException {
         this.planner = planner;
@@ -111,7 +111,9 @@ private long lastNeededNanos = System.nanoTime();
     private void runSession() throws InterruptedException {
         host.queue.cancelAll();
         processes.stopAll();
-        WorkerHello hello = WorkerHello.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT).setIncarnation(incarnation)
+        WorkerHello hello = WorkerHello.newBuilder()
+                .setProtocolVersion(ProtocolVersion.CURRENT)
+                .setIncarnation(incarnation)
                 .setThreadCount(services.transport().getConfig().threadCount())
                 .addAllStores(host.jobs.listIntactStores())
                 .addAllFaultyWorkerIds(faultyWorkerIds)
@@ -148,7 +150,7 @@ private long lastNeededNanos = System.nanoTime();
     private Heartbeat monitorTasks() {
         Heartbeat heartbeat = host.monitorTasks();
         processes.killSilentProcesses(System.nanoTime());
-services.cache().evictIfDue();
+        services.cache().evictIfDue();
         if (host.jobs.isEmpty()) {
             faultyWorkerIds.clear();
         }

@@ -1,35 +1,36 @@
 package dev.cordon.trusted.plan;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Resources;
+import dev.cordon.analysis.JobCode;
+import dev.cordon.ingest.block.OriginalBlock;
+import dev.cordon.ingest.testing.MemoryIngest;
+import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.job.JobSpec;
+import dev.cordon.protocol.job.Split;
+import dev.cordon.protocol.node.Provenance;
+import dev.cordon.protocol.task.JobPlan;
+import dev.cordon.runtime.hadoop.JobClassLoaders;
+import dev.cordon.runtime.hadoop.JobConfigurations;
 import io.grpc.Context;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.io.DataInput;
 import java.io.DataOutput;
-import dev.cordon.protocol.files.FileEntry;
-import java.util.HashMap;
 import java.io.IOException;
-import dev.cordon.runtime.hadoop.JobClassLoaders;
-import dev.cordon.analysis.JobCode;
-import dev.cordon.runtime.hadoop.JobConfigurations;
-import dev.cordon.protocol.task.JobPlan;
-import dev.cordon.protocol.job.JobSpec;
-import java.util.List;
-import org.apache.hadoop.io.LongWritable;
-import org.apache.hadoop.mapreduce.MRJobConfig;
-import java.util.Map;
-import dev.cordon.ingest.testing.MemoryIngest;
-import dev.cordon.ingest.block.OriginalBlock;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.cordon.protocol.node.Provenance;
-import java.util.Random;
-import com.google.common.io.Resources;
-import dev.cordon.protocol.job.Split;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.io.WritableComparable;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.Partitioner;
 import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PartitionStabilityTest {
     private static final byte[] FILE = "ward,cost\nnorth,1\nsouth,2\n".getBytes(StandardCharsets.UTF_8);
@@ -107,7 +108,8 @@ class PartitionStabilityTest {
         MRJobConfig.MAP_OUTPUT_KEY_CLASS + ", IdentityKey, true",
         MRJobConfig.INPUT_FORMAT_CLASS_ATTR + ", OwnInputFormat, true"
     })
-    void partitionsAreStableOnlyIfAllThatDecidesThemIsDeterministic(String setting, String className, boolean isUnstable) throws IOException {
+    void partitionsAreStableOnlyIfAllThatDecidesThemIsDeterministic(
+            String setting, String className, boolean isUnstable) throws IOException {
         JobSpec spec = JobSpec.newBuilder()
                 .addSplits(Split.newBuilder().setLength(FILE.length))
                 .putSettings("mapred.mapper.new-api", "true")
@@ -123,13 +125,25 @@ class PartitionStabilityTest {
         }
         JobCode code = new JobCode(classFiles, List.of());
         MemoryIngest.IngestedFile file = MemoryIngest.ingest("format: csv\ndefault: public\n", FILE);
-        FileEntry entry = FileEntry.newBuilder().setPath("/visits.csv").setLength(FILE.length).setTable(file.table()).addBlocks(file.blocks().getFirst().block()).build();
+        FileEntry entry = FileEntry.newBuilder()
+                .setPath("/visits.csv")
+                .setLength(FILE.length)
+                .setTable(file.table())
+                .addBlocks(file.blocks().getFirst().block())
+                .build();
 
         JobPlan plan = new AnalyzingPlanner(
                         new Provenance(new byte[Provenance.KEY_BYTES]),
                         _ -> file.dictionary(),
-                        _ -> OriginalBlock.open(file.blocks().getFirst().originalBytes()).getSanitizedView())
-                .planJob(0, spec, code, JobConfigurations.create(spec.getSettingsMap(), JobClassLoaders.getSharedLoader(code)), List.of(entry), System.nanoTime());
+                        _ -> OriginalBlock.open(file.blocks().getFirst().originalBytes())
+                                .getSanitizedView())
+                .planJob(
+                        0,
+                        spec,
+                        code,
+                        JobConfigurations.create(spec.getSettingsMap(), JobClassLoaders.getSharedLoader(code)),
+                        List.of(entry),
+                        System.nanoTime());
 
         assertThat(plan.getHasUnstablePartitions()).isEqualTo(isUnstable);
     }

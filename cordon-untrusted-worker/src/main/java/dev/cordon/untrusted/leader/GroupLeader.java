@@ -1,7 +1,7 @@
 package dev.cordon.untrusted.leader;
 
-import dev.cordon.protocol.ProtocolVersion;
 import com.google.common.collect.Lists;
+import dev.cordon.protocol.ProtocolVersion;
 import dev.cordon.protocol.group.Attempt;
 import dev.cordon.protocol.group.AttemptFinished;
 import dev.cordon.protocol.group.BlockSources;
@@ -231,7 +231,10 @@ final class GroupLeader implements EpochFence.Session {
             return;
         }
         if (event.hasHello() && event.getHello().getProtocolVersion() != ProtocolVersion.CURRENT) {
-            LOGGER.warn("Member {}", ProtocolVersion.describeMismatch(group.getMemberId(member), event.getHello().getProtocolVersion()));
+            LOGGER.warn(
+                    "Member {}",
+                    ProtocolVersion.describeMismatch(
+                            group.getMemberId(member), event.getHello().getProtocolVersion()));
             incompatibleMembers |= MemberSets.of(member);
         }
         if (MemberSets.contains(incompatibleMembers, member)) {
@@ -313,7 +316,8 @@ final class GroupLeader implements EpochFence.Session {
         if (tickCount++ % TICKS_PER_STATUS == 1) {
             sendToGateway(LeaderEvent.newBuilder()
                     .setStatus(LeaderStatus.newBuilder()
-                            .setLiveMembers(replicas.getLiveMembers()).setIncompatibleMembers(incompatibleMembers)
+                            .setLiveMembers(replicas.getLiveMembers())
+                            .setIncompatibleMembers(incompatibleMembers)
                             .setThreadCount(dispatcher.getThreadCount())
                             .setResultBytes(results.getResultBytes())));
         }

@@ -1,7 +1,7 @@
 package dev.cordon.untrusted.leader;
 
-import dev.cordon.protocol.ProtocolVersion;
 import com.google.protobuf.ByteString;
+import dev.cordon.protocol.ProtocolVersion;
 import dev.cordon.protocol.link.LeaderCommand;
 import dev.cordon.protocol.link.LeaderEvent;
 import dev.cordon.protocol.link.LinkServiceGrpc;
@@ -52,7 +52,9 @@ public final class LinkEndpoint extends LinkServiceGrpc.LinkServiceImplBase impl
 
     @Override
     public void probe(ProbeRequest request, StreamObserver<ProbeResponse> response) {
-        response.onNext(ProbeResponse.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT).build());
+        response.onNext(ProbeResponse.newBuilder()
+                .setProtocolVersion(ProtocolVersion.CURRENT)
+                .build());
         response.onCompleted();
     }
 

@@ -1,7 +1,7 @@
 package dev.cordon.untrusted.member;
 
-import dev.cordon.protocol.ProtocolVersion;
 import com.google.protobuf.ByteString;
+import dev.cordon.protocol.ProtocolVersion;
 import dev.cordon.protocol.group.Attempt;
 import dev.cordon.protocol.group.AttemptFinished;
 import dev.cordon.protocol.group.BlockData;
@@ -207,7 +207,8 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
         @Override
         public void onInventory(List<String> blockIds) {
             send(MemberEvent.newBuilder()
-                    .setHello(MemberHello.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT)
+                    .setHello(MemberHello.newBuilder()
+                            .setProtocolVersion(ProtocolVersion.CURRENT)
                             .setThreadCount(threadCount)
                             .addAllSanitizedIds(blockIds)
                             .addAllEndedEpochs(meter.listEndedEpochs(epoch))));
