@@ -109,7 +109,7 @@ The log floor also ends once the member has reached it. A later leader may repla
 | Cut the directory back to a valid one before Ratis opens it | Chosen. The rule above already covers every valid disk. |
 
 Ratis writes `raft-meta`, `raft-meta.conf` and a snapshot's checksum through a stream that renames its file even after a
-failed write. The first is rebuilt from the last entry's term, the second from the log, and the third after the snapshot's
+failed write. The first is rebuilt from the last entry's term, the second from the snapshot and the log, and the third after the snapshot's
 own checksums have passed. What is cut off is kept, until a later purge, since it holds paths.
 
 A member whose term could not be written exits. The first detector compared the stored term with the one in memory under
@@ -119,8 +119,8 @@ detector now waits for an empty file, or for 5 s without a temporary one.
 ## Retiring a silent voter
 
 Two voters need each other, as three with one dead do, so the retirement costs nothing while the third is away. It costs
-once that one returns: a second failure before the readmission stops a group that would have had a majority. So a voter is
-retired only when a restart would need its report. One of five never is. Ratis's listeners would have recorded who may
+once that one returns: a second failure before the readmission stops a group that would have had a majority. So a voter that
+is only silent is retired when a restart would need its report, or when the number of voters is even. Ratis's listeners would have recorded who may
 return, but promoting one did not work in the survey of dependencies, so a catalog setting does.
 
 ## The simulation
@@ -137,10 +137,19 @@ outages, and no lost entry.
 
 60,000 seeds of each size then passed, in 30 s.
 
+## A restart while another voter is down
+
+Of voters L, A and B, suppose that B is silent and A restarts. In one execution B has died and A's disk is intact. In another, L
+was cut off, A and B committed an entry, B died, and A is back on a disk from before the cut. L and A see the same in both, so
+no rule elects a leader in the first and keeps the entry in the second. What can be shortened is the time until B is retired. A
+stopped B needs the reports of both others anyway, so retiring it costs nothing, and the leader does so as soon as B's host
+refuses a connection. A wrong diagnosis is an ordinary change of the voters, and loses no entry.
+
+The same holds for five. Four members that restart without the fifth cannot tell a power loss from two rollbacks that hide an
+entry which only the fifth still holds. So a report counts only if its member has caught up, unless every voter reports.
+
 ## Limits
 
-- With three members, a restart waits for both peers until one of them is retired.
-- A member that has lost `raft-meta.conf`, and whose log names no voters, takes them from `node.properties`.
-- Files are checked at the start. A snapshot that rots under a running leader cannot be sent until the next one is taken.
-- Two members that are rolled back together can hide an entry from each other while its third holder is down. No rule
-  can tell that from a restart of the whole cluster with one member dead, which must recover unaided.
+- With three members, a restart waits for both peers until one of them is retired: about a second after its process has stopped,
+  and 20 s after its host has fallen silent.
+- A retired voter cannot help to elect a leader, although it may have returned.

@@ -9,6 +9,7 @@ import dev.cordon.protocol.transport.Failures;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.DurableFiles;
+import dev.cordon.storage.ReplicaVerifier;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -36,10 +37,14 @@ final class CatalogCommand {
         }
     }
 
-    @Command(name = "check", description = "Counts the blocks that lack a trusted replica, and fails if there are any.")
+    @Command(name = "check", description = "Reads every trusted replica, and fails if a block lacks an intact one.")
     int checkReplicas(@Mixin ClusterOption option) throws IOException {
         try (Transport transport = option.openTransport()) {
-            ReplicaCounts counts = new CatalogClient(transport.getCoordinator()).countReplicas();
+            ReplicaVerifier.Result result = ReplicaVerifier.verifyReplicas(transport);
+            result.failuresByWorker()
+                    .forEach((workerId, cause) -> System.err.println(
+                            "cordon: warning: the replicas of " + workerId + " do not count: " + cause));
+            ReplicaCounts counts = result.counts();
             System.out.printf(
                     "%,d blocks: %,d under-replicated, %,d unavailable%n",
                     counts.getBlockCount(), counts.getUnderReplicatedCount(), counts.getUnavailableCount());
@@ -70,5 +75,6 @@ final class CatalogCommand {
             throw new IOException(nodeDirectory + " is not a coordinator's directory");
         }
         new CatalogDirectory(nodeDirectory.toAbsolutePath()).restoreBackup(file);
+        System.out.println("Restored. Start every coordinator.  " + PoolModeCommand.RECOVERY_NOTICE);
     }
 }

@@ -7,6 +7,7 @@ import dev.cordon.loader.Progress;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.ingest.WithdrawOutdatedBlocksResponse;
+import dev.cordon.protocol.pool.GetPoolStatusRequest;
 import dev.cordon.protocol.pool.PoolServiceGrpc;
 import dev.cordon.protocol.pool.UntrustedWorkerStatus;
 import dev.cordon.protocol.pool.WaitForUploadRequest;
@@ -148,6 +149,11 @@ final class IngestOptions {
                         .getCoordinator()
                         .call(channel ->
                                 PoolServiceGrpc.newBlockingStub(channel).waitForUpload(request));
+                // The operator repeats the lost ingests before opening the link, so they must not wait for it.
+                if (!response.getWaitingReason().isEmpty() && isLinkClosedByRecovery(transport)) {
+                    bar.printLine("cordon: warning: nothing is uploaded yet. " + PoolModeCommand.RECOVERY_NOTICE);
+                    return;
+                }
                 if (!response.getWaitingReason().isEmpty()
                         && !response.getWaitingReason().equals(reason)) {
                     bar.printLine("Waiting to upload: " + response.getWaitingReason());
@@ -156,6 +162,15 @@ final class IngestOptions {
                 bar.update(1 - (response.getPendingBlockCount() + unaskedBlockCount) / blockCount, "uploading");
             } while (response.getPendingBlockCount() > 0);
         }
+    }
+
+    private static boolean isLinkClosedByRecovery(Transport transport) throws IOException {
+        return transport
+                .getCoordinator()
+                .call(channel -> PoolServiceGrpc.newBlockingStub(channel)
+                        .getPoolStatus(GetPoolStatusRequest.getDefaultInstance()))
+                .getMode()
+                .getIsClosedByRecovery();
     }
 
     static String describeFiles(List<FileEntry> files) {

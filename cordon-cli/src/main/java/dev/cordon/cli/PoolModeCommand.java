@@ -12,6 +12,11 @@ import picocli.CommandLine.Mixin;
 
 /** The base of the {@code link} and {@code pool} commands, whose every subcommand first prints the pool's mode. */
 abstract class PoolModeCommand {
+    static final String RECOVERY_NOTICE =
+            "A restore or a forced recovery closes the link, since the lost changes may have protected data that is"
+                    + " not protected now. Repeat each lost ingest, relabel, hold, purge and 'policy allow --revoke' ('cordon audit --access'"
+                    + " lists them), and then run 'cordon link open'.";
+
     @Mixin
     ClusterOption cluster = new ClusterOption();
 
@@ -37,6 +42,9 @@ abstract class PoolModeCommand {
                     "The link is %s, and the untrusted pool is %s.%n",
                     status.getMode().getLinkClosed() ? "closed" : "open",
                     status.getMode().getSuspended() ? "suspended" : "not suspended");
+            if (status.getMode().getIsClosedByRecovery()) {
+                System.out.println(RECOVERY_NOTICE);
+            }
             return status;
         }
     }

@@ -52,6 +52,8 @@ final class WebCommand implements Callable<Integer> {
             throw new IOException(passwordFile + " holds no password");
         }
         try (Transport transport = cluster.openTransport()) {
+            // The page only displays the current state, so it goes on after a restore.
+            transport.getIncarnation().setId("");
             ClusterMonitor monitor =
                     new ClusterMonitor(ZoneId.systemDefault(), createLinkRateSource(), InstantSource.system());
             monitor.sampleCluster(transport);

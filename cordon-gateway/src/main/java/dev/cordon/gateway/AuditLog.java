@@ -15,7 +15,7 @@ final class AuditLog extends RecordLog<LinkAuditRecord> {
     private final AuditReplicator replicator;
 
     AuditLog(Path nodeDirectory, String gatewayId, AuditReplicator replicator) throws IOException {
-        super(nodeDirectory.resolve("audit"), LinkAuditRecord.parser());
+        super(nodeDirectory.resolve("audit"), LinkAuditRecord.parser(), LinkAuditRecord::getTimeMillis);
         this.gatewayId = gatewayId;
         this.replicator = replicator;
     }

@@ -5,6 +5,7 @@ import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Provenance;
 import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.records.AuditRepair;
 import dev.cordon.protocol.records.AuditReplicator;
 import dev.cordon.protocol.records.LinkAuditEndpoint;
 import dev.cordon.protocol.transport.CoordinatorCaller;
@@ -31,6 +32,7 @@ public final class Gateway implements AutoCloseable {
     private static final int MAX_BUFFER_BYTES = 1 << 30;
 
     private final GatewayResources resources;
+    private final AuditRepair auditRepair;
     private final Map<Integer, WorkerGroup> groups;
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
             3, Thread.ofPlatform().daemon().name("gateway-", 0).factory());
@@ -59,6 +61,8 @@ public final class Gateway implements AutoCloseable {
         transport.startServer(List.of(
                 GuardedService.allow(resources.results(), Role.TRUSTED_WORKER),
                 LinkAuditEndpoint.createService(auditLog)));
+        auditRepair = new AuditRepair(transport).addLinkLog(auditLog);
+        auditRepair.start();
         threads.scheduleWithFixedDelay(
                 NodeProcess.reportFailures(this::runSession), 0, RECONNECT_DELAY.toMillis(), TimeUnit.MILLISECONDS);
         threads.scheduleWithFixedDelay(
@@ -68,6 +72,7 @@ public final class Gateway implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        auditRepair.close();
         threads.shutdownNow();
         threads.close();
         syncLinkTotals();
@@ -75,6 +80,10 @@ public final class Gateway implements AutoCloseable {
     }
 
     private void runSession() {
+        // The session makes this gateway UP, which allows the replacement of the next disk.
+        if (!auditRepair.hasCopied()) {
+            return;
+        }
         CoordinatorCaller coordinator = resources.transport().getCoordinator();
         Channel channel = coordinator.getLeaderChannel();
         try {

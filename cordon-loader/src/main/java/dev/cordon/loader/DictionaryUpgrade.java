@@ -69,6 +69,7 @@ final class DictionaryUpgrade {
             catalog.changeDictionary(ChangeDictionary.newBuilder().setMarkComplete(true));
             return;
         }
+        catalog.changeDictionary(ChangeDictionary.newBuilder().setRetainsFiles(true));
         processRemainingFiles(files, REBUILT_VERSION_SETTING, step -> rebuildSegments(step, segmentWriter));
         Set<String> rebuiltHashes =
                 files.stream().map(FileEntry::getContentHash).collect(Collectors.toSet());

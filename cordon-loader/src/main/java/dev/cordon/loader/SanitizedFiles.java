@@ -7,6 +7,8 @@ import dev.cordon.protocol.catalog.Publish;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.files.Table;
 import dev.cordon.storage.CatalogClient;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,7 +56,18 @@ final class SanitizedFiles {
                 remaining.add(file);
             }
         }
-        stageFiles();
+        try {
+            stageFiles();
+        } catch (IOException e) {
+            if (!(e.getCause() instanceof StatusRuntimeException refusal)
+                    || refusal.getStatus().getCode() != Status.Code.FAILED_PRECONDITION) {
+                throw e;
+            }
+            // Too few workers still hold the staged blocks.
+            unstaged.forEach(staged -> entriesByPath.remove(staged.getPath()));
+            unstaged.clear();
+            return files;
+        }
         return remaining;
     }
 

@@ -83,6 +83,11 @@ public record ClusterHealth(
                 .map(answer -> confirmWorkers(transport, answer.getWorkersList()))
                 .orElse(Map.of());
         workers.forEach((id, worker) -> states.put(id, worker.getState()));
+        workers.forEach((id, worker) -> {
+            if (!worker.getRecoveryReason().isEmpty()) {
+                reasons.put(id, worker.getRecoveryReason());
+            }
+        });
         Optional<PoolStatus> pool = tryCall(() -> PoolServiceGrpc.newBlockingStub(leader)
                 .withDeadlineAfter(PROBE_TIMEOUT)
                 .getPoolStatus(GetPoolStatusRequest.getDefaultInstance()));
@@ -109,6 +114,17 @@ public record ClusterHealth(
                 leaderId == null
                         ? "it needs a coordinator leader to check its replicas"
                         : "it is copying the blocks that it lacks");
+    }
+
+    /** What a trusted worker that is up still lacks, or null. */
+    public @Nullable String describeMissingBlocks(Member member) {
+        long blockCount = trustedWorkers
+                .getOrDefault(member.id(), WorkerStatus.getDefaultInstance())
+                .getMissingBlockCount();
+        return blockCount == 0
+                ? null
+                : "it lacks " + blockCount
+                        + " block(s) that it could not copy; replace no other disk until 'cordon catalog check' succeeds";
     }
 
     /** Returns the sum of the gateways' counts; zero without a leader. */
@@ -182,7 +198,8 @@ public record ClusterHealth(
         }
         WorkerStatus own = probeWorker(transport, reported.getWorkerId());
         return reported.toBuilder()
-                .setState(own.getState())
+                .setState(own.getState() == NodeState.NODE_STATE_UP ? reported.getState() : own.getState())
+                .setRecoveryReason(own.getRecoveryReason())
                 .setMissingBlockCount(own.getMissingBlockCount())
                 .build();
     }

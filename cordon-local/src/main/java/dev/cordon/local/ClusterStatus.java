@@ -33,7 +33,7 @@ public record ClusterStatus(
     /**
      * {@code processId} is null when the node is down. It and {@code directory} are null on another machine.
      *
-     * @param reason null unless the node is RECOVERING
+     * @param reason null unless the node is RECOVERING, or lacks blocks
      */
     public record Node(
             Member member,
@@ -66,7 +66,7 @@ public record ClusterStatus(
 
     private static Node createNode(Member member, ClusterHealth health) {
         return switch (health.getState(member.id())) {
-            case NODE_STATE_UP -> new Node(member, null, null, State.UP, null);
+            case NODE_STATE_UP -> new Node(member, null, null, State.UP, health.describeMissingBlocks(member));
             case NODE_STATE_RECOVERING ->
                 new Node(member, null, null, State.RECOVERING, health.describeRecovery(member));
             case NODE_STATE_DOWN, UNRECOGNIZED -> new Node(member, null, null, State.DOWN, null);

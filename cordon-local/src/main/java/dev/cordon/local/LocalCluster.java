@@ -215,7 +215,13 @@ public final class LocalCluster {
             State state = processId == null ? State.DOWN : isUp ? State.UP : State.RECOVERING;
             String reason = files.isReady() ? health.describeRecovery(member) : "its process is starting";
             nodes.add(new ClusterStatus.Node(
-                    member, processId, files.directory(), state, state == State.RECOVERING ? reason : null));
+                    member,
+                    processId,
+                    files.directory(),
+                    state,
+                    state == State.RECOVERING
+                            ? reason
+                            : state == State.UP ? health.describeMissingBlocks(member) : null));
         }
         return new ClusterStatus(
                 nodes,

@@ -111,14 +111,14 @@ public final class BlobClient {
     }
 
     /**
-     * Returns the stored bytes with a verified checksum: a read-only mapping of the local replica, or else a copy of
+     * Returns the stored bytes with a verified checksum: a copy of the local replica, or else of
      * any other. A stale replica list is resolved again.
      *
      * @throws ClusterUnavailableException when no intact replica is reachable
      */
     public ByteBuffer readBlob(Block block) throws IOException {
         if (worker != null) {
-            Optional<ByteBuffer> local = worker.store.mapBlob(block);
+            Optional<ByteBuffer> local = worker.store.readBlob(block);
             if (local.isPresent()) {
                 return local.get();
             }

@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * Reads parts of another worker's blob, so that a job which needs few columns does not copy the rest. The blob's
- * checksum cannot be verified, so the parts must have their own. It belongs to one thread at a time.
+ * Reads parts of another worker's blob, so that a job which needs few columns does not copy the rest. That
+ * worker verifies each part. The reader belongs to one thread at a time.
  */
 public final class BlobRangeReader {
     private static final int MIN_FETCH_BYTES = 16 * 1024;

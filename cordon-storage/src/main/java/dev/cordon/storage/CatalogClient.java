@@ -17,6 +17,7 @@ import dev.cordon.protocol.catalog.CountReplicasRequest;
 import dev.cordon.protocol.catalog.DeclareIngest;
 import dev.cordon.protocol.catalog.Delete;
 import dev.cordon.protocol.catalog.ExistingFileRule;
+import dev.cordon.protocol.catalog.FilePaths;
 import dev.cordon.protocol.catalog.FindFilesRequest;
 import dev.cordon.protocol.catalog.GetBlockRequest;
 import dev.cordon.protocol.catalog.GetChangeStampRequest;
@@ -39,6 +40,7 @@ import dev.cordon.protocol.catalog.Purge;
 import dev.cordon.protocol.catalog.PurgeState;
 import dev.cordon.protocol.catalog.Rename;
 import dev.cordon.protocol.catalog.ReplicaCounts;
+import dev.cordon.protocol.catalog.ReplicaServiceGrpc;
 import dev.cordon.protocol.catalog.ResolvedManifest;
 import dev.cordon.protocol.catalog.RunClient;
 import dev.cordon.protocol.catalog.SetHeld;
@@ -358,8 +360,22 @@ public final class CatalogClient {
         });
     }
 
+    /** Counts the listed replicas on the workers that are up. {@link ReplicaVerifier} reads them. */
     public ReplicaCounts countReplicas() throws IOException {
-        return call(stub -> stub.countReplicas(CountReplicasRequest.getDefaultInstance()));
+        return countReplicas(CountReplicasRequest.getDefaultInstance());
+    }
+
+    ReplicaCounts countReplicas(CountReplicasRequest request) throws IOException {
+        return call(stub -> stub.countReplicas(request));
+    }
+
+    /** Those of the paths that are files with a block that fewer than two workers confirm as intact. */
+    public Set<String> findUnconfirmedFiles(List<String> paths) throws IOException {
+        FilePaths request = FilePaths.newBuilder().addAllPaths(paths).build();
+        return Set.copyOf(call(stub -> ReplicaServiceGrpc.newBlockingStub(stub.getChannel())
+                        .withDeadlineAfter(STREAM_TIMEOUT)
+                        .findUnconfirmedFiles(request))
+                .getPathsList());
     }
 
     /** Every configured trusted worker, as the leader sees it. */
@@ -386,9 +402,12 @@ public final class CatalogClient {
         }
     }
 
-    /** Costs no round trip. Open it before the first write or lookup that it protects. */
+    /**
+     * Costs no round trip. Open it before the first write or lookup that it protects. A running job holds the horizon back
+     * itself, so the lease of its view is not renewed, and a stream that its code never closes keeps nothing after it.
+     */
     public Lease openLease() {
-        return leaseRenewer.openLease();
+        return writer.getJobId() == 0 ? leaseRenewer.openLease() : new Lease(_ -> {});
     }
 
     /** Whether this client or its blob client has thrown a {@link ClusterUnavailableException}, for callers behind code that swallows exceptions. */

@@ -15,6 +15,9 @@ public final class DictionaryPaths {
     /** Holds a directory for each ingested content hash, and in it that content's segments, each named by its hash. */
     public static final String CONTENTS = ROOT + "/contents";
 
+    /** The files from before an upgrade, which a backup for a downgrade names. A purge of any ingested file erases them. */
+    public static final String RETAINED = ROOT + "/retained";
+
     /** Holds the paths below, so that one listing is a consistent state. */
     public static final String STATE = ROOT + "/state";
 

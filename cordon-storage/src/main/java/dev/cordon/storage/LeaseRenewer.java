@@ -20,7 +20,7 @@ final class LeaseRenewer {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaseRenewer.class);
     private static final long RENEWAL_PERIOD_MILLIS = Lease.GRACE_MILLIS / 10;
 
-    /** Weak, so that a stream that job code never closes does not stop collection forever. */
+    /** Weak, so that a stream that a driver never closes does not stop collection forever. */
     private final Set<Lease> leases = Collections.newSetFromMap(new WeakHashMap<>());
 
     private final CoordinatorCaller coordinator;

@@ -1,25 +1,30 @@
 package dev.cordon.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.cordon.protocol.files.Block;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,20 +42,43 @@ public final class LocalBlobStore {
     private static final int FORMAT_VERSION = 1;
     /** Left free, so that a node with a full disk can still log and delete. */
     private static final long RESERVED_BYTES = 64 << 20;
-    /** Far below the kernel's default limit of 65,530 mappings. */
-    private static final int MAPPING_LIMIT = 4096;
+    /** A range read verifies whole pages of this size. */
+    private static final int PAGE_BYTES = 16 << 10;
+
+    /** Covers 32 GiB of blobs. */
+    private static final int MAX_PAGE_CHECKSUM_COUNT = 2 << 20;
+
+    /** The JDK reads through a native buffer of the size of each read. */
+    private static final int READ_BYTES = 16 * PAGE_BYTES;
 
     private final Path dataDirectory;
     private final Path incomingDirectory;
     private final FileStore fileStore;
     private final AtomicLong temporaryFileCount = new AtomicLong();
-    private final Cache<String, ByteBuffer> mappings =
-            CacheBuilder.newBuilder().maximumSize(MAPPING_LIMIT).build();
-    private final Set<String> verifiedBlobIds = ConcurrentHashMap.newKeySet();
+    private final Cache<String, int[]> pageChecksumsByBlobId = CacheBuilder.newBuilder()
+            .maximumWeight(MAX_PAGE_CHECKSUM_COUNT)
+            .<String, int[]>weigher((_, checksums) -> checksums.length + 64)
+            .build();
+    private final Map<String, FileStamp> verifiedStampsByBlobId = new ConcurrentHashMap<>();
     private final Set<String> damagedBlobIds = ConcurrentHashMap.newKeySet();
     private final AtomicLong failedReadCount = new AtomicLong();
 
+    /** A replica's attributes when this process wrote or verified it. */
+    private record FileStamp(long byteCount, long modifiedNanos, int checksum) {}
+
+    /** Returns null when the bytes do not match their checksum. */
+    private interface CheckedRead<T> {
+        @Nullable
+        T readFile(RandomAccessFile input) throws IOException;
+    }
+
     public LocalBlobStore(Path directory) throws IOException {
+        Path format = directory.resolve("format");
+        if (Files.exists(format)
+                && !new String(Files.readAllBytes(format), UTF_8).strip().matches("cordon-blobs \\d+")) {
+            LOGGER.warn("{} names no format, and is written again; each replica is verified when it is read", format);
+            Files.delete(format);
+        }
         DurableFiles.checkFormat(directory, "cordon-blobs", FORMAT_VERSION, FORMAT_VERSION);
         dataDirectory = directory.resolve("data");
         incomingDirectory = directory.resolve("incoming");
@@ -86,49 +114,130 @@ public final class LocalBlobStore {
         }
         DurableFiles.writeFile(
                 target, incomingDirectory.resolve(Long.toString(temporaryFileCount.incrementAndGet())), content);
-        mappings.invalidate(block.getBlobId());
-        verifiedBlobIds.add(block.getBlobId());
+        verifiedStampsByBlobId.put(block.getBlobId(), readStamp(block));
         damagedBlobIds.remove(block.getBlobId());
     }
 
     /**
-     * Maps the replica read-only, or returns empty when it is missing or corrupt. The checksum is verified on the
-     * first use in this process. The buffer stays valid when the blob is deleted.
+     * Returns a verified copy of the replica, or empty when that is missing or damaged. A memory mapping would change with the
+     * file, and would turn a read error into a signal.
      */
-    public Optional<ByteBuffer> mapBlob(Block block) {
-        ByteBuffer mapping = mappings.getIfPresent(block.getBlobId());
-        return mapping != null ? Optional.of(mapping.duplicate()) : openMapping(block);
+    public Optional<ByteBuffer> readBlob(Block block) {
+        return readWholeReplica(block, input -> {
+            ByteBuffer content = readBytes(input, 0, Math.toIntExact(block.getStoredBytes()));
+            return isIntact(block, List.of(content)) ? content : null;
+        });
     }
 
-    /** As {@link #mapBlob}, but always reopens the file and verifies its checksum. */
-    public Optional<ByteBuffer> verifyBlob(Block block) {
-        mappings.invalidate(block.getBlobId());
-        verifiedBlobIds.remove(block.getBlobId());
-        return openMapping(block);
+    /** As {@link #readBlob}, for a range within {@code stored_bytes}. Only the first range of a blob costs a whole read. */
+    public Optional<ByteBuffer> readRange(Block block, long offset, int length) {
+        return Optional.ofNullable(pageChecksumsByBlobId.getIfPresent(block.getBlobId()))
+                .or(() -> readWholeReplica(block, input -> computePageChecksums(block, input)))
+                .flatMap(checksums -> {
+                    pageChecksumsByBlobId.put(block.getBlobId(), checksums);
+                    return readReplica(block, input -> readPages(input, checksums, offset, length));
+                });
     }
 
-    private Optional<ByteBuffer> openMapping(Block block) {
-        String blobId = block.getBlobId();
-        Path file = getPath(blobId);
-        if (!Files.exists(file)) {
-            return Optional.empty();
+    /** Reads the whole replica, and returns whether it is intact. */
+    public boolean verifyBlob(Block block) {
+        return readWholeReplica(block, input -> computePageChecksums(block, input))
+                .isPresent();
+    }
+
+    /** As {@link #verifyBlob}, but reads no file that is unchanged since this process wrote or verified it. */
+    public boolean confirmBlob(Block block) {
+        try {
+            return readStamp(block).equals(verifiedStampsByBlobId.get(block.getBlobId())) || verifyBlob(block);
+        } catch (IOException e) {
+            return false;
         }
+    }
+
+    /** Whether the replica has the block's size, and no read has found it damaged. Reads none of its bytes. */
+    public boolean appearsIntact(Block block) {
+        return !damagedBlobIds.contains(block.getBlobId())
+                && getPath(block.getBlobId()).toFile().length() == block.getStoredBytes();
+    }
+
+    private <T> Optional<T> readWholeReplica(Block block, CheckedRead<T> read) {
+        return readReplica(block, input -> {
+            FileStamp stamp = readStamp(block);
+            T result = read.readFile(input);
+            if (result != null) {
+                verifiedStampsByBlobId.put(block.getBlobId(), stamp);
+                damagedBlobIds.remove(block.getBlobId());
+            }
+            return result;
+        });
+    }
+
+    /** An interrupt of the reading task would close a {@code FileChannel}, which would look like damage. */
+    private <T> Optional<T> readReplica(Block block, CheckedRead<T> read) {
+        Path file = getPath(block.getBlobId());
         try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
-            ByteBuffer mapping = input.getChannel().map(FileChannel.MapMode.READ_ONLY, 0, input.length());
-            if (verifiedBlobIds.contains(blobId) || isIntact(block, List.of(mapping))) {
-                verifiedBlobIds.add(blobId);
-                damagedBlobIds.remove(blobId);
-                mappings.put(blobId, mapping);
-                return Optional.of(mapping.duplicate());
+            T result = input.length() == block.getStoredBytes() ? read.readFile(input) : null;
+            if (result != null) {
+                return Optional.of(result);
             }
             LOGGER.warn("Replica {} does not match its size and checksum", file);
         } catch (IOException e) {
+            if (Files.notExists(file)) {
+                return Optional.empty();
+            }
             LOGGER.warn("Replica {} is unreadable: {}", file, e.toString());
         }
-        if (damagedBlobIds.add(blobId)) {
+        verifiedStampsByBlobId.remove(block.getBlobId());
+        if (damagedBlobIds.add(block.getBlobId())) {
             failedReadCount.incrementAndGet();
         }
         return Optional.empty();
+    }
+
+    private FileStamp readStamp(Block block) throws IOException {
+        BasicFileAttributes attributes = Files.readAttributes(getPath(block.getBlobId()), BasicFileAttributes.class);
+        return new FileStamp(
+                attributes.size(), attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS), block.getStoredCrc32C());
+    }
+
+    private static int @Nullable [] computePageChecksums(Block block, RandomAccessFile input) throws IOException {
+        int[] pageChecksums = new int[Math.toIntExact(Math.ceilDiv(block.getStoredBytes(), PAGE_BYTES))];
+        CRC32C checksum = new CRC32C();
+        for (long offset = 0; offset < block.getStoredBytes(); offset += READ_BYTES) {
+            ByteBuffer pages = readBytes(input, offset, (int) Math.min(READ_BYTES, block.getStoredBytes() - offset));
+            for (int pageOffset = 0; pageOffset < pages.limit(); pageOffset += PAGE_BYTES) {
+                pageChecksums[(int) ((offset + pageOffset) / PAGE_BYTES)] = computePageChecksum(pages, pageOffset);
+            }
+            checksum.update(pages);
+        }
+        return (int) checksum.getValue() == block.getStoredCrc32C() ? pageChecksums : null;
+    }
+
+    private static @Nullable ByteBuffer readPages(RandomAccessFile input, int[] pageChecksums, long offset, int length)
+            throws IOException {
+        long startOffset = offset / PAGE_BYTES * PAGE_BYTES;
+        long endOffset = Math.min(input.length(), Math.ceilDiv(offset + length, PAGE_BYTES) * PAGE_BYTES);
+        ByteBuffer pages = readBytes(input, startOffset, (int) (endOffset - startOffset));
+        for (int pageOffset = 0; pageOffset < pages.limit(); pageOffset += PAGE_BYTES) {
+            if (computePageChecksum(pages, pageOffset)
+                    != pageChecksums[(int) ((startOffset + pageOffset) / PAGE_BYTES)]) {
+                return null;
+            }
+        }
+        return pages.slice((int) (offset - startOffset), length);
+    }
+
+    private static int computePageChecksum(ByteBuffer pages, int pageOffset) {
+        return computeChecksum(List.of(pages.slice(pageOffset, Math.min(PAGE_BYTES, pages.limit() - pageOffset))));
+    }
+
+    private static ByteBuffer readBytes(RandomAccessFile input, long offset, int length) throws IOException {
+        byte[] bytes = new byte[length];
+        input.seek(offset);
+        for (int readCount = 0; readCount < length; readCount += READ_BYTES) {
+            input.readFully(bytes, readCount, Math.min(READ_BYTES, length - readCount));
+        }
+        return ByteBuffer.wrap(bytes);
     }
 
     /** Notes that a replica which the catalog lists here could not be read, so that repair runs soon. */
@@ -139,11 +248,6 @@ public final class LocalBlobStore {
     /** Grows whenever a read finds a replica missing or corrupt. */
     public long getFailedReadCount() {
         return failedReadCount.get();
-    }
-
-    /** Whether the last read of the replica failed. It is kept until repair replaces it. */
-    public boolean isDamaged(String blobId) {
-        return damagedBlobIds.contains(blobId);
     }
 
     public boolean hasBlob(String blobId) {
@@ -159,8 +263,8 @@ public final class LocalBlobStore {
     public void deleteBlobs(Collection<String> blobIds) throws IOException {
         for (String blobId : blobIds) {
             Files.deleteIfExists(getPath(blobId));
-            mappings.invalidate(blobId);
-            verifiedBlobIds.remove(blobId);
+            pageChecksumsByBlobId.invalidate(blobId);
+            verifiedStampsByBlobId.remove(blobId);
             damagedBlobIds.remove(blobId);
         }
         DurableFiles.syncDirectory(dataDirectory);

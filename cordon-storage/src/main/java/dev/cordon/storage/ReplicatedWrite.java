@@ -21,6 +21,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +29,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One blob's write to several workers in parallel. A failed or slow worker is replaced by the next candidate. */
 final class ReplicatedWrite {
-    private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(30);
+    /** The least time without progress that fails an upload. */
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(30);
+
+    /** Each message that leaves counts as progress. */
+    private static final int MESSAGE_BYTES = 256 << 10;
+
     /** After this long without an answer, a write settles for the minimum of replicas, or tries one more worker. */
     private static final long SLOW_WORKER_MILLIS = 2_000;
 
@@ -38,7 +44,7 @@ final class ReplicatedWrite {
     private final ByteBuffer content;
     private final Deque<String> candidates;
     private final BlockingQueue<Outcome> outcomes = new LinkedBlockingQueue<>();
-    private final Map<String, ClientCallStreamObserver<WriteBlobRequest>> uploads = new HashMap<>();
+    private final Map<String, Upload> uploads = new HashMap<>();
     private final List<String> replicas = new ArrayList<>();
     private final List<String> failures = new ArrayList<>();
 
@@ -65,7 +71,7 @@ final class ReplicatedWrite {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("Interrupted while writing blob " + block.getBlobId());
         } finally {
-            uploads.values().forEach(upload -> upload.cancel("The write has ended", null));
+            uploads.values().forEach(upload -> upload.cancel("The write has ended"));
         }
         if (replicas.size() < MINIMUM_REPLICA_COUNT) {
             throw new InsufficientReplicasException("Only " + replicas.size() + " of the required "
@@ -92,7 +98,13 @@ final class ReplicatedWrite {
                 if (replicas.size() >= MINIMUM_REPLICA_COUNT) {
                     return;
                 }
-                if (!candidates.isEmpty() && uploads.size() <= TARGET_REPLICA_COUNT) {
+                uploads.values().forEach(Upload::cancelIfSilent);
+                // Another upload would take bandwidth from those that make progress.
+                long sendingCount =
+                        uploads.values().stream().filter(Upload::isSending).count();
+                if (!candidates.isEmpty()
+                        && uploads.size() <= TARGET_REPLICA_COUNT
+                        && replicas.size() + sendingCount < MINIMUM_REPLICA_COUNT) {
                     startUpload(candidates.removeFirst());
                 }
                 continue;
@@ -120,36 +132,76 @@ final class ReplicatedWrite {
     }
 
     private void startUpload(String workerId) {
-        var requests = BlobServiceGrpc.newStub(transport.getChannel(workerId))
-                .withDeadlineAfter(UPLOAD_TIMEOUT)
-                .writeBlob(new ClientResponseObserver<WriteBlobRequest, WriteBlobResponse>() {
-                    @Override
-                    public void beforeStart(ClientCallStreamObserver<WriteBlobRequest> upload) {
-                        uploads.put(workerId, upload);
-                    }
+        Upload upload = new Upload(workerId);
+        uploads.put(workerId, upload);
+        BlobServiceGrpc.newStub(transport.getChannel(workerId)).writeBlob(upload);
+    }
 
-                    @Override
-                    public void onNext(WriteBlobResponse response) {
-                        outcomes.add(new Outcome(workerId, null));
-                    }
+    /** Sends the content as fast as the connection takes it. */
+    private final class Upload implements ClientResponseObserver<WriteBlobRequest, WriteBlobResponse> {
+        private final String workerId;
+        private final long startNanos = System.nanoTime();
+        private long progressNanos = startNanos;
+        private @Nullable ClientCallStreamObserver<WriteBlobRequest> requests;
+        private int offset = content.position();
+        private boolean hasEnded;
 
-                    @Override
-                    public void onError(Throwable failure) {
-                        outcomes.add(new Outcome(workerId, failure));
-                    }
+        Upload(String workerId) {
+            this.workerId = workerId;
+        }
 
-                    @Override
-                    public void onCompleted() {}
-                });
-        WriteBlobRequest.Builder request = WriteBlobRequest.newBuilder().setBlock(block);
-        int offset = content.position();
-        do {
-            int length = Math.min(BlobClient.CHUNK_BYTES, content.limit() - offset);
-            requests.onNext(request.setData(UnsafeByteOperations.unsafeWrap(content.slice(offset, length)))
-                    .build());
-            request.clearBlock();
-            offset += length;
-        } while (offset < content.limit());
-        requests.onCompleted();
+        @Override
+        public synchronized void beforeStart(ClientCallStreamObserver<WriteBlobRequest> stream) {
+            requests = stream;
+            stream.setOnReadyHandler(() -> sendMessages(stream));
+        }
+
+        private synchronized void sendMessages(ClientCallStreamObserver<WriteBlobRequest> stream) {
+            progressNanos = System.nanoTime();
+            while (!hasEnded && stream.isReady()) {
+                WriteBlobRequest.Builder request = WriteBlobRequest.newBuilder();
+                if (offset == content.position()) {
+                    request.setBlock(block);
+                }
+                int length = Math.min(MESSAGE_BYTES, content.limit() - offset);
+                stream.onNext(request.setData(UnsafeByteOperations.unsafeWrap(content.slice(offset, length)))
+                        .build());
+                offset += length;
+                if (offset == content.limit()) {
+                    hasEnded = true;
+                    stream.onCompleted();
+                }
+            }
+        }
+
+        synchronized boolean isSending() {
+            return System.nanoTime() - progressNanos < TimeUnit.MILLISECONDS.toNanos(SLOW_WORKER_MILLIS);
+        }
+
+        /** The buffers along a slow path drain without a sign of progress, so the timeout grows with the upload's duration. */
+        synchronized void cancelIfSilent() {
+            Duration timeout = SILENCE_TIMEOUT.plusNanos(progressNanos - startNanos);
+            if (System.nanoTime() - progressNanos > timeout.toNanos()) {
+                cancel("no progress for " + timeout.toSeconds() + " s");
+            }
+        }
+
+        synchronized void cancel(String reason) {
+            hasEnded = true;
+            Objects.requireNonNull(requests).cancel(reason, null);
+        }
+
+        @Override
+        public void onNext(WriteBlobResponse response) {
+            outcomes.add(new Outcome(workerId, null));
+        }
+
+        @Override
+        public void onError(Throwable failure) {
+            outcomes.add(new Outcome(workerId, failure));
+        }
+
+        @Override
+        public void onCompleted() {}
     }
 }

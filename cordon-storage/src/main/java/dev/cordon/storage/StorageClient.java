@@ -25,6 +25,11 @@ public record StorageClient(CatalogClient catalog, BlobClient blobs) {
         return new StorageClient(catalog, new BlobClient(transport, catalog, null, CoordinatorCaller.FAILOVER_TIMEOUT));
     }
 
+    /** For the tasks of a running job, or for job 0; see {@link CatalogClient#getJobView}. */
+    public StorageClient getJobView(long jobId) {
+        return new StorageClient(catalog.getJobView(jobId), blobs);
+    }
+
     /** Reads exactly this version, also after it is replaced or deleted. {@code file} must include its blocks. */
     public FileVersionInputStream openFile(FileEntry file) {
         return new FileVersionInputStream(blobs, catalog.openLease(), file);

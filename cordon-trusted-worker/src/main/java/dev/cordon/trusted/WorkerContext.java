@@ -24,11 +24,17 @@ public final class WorkerContext implements AutoCloseable {
     private final List<Runnable> recoveryActions = new ArrayList<>();
     private final List<Runnable> stopActions = new ArrayList<>();
     private final List<PurgeAction> purgeActions = new ArrayList<>();
+    private final List<IncarnationAction> incarnationActions = new ArrayList<>();
     private volatile @Nullable BlockDecoder decoder;
 
     /** Erases what one part of a worker keeps of purged data. It may run concurrently, and again for the same purge. */
     public interface PurgeAction {
         void eraseData(PurgeState state) throws IOException;
+    }
+
+    /** Durably drops what one part of a worker keeps by job ID, file version or purge count, which are those of a lost history. */
+    public interface IncarnationAction {
+        void dropState() throws IOException;
     }
 
     public WorkerContext(Transport transport) throws IOException {
@@ -88,6 +94,17 @@ public final class WorkerContext implements AutoCloseable {
             for (PurgeAction action : purgeActions) {
                 action.eraseData(state);
             }
+        }
+    }
+
+    public void addIncarnationAction(IncarnationAction action) {
+        incarnationActions.add(action);
+    }
+
+    /** Runs before the worker serves a restored or recovered catalog. */
+    public void runIncarnationActions() throws IOException {
+        for (IncarnationAction action : incarnationActions) {
+            action.dropState();
         }
     }
 

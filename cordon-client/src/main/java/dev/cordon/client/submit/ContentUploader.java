@@ -1,5 +1,7 @@
 package dev.cordon.client.submit;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
@@ -9,9 +11,8 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 
@@ -23,9 +24,13 @@ final class ContentUploader {
     /** The catalog deletes an upload after a week, so an older one is written again. */
     private static final Duration RENEWAL_AGE = Duration.ofDays(1);
 
+    /** The jobs that a batch submits together share one check of an upload's replicas. */
+    private static final Duration CONFIRMATION_LIFETIME = Duration.ofSeconds(10);
+
     private final FileSystem files;
     private final CatalogClient catalog;
-    private final Set<String> uploadedPaths = new HashSet<>();
+    private final Cache<String, Boolean> confirmedPaths =
+            CacheBuilder.newBuilder().expireAfterWrite(CONFIRMATION_LIFETIME).build();
     private final Map<String, String> pathsByLocalJar = new HashMap<>();
 
     ContentUploader(FileSystem files, CatalogClient catalog) {
@@ -37,10 +42,9 @@ final class ContentUploader {
     synchronized String uploadLocalJar(java.nio.file.Path jar) throws IOException {
         String key = jar + ":" + Files.size(jar) + ":" + Files.getLastModifiedTime(jar);
         String path = pathsByLocalJar.get(key);
-        if (path == null) {
-            path = uploadJar(MoreFiles.asByteSource(jar));
-            pathsByLocalJar.put(key, path);
-        }
+        ByteSource content = MoreFiles.asByteSource(jar);
+        path = path == null ? uploadJar(content) : upload(path, content);
+        pathsByLocalJar.put(key, path);
         return path;
     }
 
@@ -54,14 +58,17 @@ final class ContentUploader {
     }
 
     private synchronized String upload(String path, ByteSource content) throws IOException {
-        if (!uploadedPaths.contains(path) && !isRecent(path)) {
+        if (confirmedPaths.getIfPresent(path) != null) {
+            return path;
+        }
+        if (!isRecent(path) || !catalog.findUnconfirmedFiles(List.of(path)).isEmpty()) {
             // Closing the stream publishes the file, so a failed read must not happen after it is opened.
             byte[] bytes = content.read();
             try (OutputStream output = files.create(new Path(path), true)) {
                 output.write(bytes);
             }
         }
-        uploadedPaths.add(path);
+        confirmedPaths.put(path, true);
         return path;
     }
 

@@ -48,7 +48,7 @@ public final class AccessLog extends RecordLog<AccessRecord> {
     private final AuditReplicator replicator;
 
     public AccessLog(Path nodeDirectory, AuditReplicator replicator) throws IOException {
-        super(nodeDirectory.resolve("audit"), AccessRecord.parser());
+        super(nodeDirectory.resolve("audit"), AccessRecord.parser(), AccessRecord::getTimeMillis);
         this.replicator = replicator;
     }
 
@@ -70,7 +70,11 @@ public final class AccessLog extends RecordLog<AccessRecord> {
                             }
                         },
                         Role.AUDITOR)
-                .withMethodRoles(AccessAuditServiceGrpc.getReadAccessAuditMethod(), Role.ADMINISTRATOR, Role.AUDITOR);
+                .withMethodRoles(
+                        AccessAuditServiceGrpc.getReadAccessAuditMethod(),
+                        Role.ADMINISTRATOR,
+                        Role.AUDITOR,
+                        Role.COORDINATOR);
     }
 
     /** Records a read of each file whose blocks {@code statuses} discloses. */

@@ -25,8 +25,12 @@ public final class AuditCopyEndpoint extends AuditCopyServiceGrpc.AuditCopyServi
         this.linkLog = linkLog;
     }
 
-    public static List<GuardedService> createServices(Path nodeDirectory, AccessLog accessLog) throws IOException {
-        var linkLog = new RecordLog<>(nodeDirectory.resolve("link/audit"), LinkAuditRecord.parser());
+    public static RecordLog<LinkAuditRecord> openLinkLog(Path nodeDirectory) throws IOException {
+        return new RecordLog<>(
+                nodeDirectory.resolve("link/audit"), LinkAuditRecord.parser(), LinkAuditRecord::getTimeMillis);
+    }
+
+    public static List<GuardedService> createServices(RecordLog<LinkAuditRecord> linkLog, AccessLog accessLog) {
         return List.of(
                 GuardedService.allow(new AuditCopyEndpoint(accessLog, linkLog), Role.COORDINATOR, Role.GATEWAY),
                 LinkAuditEndpoint.createService(linkLog));

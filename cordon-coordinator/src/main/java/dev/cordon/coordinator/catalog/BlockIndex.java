@@ -7,6 +7,7 @@ import com.google.common.collect.SetMultimap;
 import dev.cordon.coordinator.block.BlockId;
 import dev.cordon.coordinator.block.BlockIdMap;
 import dev.cordon.protocol.cataloglog.AddReplicas;
+import dev.cordon.protocol.cataloglog.RemoveReplicas;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.transport.Failures;
 import dev.cordon.storage.BlobNames;
@@ -56,6 +57,15 @@ final class BlockIndex {
         if (existing != null) {
             if (!existing.toBlock(block.getReplicasList()).equals(block)) {
                 throw reject(Status.INVALID_ARGUMENT, "%s: blob %s is published with other attributes", path, blobId);
+            }
+            // The leader clears the list of a staged block that too few workers confirm.
+            if (block.getReplicasCount() == 0) {
+                throw reject(
+                        Status.FAILED_PRECONDITION,
+                        "%s: fewer than %d workers confirm staged blob %s; write it again",
+                        path,
+                        Replication.MINIMUM_REPLICA_COUNT,
+                        blobId);
             }
             return;
         }
@@ -108,6 +118,12 @@ final class BlockIndex {
             if (stored == null || stored.getReplicas().contains(request.getWorkerId())) {
                 continue;
             }
+            long remainingCount = stored.getReplicas().stream()
+                    .filter(id -> !request.getLostWorkerIdsList().contains(id))
+                    .count();
+            if (request.getSkipsReplicatedBlocks() && remainingCount >= Replication.TARGET_REPLICA_COUNT) {
+                continue;
+            }
             List<String> replicas = new ArrayList<>(stored.getReplicas());
             replicas.add(request.getWorkerId());
             for (String lostWorkerId : request.getLostWorkerIdsList()) {
@@ -117,6 +133,20 @@ final class BlockIndex {
             }
             removeFromSet(stored);
             addToSet(stored, replicas);
+        }
+    }
+
+    void removeReplicas(RemoveReplicas request) {
+        for (String blobId : request.getBlobIdsList()) {
+            StoredBlock stored = findStoredBlock(blobId);
+            if (stored != null && stored.getReplicas().size() > 1) {
+                List<String> replicas = stored.getReplicas().stream()
+                        .filter(id -> !id.equals(request.getWorkerId()))
+                        .toList();
+                removeFromSet(stored);
+                addToSet(stored, replicas);
+                underReplicatedAdditionCount++;
+            }
         }
     }
 

@@ -137,6 +137,10 @@ public final class Catalog {
             case JOB_LINK_BYTES -> jobs.recordLinkBytes(record.getJobLinkBytes());
             case END_JOB -> result.setJobReport(endJob(record.getEndJob(), timeMillis));
             case ADD_REPLICAS -> blockIndex.addReplicas(record.getAddReplicas());
+            case REMOVE_REPLICAS -> blockIndex.removeReplicas(record.getRemoveReplicas());
+            case BEGIN_INCARNATION_ID -> beginIncarnation(record.getBeginIncarnationId(), timeMillis);
+            case REBUILD_DICTIONARY ->
+                new DictionaryFiles(namespace).rebuildState(record.getRebuildDictionary(), timeMillis);
             case ADVANCE_HORIZON_MILLIS -> advanceHorizon(record.getAdvanceHorizonMillis(), timeMillis);
             case SEALED_PURGE_COUNT -> sealedPurgeCount = Math.max(sealedPurgeCount, record.getSealedPurgeCount());
             case PART -> {
@@ -280,6 +284,29 @@ public final class Catalog {
             leadership.jobListeners.forEach(listener -> listener.onJobEnded(report));
         }
         return report;
+    }
+
+    /** A job that was running may have ended since, and would repeat its effects. */
+    private void beginIncarnation(String incarnationId, long timeMillis) {
+        if (getRecoverySettings().listIncarnationIds().contains(incarnationId)) {
+            return;
+        }
+        for (long jobId : List.copyOf(jobs.getRunningJobIds())) {
+            endJob(
+                    EndJob.newBuilder()
+                            .setReport(getJob(jobId).toBuilder()
+                                    .setState(JobState.JOB_STATE_FAILED)
+                                    .setFailure("the catalog was restored or recovered while the job ran"))
+                            .build(),
+                    timeMillis);
+        }
+        jobs.restoreLastJobId(IdGaps.skipJobIds(jobs.getLastJobId(), namespace.getWallMillis()));
+        namespace.restoreLastVersion(IdGaps.skipVersions(namespace.getLastVersion(), incarnationId));
+        getRecoverySettings().recordIncarnation(incarnationId);
+    }
+
+    public RecoverySettings getRecoverySettings() {
+        return new RecoverySettings(settings);
     }
 
     /** A running job holds the horizon back as a lease does, because its tasks write output long before the commit. */

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterators;
 import dev.cordon.protocol.InputManifest;
 import dev.cordon.protocol.TableReferences;
 import dev.cordon.protocol.cataloglog.LogRecord;
+import dev.cordon.protocol.cataloglog.SnapshotHeader;
 import dev.cordon.protocol.cataloglog.SnapshotItem;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.storage.DurableFiles;
@@ -105,6 +106,12 @@ public final class CatalogFormat {
             });
         } catch (UncheckedIOException e) {
             throw new IOException(file + " is not an intact catalog snapshot: " + e.getMessage(), e);
+        }
+    }
+
+    public static SnapshotHeader readSnapshotHeader(Path file) throws IOException {
+        try (DataInputStream input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+            return SnapshotItem.parseFrom(readFrame(SNAPSHOT_MAGIC, input)).getHeader();
         }
     }
 

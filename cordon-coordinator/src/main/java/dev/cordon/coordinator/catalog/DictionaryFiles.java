@@ -9,6 +9,7 @@ import static dev.cordon.storage.DictionaryPaths.STATE;
 import dev.cordon.protocol.catalog.ChangeDictionary;
 import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.CommitDictionaryMerge;
+import dev.cordon.protocol.cataloglog.RebuildDictionary;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.storage.DictionaryPaths;
 import io.grpc.Status;
@@ -82,6 +83,9 @@ record DictionaryFiles(Namespace namespace) {
             }
             eraseSubtree(directory, timeMillis);
         }
+        if (!contentHashes.isEmpty()) {
+            eraseSubtree(DictionaryPaths.RETAINED, timeMillis);
+        }
         if (segmentCount > 0) {
             fenceMerges(timeMillis);
         }
@@ -95,6 +99,9 @@ record DictionaryFiles(Namespace namespace) {
             if (!DictionaryPaths.isIn(DictionaryPaths.CONTENTS, CatalogPaths.validatePath(path))) {
                 throw reject(Status.INVALID_ARGUMENT, "%s is not below %s", path, DictionaryPaths.CONTENTS);
             }
+        }
+        if (request.getRetainsFiles()) {
+            retainFiles(timeMillis);
         }
         allowedPaths.forEach(path -> replaceMarker(path, path, timeMillis, user));
         revokedPaths.forEach(path -> eraseSubtree(path, timeMillis));
@@ -131,6 +138,31 @@ record DictionaryFiles(Namespace namespace) {
             eraseSubtree(addedPath, timeMillis);
         } else {
             linkSegment(segment, REMOVED, timeMillis);
+        }
+    }
+
+    /** A restored catalog can name a merged file, and segments, that a later merge or purge has erased. */
+    void rebuildState(RebuildDictionary request, long timeMillis) {
+        request.getLostSegmentPathsList().forEach(path -> eraseSubtree(path, timeMillis));
+        List.of(MERGED, ADDED, REMOVED).forEach(path -> eraseSubtree(path, timeMillis));
+        namespace
+                .streamCurrentFiles(DictionaryPaths.CONTENTS)
+                .toList()
+                .forEach(segment -> linkSegment(segment, ADDED, timeMillis));
+        fenceMerges(timeMillis);
+        applyChange(ChangeDictionary.getDefaultInstance(), timeMillis, "");
+    }
+
+    /** Gives each file a second path, so that its blobs outlive their replacement. */
+    private void retainFiles(long timeMillis) {
+        if (namespace.findNode(DictionaryPaths.RETAINED) != null) {
+            return;
+        }
+        for (FileVersion file :
+                namespace.streamCurrentFiles(DictionaryPaths.ROOT).toList()) {
+            if (!file.getBlocks().isEmpty()) {
+                linkSegment(file, DictionaryPaths.RETAINED, timeMillis);
+            }
         }
     }
 

@@ -4,10 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cordon.coordinator.catalog.Catalog;
 import dev.cordon.coordinator.catalog.CatalogFormat;
+import dev.cordon.protocol.cataloglog.LogRecord;
+import dev.cordon.protocol.node.Member;
 import dev.cordon.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.MD5FileUtil;
@@ -21,9 +26,14 @@ import org.apache.ratis.util.SizeInBytes;
  * raft/             Ratis's log and snapshot
  * damaged/          optional; see {@link DamagedFiles}
  * force-recovery    optional and empty; created by an operator, and deleted at the next start
+ * recovery-id       the incarnation that a forced recovery begins, until the catalog has recorded it
+ * disk-probe        see {@link DiskMonitor}
  * </pre>
  */
 public final class CatalogDirectory {
+    private static final String FORCE_FILE = "force-recovery";
+    private static final String RECOVERY_ID_FILE = "recovery-id";
+
     private final Path directory;
     private final DamagedFiles damagedFiles;
 
@@ -36,8 +46,19 @@ public final class CatalogDirectory {
         return damagedFiles;
     }
 
-    /** Returns Ratis's directory, after cutting any damaged state back to a valid one. */
-    Path recoverRaftDirectory() throws IOException {
+    Path getPath() {
+        return directory;
+    }
+
+    Path getGroupDirectory() {
+        return directory.resolve("raft").resolve(RaftServers.GROUP_ID.getUuid().toString());
+    }
+
+    /**
+     * Returns Ratis's directory, after cutting any damaged state back to a valid one. A forced recovery also gives each of
+     * {@code coordinators} its vote back, since no leader can readmit a retired one.
+     */
+    Path recoverRaftDirectory(List<Member> coordinators) throws IOException {
         // Each record and snapshot repeats the version.
         Path format = directory.resolve("format");
         if (Files.exists(format)
@@ -45,9 +66,11 @@ public final class CatalogDirectory {
             damagedFiles.moveFile(format, "names no format");
         }
         Path raftDirectory = openRaftDirectory();
-        new RaftStorageRepair(
-                        raftDirectory.resolve(RaftServers.GROUP_ID.getUuid().toString()), damagedFiles)
-                .repairDirectory();
+        RaftStorageRepair repair = new RaftStorageRepair(getGroupDirectory(), damagedFiles);
+        long lastIndex = repair.repairDirectory();
+        if (lastIndex >= 0 && Files.exists(directory.resolve(FORCE_FILE))) {
+            repair.overrideVoters(lastIndex, coordinators);
+        }
         return raftDirectory;
     }
 
@@ -60,18 +83,42 @@ public final class CatalogDirectory {
     }
 
     boolean consumeForcedRecovery() throws IOException {
-        boolean forced = Files.deleteIfExists(directory.resolve("force-recovery"));
+        if (!Files.exists(directory.resolve(FORCE_FILE))) {
+            return false;
+        }
+        DurableFiles.writeText(
+                directory.resolve(RECOVERY_ID_FILE), UUID.randomUUID().toString());
+        Files.delete(directory.resolve(FORCE_FILE));
         DurableFiles.syncDirectory(directory);
-        return forced;
+        return true;
     }
 
-    /** Makes a backup the first snapshot of a stopped coordinator that has no catalog. */
+    /** Any content, even a damaged one, gives a valid ID. */
+    Optional<String> findRecoveryId() throws IOException {
+        Path file = directory.resolve(RECOVERY_ID_FILE);
+        return Files.exists(file)
+                ? Optional.of(UUID.nameUUIDFromBytes(Files.readAllBytes(file)).toString())
+                : Optional.empty();
+    }
+
+    /** A file that stays does no harm, since a catalog records each ID once. */
+    void deleteRecoveryId() {
+        directory.resolve(RECOVERY_ID_FILE).toFile().delete();
+    }
+
+    /** Makes a backup, as a new incarnation, the first snapshot of a stopped coordinator that has no catalog. */
     public void restoreBackup(Path backup) throws IOException {
         if (Files.exists(directory)) {
             throw new IOException(
                     directory + " exists; stop every coordinator and move their catalog directories away first");
         }
         Catalog catalog = CatalogFormat.readSnapshot(backup);
+        String incarnationId = UUID.randomUUID().toString();
+        catalog.applyRecord(LogRecord.newBuilder()
+                .setTimeMillis(System.currentTimeMillis())
+                .setBeginIncarnationId(incarnationId)
+                .build());
+        catalog.getRecoverySettings().setRestoreId(incarnationId);
         catalog.resetClock();
         Path snapshots;
         // Ratis clears a group directory that it has not formatted.

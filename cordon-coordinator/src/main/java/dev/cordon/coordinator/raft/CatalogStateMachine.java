@@ -2,14 +2,17 @@ package dev.cordon.coordinator.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
 import dev.cordon.coordinator.JobCatalog;
 import dev.cordon.coordinator.SanitizedBlockListener;
 import dev.cordon.coordinator.catalog.Catalog;
 import dev.cordon.coordinator.catalog.CatalogFormat;
 import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.cataloglog.LogResult;
+import dev.cordon.protocol.cataloglog.SnapshotItem;
 import dev.cordon.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.DivisionInfo;
@@ -61,6 +65,8 @@ final class CatalogStateMachine extends BaseStateMachine {
     private final List<SanitizedBlockListener> blockListeners = new CopyOnWriteArrayList<>();
     private final Set<CompletableFuture<Boolean>> leadershipWaiters = ConcurrentHashMap.newKeySet();
     private final Object lock = new Object();
+    private final CatalogHistory history;
+    private final LogDirectory logDirectory;
     private volatile Catalog catalog = new Catalog();
     private volatile @Nullable DivisionInfo division;
     private volatile @Nullable RaftStorageDirectory directory;
@@ -71,6 +77,20 @@ final class CatalogStateMachine extends BaseStateMachine {
     private long bytesSinceSnapshot;
     private long snapshotBytes;
     private volatile long snapshotPurgeCount;
+
+    /** The latest applied entry that names the voters. Ratis's own copy has no checksum. */
+    private volatile ByteString raftConfiguration = ByteString.EMPTY;
+
+    private volatile @Nullable LogEntryProto notifiedConfiguration;
+
+    CatalogStateMachine(CatalogHistory history, LogDirectory logDirectory) {
+        this.history = history;
+        this.logDirectory = logDirectory;
+    }
+
+    CatalogHistory getHistory() {
+        return history;
+    }
 
     void addJobListener(JobCatalog.Listener listener) {
         jobListeners.add(listener);
@@ -118,6 +138,16 @@ final class CatalogStateMachine extends BaseStateMachine {
         snapshotDue = true;
     }
 
+    /** Reads the whole snapshot. True without one. */
+    boolean isSnapshotIntact() {
+        try {
+            return !(storage.getLatestSnapshot() instanceof SingleFileSnapshotInfo snapshot)
+                    || RaftStorageRepair.matchesChecksumFile(snapshot.getFile().getPath());
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
     boolean isSnapshotDue() {
         return pendingSnapshot instanceof PendingSnapshot pending ? pending.waitForEnd(Duration.ZERO) : snapshotDue;
     }
@@ -127,7 +157,11 @@ final class CatalogStateMachine extends BaseStateMachine {
         synchronized (lock) {
             DivisionInfo info = division;
             long term = info == null ? NOT_LEADING : info.getCurrentTerm();
-            boolean leading = info != null && info.isAlive() && info.isLeaderReady() && info.getCurrentTerm() == term;
+            boolean leading = info != null
+                    && info.isAlive()
+                    && info.isLeaderReady()
+                    && info.getCurrentTerm() == term
+                    && (leadingTerm == term || history.listPendingRecoveryIds().isEmpty());
             long newTerm = leading ? term : NOT_LEADING;
             if (newTerm != leadingTerm) {
                 catalog.stopLeading();
@@ -201,9 +235,12 @@ final class CatalogStateMachine extends BaseStateMachine {
             catalog.stopLeading();
             leadingTerm = NOT_LEADING;
             catalog = restored;
+            history.readCatalog(restored);
             setLastAppliedTermIndex(snapshot.getTermIndex());
         }
         snapshotBytes = Files.size(snapshot.getFile().getPath());
+        raftConfiguration =
+                CatalogFormat.readSnapshotHeader(snapshot.getFile().getPath()).getRaftConfiguration();
         snapshotPurgeCount = restored.getSealedPurgeCount();
         // A crash can leave an older snapshot, which may hold purged entries.
         storage.cleanupOldSnapshots(new SnapshotRetentionPolicy() {
@@ -230,10 +267,15 @@ final class CatalogStateMachine extends BaseStateMachine {
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot decode the log record at index " + entry.getIndex(), e);
         }
+        // A leader counts its own log towards the commit.
+        logDirectory.syncSegmentNames();
         refreshLeadership();
         LogResult result;
         synchronized (lock) {
             result = catalog.applyRecord(record);
+            if (record.hasInitializeCatalogId() || record.hasBeginIncarnationId()) {
+                history.readCatalog(catalog);
+            }
             updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         }
         bytesSinceSnapshot += entry.getSerializedSize();
@@ -244,6 +286,26 @@ final class CatalogStateMachine extends BaseStateMachine {
         }
         return CompletableFuture.completedFuture(
                 Message.valueOf(UnsafeByteOperations.unsafeWrap(result.toByteArray())));
+    }
+
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
+        notifiedConfiguration = LogEntryProto.newBuilder()
+                .setTerm(term)
+                .setIndex(index)
+                .setConfigurationEntry(configuration)
+                .build();
+    }
+
+    /** Follows only an applied entry. With a snapshot, Ratis also notifies of a configuration that may not be committed. */
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        if (notifiedConfiguration instanceof LogEntryProto entry
+                && entry.getTerm() == term
+                && entry.getIndex() == index) {
+            raftConfiguration = ByteString.copyFrom(entry.toByteArray());
+        }
+        super.notifyTermIndexUpdated(term, index);
     }
 
     /** Ratis calls this once it has applied what it knows to be committed. The caller then reads the catalog itself. */
@@ -267,10 +329,20 @@ final class CatalogStateMachine extends BaseStateMachine {
                     getPendingDirectory().resolve("snapshot"),
                     position,
                     state.getSealedPurgeCount(),
-                    state.createSnapshot()));
+                    addConfiguration(state.createSnapshot(), raftConfiguration)));
             pendingSnapshot = pending;
         }
         return pending.waitForEnd(SNAPSHOT_WAIT) ? completeSnapshot(pending) : RaftLog.INVALID_LOG_INDEX;
+    }
+
+    private static List<SnapshotItem> addConfiguration(List<SnapshotItem> items, ByteString configuration) {
+        return Lists.transform(
+                items,
+                item -> item.hasHeader()
+                        ? item.toBuilder()
+                                .setHeader(item.getHeader().toBuilder().setRaftConfiguration(configuration))
+                                .build()
+                        : item);
     }
 
     private long completeSnapshot(PendingSnapshot pending) throws IOException {

@@ -54,6 +54,10 @@ final class ConnectionMonitor {
         return silence;
     }
 
+    boolean hasAnswered() {
+        return lastState.hasOwnPosition();
+    }
+
     /** The answer to the latest probe, or the default instance. */
     CoordinatorState getLastState() {
         return lastState;

@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.cordon.protocol.catalog.CoordinatorState;
 import dev.cordon.protocol.catalog.NodeState;
+import dev.cordon.protocol.cataloglog.LogRecord;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,6 +24,7 @@ public final class GroupSupervisor {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupSupervisor.class);
     private static final long CHECK_PERIOD_MILLIS = 200;
+    private static final long SNAPSHOT_CHECK_PERIOD_MILLIS = 10_000;
     /** Workers that have just resumed, or that have just lost another leader, reach this one within this many checks. */
     private static final int CHECKS_BEFORE_TRANSFER = 15;
     /** The IDs of the voters that were retired for their silence, and not by an administrator, separated by commas. */
@@ -40,6 +42,7 @@ public final class GroupSupervisor {
     public void start() {
         member.schedule(CHECK_PERIOD_MILLIS, this::checkWorkerContacts);
         member.schedule(CHECK_PERIOD_MILLIS, this::checkVoters);
+        member.schedule(SNAPSHOT_CHECK_PERIOD_MILLIS, this::checkSnapshot);
     }
 
     /** Makes exactly these coordinators vote, and readmits no other. Blocks. */
@@ -68,6 +71,19 @@ public final class GroupSupervisor {
         }
     }
 
+    /** A member that is catching up may need the snapshot, which can have been damaged since the start. */
+    private void checkSnapshot() {
+        if (catalog.getLeadingTerm() >= 0
+                && member.listPeers().stream()
+                        .anyMatch(peer -> peer.getLastState().getState() == NodeState.NODE_STATE_RECOVERING)
+                && !member.getStateMachine().isSnapshotIntact()) {
+            LOGGER.warn("The snapshot does not match its checksum, and is replaced");
+            // Ratis takes no second snapshot at one index.
+            var unused = catalog.appendRecord(LogRecord.newBuilder().setPadding(ByteString.EMPTY))
+                    .thenRun(member.getStateMachine()::requestSnapshot);
+        }
+    }
+
     private synchronized void checkVoters() {
         if (catalog.getLeadingTerm() < 0) {
             return;
@@ -87,17 +103,28 @@ public final class GroupSupervisor {
     /** A retirement is recorded before its change and cleared after the readmission, so a failover loses no member. */
     private void changeVoters(List<String> voterIds) {
         Set<String> retiredIds = readRetiredIds();
-        Set<String> silentIds = member.listPeers().stream()
+        // A voter that another one reaches can still help to elect this leader's successor.
+        List<ConnectionMonitor> absentVoters = member.listPeers().stream()
+                .filter(peer -> !peer.hasAnswered() && voterIds.contains(peer.getPeerId()))
+                .filter(peer -> member.listPeers().stream()
+                        .noneMatch(other ->
+                                other.getLastState().getReachableIdsList().contains(peer.getPeerId())))
+                .toList();
+        Set<String> silentIds = absentVoters.stream()
                 .filter(peer -> peer.getSilence().compareTo(RETIREMENT_SILENCE) >= 0)
                 .map(ConnectionMonitor::getPeerId)
+                .collect(Collectors.toSet());
+        Set<String> stoppedIds = absentVoters.stream()
+                .map(ConnectionMonitor::getPeerId)
+                .filter(member::isStopped)
                 .collect(Collectors.toSet());
         Optional<String> returnedId = member.listPeers().stream()
                 .filter(peer -> retiredIds.contains(peer.getPeerId())
                         && peer.getLastState().hasFloor())
                 .map(ConnectionMonitor::getPeerId)
                 .findFirst();
-        Optional<String> silentId = MembershipRule.findVoterToRetire(voterIds, member.getId(), silentIds);
-        if (returnedId.isPresent()) {
+        Optional<String> silentId = MembershipRule.findVoterToRetire(voterIds, member.getId(), silentIds, stoppedIds);
+        if (returnedId.isPresent() && silentId.isEmpty()) {
             if (!voterIds.contains(returnedId.get())) {
                 voterIds.add(returnedId.get());
                 member.setVoters(voterIds).join();
@@ -110,7 +137,8 @@ public final class GroupSupervisor {
             writeRetiredIds(retiredIds);
             voterIds.remove(silentId.get());
             member.setVoters(voterIds).join();
-            LOGGER.warn("{} is silent, and does not vote until it has returned and caught up", silentId.get());
+            LOGGER.warn(
+                    "{} is stopped or silent, and does not vote until it has returned and caught up", silentId.get());
         }
     }
 

@@ -4,7 +4,7 @@ import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** When the leader retires a silent voter, so that the other members can restart without its report. */
 final class MembershipRule {
@@ -14,16 +14,21 @@ final class MembershipRule {
     private MembershipRule() {}
 
     /**
-     * A retired voter that returns cannot vote until it is readmitted, so none is retired for as long as the live voters
-     * suffice for each other's restarts.
+     * A retired voter that returns cannot vote until it is readmitted. That costs nothing for a stopped process, whose successor
+     * needs the others' reports anyway. A voter that is only silent stays for as long as the live voters suffice for each other's
+     * restarts, unless the number of voters is even: they then tolerate one more failure without it.
      */
-    static Optional<String> findVoterToRetire(Collection<String> voterIds, String leaderId, Set<String> silentIds) {
-        Set<String> liveIds = Sets.difference(Set.copyOf(voterIds), silentIds);
-        boolean canRestart =
-                ElectionRule.intersectsEveryMajority(voterIds, leaderId, Sets.difference(liveIds, Set.of(leaderId)));
-        if (canRestart || voterIds.size() <= MINIMUM_VOTER_COUNT || liveIds.size() <= voterIds.size() / 2) {
+    static Optional<String> findVoterToRetire(
+            Collection<String> voterIds, String leaderId, Set<String> silentIds, Set<String> stoppedIds) {
+        Set<String> liveIds = Sets.difference(Set.copyOf(voterIds), Sets.union(silentIds, stoppedIds));
+        if (voterIds.size() <= MINIMUM_VOTER_COUNT || liveIds.size() <= voterIds.size() / 2) {
             return Optional.empty();
         }
-        return new TreeSet<>(voterIds).stream().filter(silentIds::contains).findFirst();
+        boolean keepsSilentVoters = voterIds.size() % 2 == 1
+                && ElectionRule.intersectsEveryMajority(voterIds, leaderId, Sets.difference(liveIds, Set.of(leaderId)));
+        return Stream.of(stoppedIds, keepsSilentVoters ? Set.<String>of() : silentIds)
+                .flatMap(ids -> ids.stream().sorted())
+                .filter(voterIds::contains)
+                .findFirst();
     }
 }

@@ -5,6 +5,8 @@ import dev.cordon.protocol.catalog.CoordinatorStateServiceGrpc;
 import dev.cordon.protocol.catalog.GetCoordinatorStateRequest;
 import dev.cordon.protocol.transport.Transport;
 import io.grpc.StatusRuntimeException;
+import io.grpc.netty.shaded.io.netty.channel.ConnectTimeoutException;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -39,12 +41,27 @@ interface PeerProber {
     static PeerProber create(Transport transport) {
         return (memberId, request) -> {
             try {
-                return Optional.of(CoordinatorStateServiceGrpc.newBlockingStub(transport.getChannel(memberId))
-                        .withDeadlineAfter(PROBE_TIMEOUT)
-                        .getCoordinatorState(request));
+                return Optional.of(callMember(transport, memberId, request));
             } catch (StatusRuntimeException e) {
                 return Optional.empty();
             }
         };
+    }
+
+    /** Whether the member's host refuses connections, as it does when no process listens. Blocks. */
+    static boolean isStopped(Transport transport, String memberId) {
+        try {
+            callMember(transport, memberId, GetCoordinatorStateRequest.getDefaultInstance());
+            return false;
+        } catch (StatusRuntimeException e) {
+            return e.getCause() instanceof ConnectException && !(e.getCause() instanceof ConnectTimeoutException);
+        }
+    }
+
+    private static CoordinatorState callMember(
+            Transport transport, String memberId, GetCoordinatorStateRequest request) {
+        return CoordinatorStateServiceGrpc.newBlockingStub(transport.getChannel(memberId))
+                .withDeadlineAfter(PROBE_TIMEOUT)
+                .getCoordinatorState(request);
     }
 }

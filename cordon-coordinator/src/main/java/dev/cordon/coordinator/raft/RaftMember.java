@@ -3,18 +3,21 @@ package dev.cordon.coordinator.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Ticker;
+import dev.cordon.coordinator.catalog.CatalogFormat;
 import dev.cordon.protocol.catalog.CoordinatorState;
 import dev.cordon.protocol.catalog.CoordinatorStateOrBuilder;
 import dev.cordon.protocol.catalog.CoordinatorStateServiceGrpc;
 import dev.cordon.protocol.catalog.GetCoordinatorStateRequest;
 import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.catalog.RaftPosition;
+import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.GuardedService;
 import dev.cordon.protocol.transport.Identity;
 import dev.cordon.protocol.transport.Transport;
+import dev.cordon.storage.DiskMonitor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
@@ -28,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LeaderInfoProto;
 import org.apache.ratis.protocol.ClientId;
@@ -46,6 +50,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,18 +61,23 @@ public final class RaftMember {
     private static final Logger LOGGER = LoggerFactory.getLogger(RaftMember.class);
     private static final long POLL_PERIOD_MILLIS = 50;
     private static final int UNSTORED_TERM_POLL_LIMIT = 100;
+    private static final int STALLED_LEADER_POLL_LIMIT = 100;
     private static final long PROBE_PERIOD_MILLIS = 100;
-    private static final long CONNECTION_CHECK_PERIOD_MILLIS = 1_000;
+    private static final long CONNECTION_CHECK_PERIOD_MILLIS = 500;
     private static final long SNAPSHOT_PERIOD_MILLIS = 500;
     private static final long SNAPSHOT_TIMEOUT_MILLIS = 600_000;
     /** Besides the connection checks. Each action may block, so each has a thread. */
-    private static final int PERIODIC_ACTION_COUNT = 6;
+    private static final int PERIODIC_ACTION_COUNT = 9;
 
     private static final long STEP_DOWN_TIMEOUT_MILLIS = 5_000;
 
     private final ScheduledExecutorService executor;
     private final List<ConnectionMonitor> connectionMonitors;
-    private final CatalogStateMachine stateMachine = new CatalogStateMachine();
+    private final CatalogStateMachine stateMachine;
+    private final CatalogHistory history;
+    private final LogDirectory logDirectory;
+    private final DiskMonitor disk;
+    private final Transport transport;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong callCount = new AtomicLong();
     private final WorkerContacts workerContacts = new WorkerContacts();
@@ -81,11 +91,13 @@ public final class RaftMember {
     private final RaftServer.Division division;
     private boolean areElectionsPaused;
     private int unstoredTermPollCount;
+    private int stalledLeaderPollCount;
+    private volatile BooleanSupplier hasCopiedAuditLogs = () -> true;
 
     /**
      * Loads the catalog and starts Ratis, which takes no part in the group before {@link #start}.
      *
-     * @param onFailure runs when Ratis has closed itself, or cannot write its log or its term
+     * @param onFailure runs when Ratis has closed itself, or this member cannot write to its disk
      */
     public RaftMember(Transport transport, Ticker ticker, Runnable onFailure) throws IOException {
         this.onFailure = onFailure;
@@ -94,34 +106,50 @@ public final class RaftMember {
         coordinatorIds = transport.getConfig().getMembers(Role.COORDINATOR).stream()
                 .map(Member::id)
                 .toList();
-        guard = new RestartGuard(transport.getConfig().id(), coordinatorIds, PeerProber.create(transport));
-        leadership = new LeadershipCheck(
-                transport.getConfig().id(),
-                PeerProber.create(transport),
-                stateMachine::getLeadingTerm,
-                this::getRaftState);
+        this.transport = transport;
+        history = new CatalogHistory(transport.getIncarnation());
+        logDirectory = new LogDirectory(directory.getGroupDirectory().resolve("current"));
+        stateMachine = new CatalogStateMachine(history, logDirectory);
+        transport
+                .getIncarnation()
+                .setCallerCheck(callerId -> history.checkCaller(callerId, stateMachine.getLeadingTerm() >= 0));
+        disk = new DiskMonitor(List.of(config.directory(), directory.getPath()));
+        // A voter probes each candidate, which thus knows of the voter's forced recovery before it can lead.
+        PeerProber prober = (memberId, request) -> PeerProber.create(transport)
+                .probeMember(
+                        memberId,
+                        request.toBuilder()
+                                .addAllRecoveryIds(history.listPendingRecoveryIds())
+                                .build());
+        guard = new RestartGuard(config.id(), coordinatorIds, prober);
+        leadership = new LeadershipCheck(config.id(), prober, stateMachine::getLeadingTerm, this::getRaftState);
         server = RaftServers.createServer(
                 transport,
-                directory.recoverRaftDirectory(),
+                directory.recoverRaftDirectory(config.getMembers(Role.COORDINATOR)),
                 stateMachine,
-                new RaftMessageFilter(guard, this::getRaftState));
+                new RaftMessageFilter(guard, this::getRaftState, logDirectory::syncSegmentNames));
         server.start();
         division = server.getDivision(RaftServers.GROUP_ID);
         directory.getDamagedFiles().recordPurgeCount(stateMachine.getSnapshotPurgeCount());
         connectionMonitors = coordinatorIds.stream()
                 .filter(id -> !id.equals(transport.getConfig().id()))
-                .map(id -> new ConnectionMonitor(id, PeerProber.create(transport), this::resetConnections, ticker))
+                .map(id -> new ConnectionMonitor(id, prober, this::resetConnections, ticker))
                 .toList();
         executor = Executors.newScheduledThreadPool(
                 PERIODIC_ACTION_COUNT + connectionMonitors.size(),
                 Thread.ofPlatform().daemon().name("raft-member-", 0).factory());
-        if (directory.consumeForcedRecovery()) {
+        boolean isForced = directory.consumeForcedRecovery();
+        history.addRecoveryIds(directory.findRecoveryId().stream().toList());
+        if (isForced) {
             LOGGER.warn("Forced recovery: this coordinator votes without hearing from the others");
             guard.trustOwnDisk();
         }
     }
 
-    public void start() {
+    /** @param hasCopiedAuditLogs this member is RECOVERING until it holds */
+    public void start(BooleanSupplier hasCopiedAuditLogs) {
+        this.hasCopiedAuditLogs = hasCopiedAuditLogs;
+        disk.start();
         stateMachine.setDivision(division.getInfo());
         // A crash between a snapshot and the deletion of the log leaves purged records behind.
         if (stateMachine.getSnapshotPurgeCount() > 0 && hasSegmentBeforeSnapshot()) {
@@ -136,20 +164,65 @@ public final class RaftMember {
                 throw new IllegalStateException("The Raft server has closed, after a failure or its retirement");
             }
         });
-        schedule(PROBE_PERIOD_MILLIS, () -> guard.refreshFloor(this::getRaftState));
+        schedule(POLL_PERIOD_MILLIS, this::checkDisk);
+        schedule(PROBE_PERIOD_MILLIS, this::recordRecoveries);
+        schedule(PROBE_PERIOD_MILLIS, this::refreshFloor);
         schedule(PROBE_PERIOD_MILLIS, guard::resolveFences);
         schedule(SNAPSHOT_PERIOD_MILLIS, this::takeDueSnapshot);
         connectionMonitors.forEach(monitor -> schedule(CONNECTION_CHECK_PERIOD_MILLIS, monitor::checkPeer));
     }
 
+    private void refreshFloor() {
+        try {
+            guard.refreshFloor(this::getRaftState);
+        } catch (IllegalStateException e) {
+            // This member's term as the leader has just ended. Another action notices a closed server.
+            LOGGER.debug("The Raft state is unavailable: {}", e.toString());
+        }
+    }
+
+    /** Ratis sends heartbeats without its disk, and appends to preallocated space, so it notices neither a stall nor a full disk. */
+    private void checkDisk() {
+        disk.findFailure().ifPresent(failure -> {
+            throw new UncheckedIOException(failure);
+        });
+        // Nothing here logs, or waits for Ratis, since either could wait for the stalled disk.
+        if (!disk.isStalled() || !division.getInfo().isLeader()) {
+            stalledLeaderPollCount = 0;
+        } else if (++stalledLeaderPollCount == 1) {
+            Thread.startVirtualThread(() -> transferLeadership(null));
+        } else if (stalledLeaderPollCount == STALLED_LEADER_POLL_LIMIT) {
+            onFailure.run();
+        }
+    }
+
+    /** A leader that has served in its term has soft state of the earlier incarnation, so its successor writes the record. */
+    private void recordRecoveries() {
+        List<String> pendingIds = history.listPendingRecoveryIds();
+        if (pendingIds.isEmpty()) {
+            directory.deleteRecoveryId();
+        } else if (stateMachine.getLeadingTerm() >= 0) {
+            transferLeadership(null);
+        } else if (division.getInfo().isLeaderReady()) {
+            byte[] record = CatalogFormat.encodeRecord(LogRecord.newBuilder()
+                    .setTimeMillis(System.currentTimeMillis())
+                    .setBeginIncarnationId(pendingIds.getFirst())
+                    .build());
+            submitWithoutLeading(RaftClientRequest.writeRequestType(), Message.valueOf(ByteString.copyFrom(record)))
+                    .exceptionally(_ -> Message.EMPTY)
+                    .completeOnTimeout(Message.EMPTY, STEP_DOWN_TIMEOUT_MILLIS, MILLISECONDS)
+                    .join();
+        }
+    }
+
     /** When Ratis cannot store a new term, as on a full disk, it keeps that term in memory and ends its election thread. */
     private void checkStoredTerm() {
         RaftStorage storage = division.getRaftStorage();
-        File logDirectory = storage.getStorageDir().getCurrentDir();
+        File currentDirectory = storage.getStorageDir().getCurrentDir();
         try {
             if (storage.getMetadataFile().getMetadata().getTerm()
                             >= division.getInfo().getCurrentTerm()
-                    || new File(logDirectory, "raft-meta.tmp").isFile()) {
+                    || new File(currentDirectory, "raft-meta.tmp").isFile()) {
                 unstoredTermPollCount = 0;
                 return;
             }
@@ -157,27 +230,28 @@ public final class RaftMember {
             throw new UncheckedIOException(e);
         }
         // A failed write leaves an empty file. Only time tells a failed creation from a slow one.
-        if (new File(logDirectory, "raft-meta").length() == 0 || ++unstoredTermPollCount >= UNSTORED_TERM_POLL_LIMIT) {
+        if (new File(currentDirectory, "raft-meta").length() == 0
+                || ++unstoredTermPollCount >= UNSTORED_TERM_POLL_LIMIT) {
             throw new IllegalStateException("The Raft term cannot be written; the disk may be full");
         }
     }
 
-    /** Ratis closes a member that stands for election while it is retired. */
+    /** Ratis closes a member that stands for election while it is retired. One with a stalled disk must not lead again. */
     private void pauseElectionsUnlessVoter() {
         RaftConfiguration configuration = division.getRaftConf();
-        boolean isRetired = configuration.getPeer(server.getId()) == null;
-        if (isRetired == areElectionsPaused) {
+        boolean isIneligible = configuration.getPeer(server.getId()) == null || disk.isStalled();
+        if (isIneligible == areElectionsPaused) {
             return;
         }
         long callId = callCount.incrementAndGet();
         try {
             server.leaderElectionManagement(
-                    isRetired
+                    isIneligible
                             ? LeaderElectionManagementRequest.newPause(
                                     clientId, server.getId(), RaftServers.GROUP_ID, callId)
                             : LeaderElectionManagementRequest.newResume(
                                     clientId, server.getId(), RaftServers.GROUP_ID, callId));
-            areElectionsPaused = isRetired;
+            areElectionsPaused = isIneligible;
         } catch (IOException e) {
             LOGGER.debug("Ratis runs only once a leader has reached this retired member: {}", e.toString());
         }
@@ -207,6 +281,7 @@ public final class RaftMember {
     public void stop() {
         executor.shutdownNow();
         executor.close();
+        disk.close();
         try {
             server.close();
         } catch (IOException e) {
@@ -237,6 +312,10 @@ public final class RaftMember {
         if (stateMachine.getLeadingTerm() < 0) {
             return CompletableFuture.failedFuture(createUnavailable("it is not the leader"));
         }
+        return submitWithoutLeading(type, message);
+    }
+
+    private CompletableFuture<Message> submitWithoutLeading(RaftClientRequest.Type type, Message message) {
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
                 .setServerId(server.getId())
@@ -274,6 +353,10 @@ public final class RaftMember {
 
     List<ConnectionMonitor> listPeers() {
         return connectionMonitors;
+    }
+
+    boolean isStopped(String peerId) {
+        return PeerProber.isStopped(transport, peerId);
     }
 
     WorkerContacts getWorkerContacts() {
@@ -355,19 +438,16 @@ public final class RaftMember {
         SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
         try {
             return snapshot == null
-                    || SegmentFile.listSegments(division.getRaftStorage()
-                                    .getStorageDir()
-                                    .getCurrentDir()
-                                    .toPath())
-                            .stream()
+                    || logDirectory.syncSegmentNames().stream()
                             .anyMatch(segment -> segment.endIndex() < snapshot.getIndex());
-        } catch (IOException e) {
+        } catch (UncheckedIOException e) {
             LOGGER.warn("Cannot list the log segments: {}", e.toString());
             return true;
         }
     }
 
     private CoordinatorState answerProbe(GetCoordinatorStateRequest request) {
+        history.addRecoveryIds(request.getRecoveryIdsList());
         // A leader that is not ready yet must step down too: without the caller, it may never commit an entry.
         if (division.getInfo().isLeader()
                 && request.getRolledBackTerm() == division.getInfo().getCurrentTerm()) {
@@ -381,25 +461,34 @@ public final class RaftMember {
                 .setLeader(stateMachine.getLeadingTerm() >= 0)
                 .setCompactedPurgeCount(getCompactedPurgeCount())
                 .addAllConfiguredIds(coordinatorIds)
+                .addAllReachableIds(connectionMonitors.stream()
+                        .filter(ConnectionMonitor::hasAnswered)
+                        .map(ConnectionMonitor::getPeerId)
+                        .toList())
                 .build();
     }
 
     /** Empty when this member is up. */
     private String describeRecovery(CoordinatorStateOrBuilder report) {
+        if (disk.isStalled()) {
+            return "its disk has completed no write for " + DiskMonitor.STALL_SECONDS + " s";
+        }
         if (!guard.isCaughtUp()) {
             return guard.describeWait(report.getOwnPosition());
         }
         if (!report.getVoterIdsList().contains(getId())) {
             return "it is not one of the voters, which are " + String.join(", ", report.getVoterIdsList());
         }
-        return division.getInfo().getLeaderId() == null
-                ? "it hears no leader; an election needs a majority of " + String.join(", ", report.getVoterIdsList())
-                : "";
+        if (division.getInfo().getLeaderId() == null) {
+            return "it hears no leader; an election needs a majority of " + String.join(", ", report.getVoterIdsList());
+        }
+        return hasCopiedAuditLogs.getAsBoolean() ? "" : "it is copying the audit records that it lacks";
     }
 
     CoordinatorState getRaftState() {
         RaftLog log = division.getRaftLog();
         CoordinatorState.Builder state = CoordinatorState.newBuilder()
+                .setRestoreId(history.getRestoreId())
                 .setKnownPosition(getPosition(log.getTermIndex(log.getLastCommittedIndex())))
                 .setOwnPosition(getPosition(log.getLastEntryTermIndex()));
         RaftConfiguration configuration = division.getRaftConf();

@@ -4,6 +4,7 @@ import dev.cordon.protocol.catalog.CoordinatorState;
 import dev.cordon.protocol.catalog.RaftPosition;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
@@ -20,7 +21,8 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link RestartGuard} to every Raft request that this member receives, and to its replies. */
-record RaftMessageFilter(RestartGuard guard, Supplier<CoordinatorState> raftState) implements ServerInterceptor {
+record RaftMessageFilter(RestartGuard guard, Supplier<CoordinatorState> raftState, Runnable syncLogDirectory)
+        implements ServerInterceptor {
     private static final Status REFUSED =
             Status.UNAVAILABLE.withDescription("A member's restart rules out this term or log");
 
@@ -133,6 +135,9 @@ record RaftMessageFilter(RestartGuard guard, Supplier<CoordinatorState> raftStat
         @Override
         @SuppressWarnings("unchecked")
         public void sendMessage(R message) {
+            if (message instanceof AppendEntriesReplyProto) {
+                syncLogDirectory.run();
+            }
             if (!isRefused.getAsBoolean()) {
                 super.sendMessage(
                         message instanceof RequestVoteReplyProto reply

@@ -3,10 +3,13 @@ package dev.cordon.coordinator.raft;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import dev.cordon.coordinator.catalog.CatalogFormat;
+import dev.cordon.protocol.node.Member;
 import dev.cordon.storage.DurableFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +22,7 @@ import java.util.Properties;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
@@ -30,6 +34,8 @@ import org.apache.ratis.util.MD5FileUtil;
  * else needs to know. A repair that is interrupted goes on at the next start.
  */
 final class RaftStorageRepair {
+    private static final String VOTERS_FILE = "raft-meta.conf";
+
     private final Path root;
     private final Path logDirectory;
     private final Path snapshotDirectory;
@@ -43,17 +49,40 @@ final class RaftStorageRepair {
         snapshotDirectory = root.resolve("sm");
     }
 
-    void repairDirectory() throws IOException {
+    /** Returns the index at which the log or the snapshot ends, or -1. */
+    long repairDirectory() throws IOException {
         if (!Files.exists(root)) {
-            return;
+            return -1;
         }
         Files.createDirectories(logDirectory);
         Files.createDirectories(snapshotDirectory);
         undoInterruptedInstallation();
         TermIndex snapshot = selectSnapshot();
-        long lastTerm = Math.max(snapshot.getTerm(), repairLog(snapshot.getIndex()));
-        repairVoters();
-        repairTerm(lastTerm);
+        TermIndex lastEntry = repairLog(snapshot.getIndex());
+        repairVoters(snapshot);
+        repairTerm(Math.max(snapshot.getTerm(), lastEntry.getTerm()));
+        return Math.max(snapshot.getIndex(), lastEntry.getIndex());
+    }
+
+    /**
+     * Makes {@code voters} the configuration that follows the log's end at {@code lastIndex}. The next entry from any leader
+     * replaces it, and so does the next repair.
+     */
+    void overrideVoters(long lastIndex, List<Member> voters) throws IOException {
+        RaftConfigurationProto.Builder configuration = RaftConfigurationProto.newBuilder();
+        RaftServers.createPeers(voters).forEach(peer -> configuration.addPeers(peer.getRaftPeerProto()));
+        writeVoters(LogEntryProto.newBuilder()
+                .setIndex(lastIndex + 1)
+                .setConfigurationEntry(configuration)
+                .build()
+                .toByteArray());
+    }
+
+    private void writeVoters(byte[] entry) throws IOException {
+        DurableFiles.writeFile(
+                logDirectory.resolve(VOTERS_FILE),
+                logDirectory.resolve(VOTERS_FILE + ".tmp"),
+                List.of(ByteBuffer.wrap(entry)));
     }
 
     /** Ratis receives a snapshot in {@code tmp}, renames {@code sm} to {@code sm.tmpTIME}, and puts the new one in its place. */
@@ -85,7 +114,7 @@ final class RaftStorageRepair {
         return Collections.max(positions, Comparator.comparingLong(TermIndex::getIndex));
     }
 
-    private static boolean matchesChecksumFile(Path snapshot) throws IOException {
+    static boolean matchesChecksumFile(Path snapshot) throws IOException {
         // This read comes first, so that an error of the disk stops the start.
         var actual = MD5FileUtil.computeMd5ForFile(snapshot.toFile());
         try {
@@ -105,8 +134,8 @@ final class RaftStorageRepair {
         }
     }
 
-    /** Keeps the entries that continue the snapshot without a gap, and returns the last one's term. */
-    private long repairLog(long snapshotIndex) throws IOException {
+    /** Keeps the entries that continue the snapshot without a gap, and returns the last one's position. */
+    private TermIndex repairLog(long snapshotIndex) throws IOException {
         List<SegmentFile> segments = SegmentFile.listSegments(logDirectory);
         List<SegmentFile.Prefix> kept = new ArrayList<>();
         for (SegmentFile segment : segments) {
@@ -140,7 +169,7 @@ final class RaftStorageRepair {
             }
         }
         if (kept.isEmpty()) {
-            return 0;
+            return TermIndex.valueOf(0, -1);
         }
         // A killed process leaves entries that it has not synced, and Ratis would acknowledge them as they are.
         try (FileChannel channel = FileChannel.open(kept.getLast().segment().path())) {
@@ -149,7 +178,7 @@ final class RaftStorageRepair {
         if (!kept.getLast().isIntact()) {
             truncateSegment(kept.getLast());
         }
-        return kept.getLast().lastTerm();
+        return TermIndex.valueOf(kept.getLast().lastTerm(), kept.getLast().lastIndex());
     }
 
     private void truncateSegment(SegmentFile.Prefix prefix) throws IOException {
@@ -161,12 +190,24 @@ final class RaftStorageRepair {
         DurableFiles.moveFile(file, prefix.segment().getOpenPath());
     }
 
-    /** Without this file, Ratis takes the voters from the log, or else from the node's configuration. */
-    private void repairVoters() throws IOException {
+    /**
+     * Ratis takes the voters from the log, or else from a file without a checksum, or else from the node's configuration. So
+     * the file is written again from the snapshot. Only a restored snapshot, and one of an earlier release, names no voters.
+     */
+    private void repairVoters(TermIndex snapshot) throws IOException {
         // Ratis writes this copy of the node's configuration again.
         Files.deleteIfExists(logDirectory.resolve("raft-meta.bootstrap"));
-        Path file = logDirectory.resolve("raft-meta.conf");
-        if (Files.exists(file) && !namesVoters(Files.readAllBytes(file))) {
+        Path file = logDirectory.resolve(VOTERS_FILE);
+        if (snapshot.getIndex() < 0) {
+            Files.deleteIfExists(file);
+            return;
+        }
+        ByteString entry = CatalogFormat.readSnapshotHeader(snapshotDirectory.resolve(
+                        SimpleStateMachineStorage.getSnapshotFileName(snapshot.getTerm(), snapshot.getIndex())))
+                .getRaftConfiguration();
+        if (!entry.isEmpty()) {
+            writeVoters(entry.toByteArray());
+        } else if (Files.exists(file) && !namesVoters(Files.readAllBytes(file))) {
             damagedFiles.moveFile(file, "names no voters");
         }
     }

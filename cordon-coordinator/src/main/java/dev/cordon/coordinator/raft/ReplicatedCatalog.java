@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.raft;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.cordon.coordinator.ClusterCatalog;
@@ -11,6 +12,7 @@ import dev.cordon.coordinator.catalog.RecordParts;
 import dev.cordon.protocol.TableReferences;
 import dev.cordon.protocol.catalog.Change;
 import dev.cordon.protocol.catalog.ClusterSetting;
+import dev.cordon.protocol.catalog.FindFilesRequest;
 import dev.cordon.protocol.cataloglog.EndJob;
 import dev.cordon.protocol.cataloglog.JobLinkBytes;
 import dev.cordon.protocol.cataloglog.LogRecord;
@@ -20,9 +22,12 @@ import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.transport.Transport;
+import dev.cordon.storage.ReplicaAnswers;
 import io.grpc.Status;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -65,10 +70,15 @@ public final class ReplicatedCatalog implements ClusterCatalog {
 
     /** As {@link #appendRecord}. A publication lists only the replicas that their workers still hold. */
     public CompletableFuture<LogResult> applyChange(String user, Change change) {
-        return replicaCheck.publishChecked(change.getPublish().getFilesList(), this::isPublished, files -> {
+        List<FileEntry> newFiles = change.hasCommitDictionaryMerge()
+                ? List.of(change.getCommitDictionaryMerge().getMerged())
+                : change.getPublish().getFilesList();
+        return replicaCheck.publishChecked(newFiles, findStagedBlocks(newFiles), this::isIndexed, files -> {
             Change.Builder checked = change.toBuilder();
             if (change.hasPublish()) {
                 checked.getPublishBuilder().clearFiles().addAllFiles(files);
+            } else if (change.hasCommitDictionaryMerge()) {
+                checked.getCommitDictionaryMergeBuilder().setMerged(files.getFirst());
             }
             return appendRecord(
                     LogRecord.newBuilder().setUser(user).setChange(TableReferences.encodeChange(checked.build())));
@@ -80,7 +90,35 @@ public final class ReplicatedCatalog implements ClusterCatalog {
         return replicaCheck.getUnconfirmedCount();
     }
 
-    private boolean isPublished(Block block) {
+    /** Completes once each publication that may have asked a worker before this call has been applied, or has failed. */
+    public CompletableFuture<?> waitForPendingPublications() {
+        return replicaCheck.waitForPendingPublications();
+    }
+
+    /** Asks the blocks' workers, as a publication does. */
+    public CompletableFuture<ReplicaAnswers> confirmReplicas(List<Block> blocks) {
+        return replicaCheck.confirmReplicas(blocks);
+    }
+
+    /** Empty until the catalog is initialized. Needs no lock. */
+    public String getIncarnationId() {
+        return stateMachine.getHistory().getIncarnationId();
+    }
+
+    private Map<String, Block> findStagedBlocks(List<FileEntry> files) {
+        Map<String, Block> blocksById = new HashMap<>();
+        if (!files.isEmpty()) {
+            FindFilesRequest request = FindFilesRequest.newBuilder()
+                    .setStaged(true)
+                    .addAllPaths(Lists.transform(files, FileEntry::getPath))
+                    .build();
+            readLocally(state -> state.findFiles(request))
+                    .forEach(file -> file.getBlocksList().forEach(block -> blocksById.put(block.getBlobId(), block)));
+        }
+        return blocksById;
+    }
+
+    private boolean isIndexed(Block block) {
         return stateMachine.getCatalog().findBlock(block.getBlobId()).isPresent();
     }
 
@@ -168,7 +206,8 @@ public final class ReplicatedCatalog implements ClusterCatalog {
         return replicaCheck
                 .publishChecked(
                         outputFiles,
-                        this::isPublished,
+                        Map.of(),
+                        this::isIndexed,
                         files -> appendRecord(LogRecord.newBuilder()
                                 .setEndJob(EndJob.newBuilder().setReport(report).addAllOutputFiles(files))))
                 .thenApply(LogResult::getJobReport);

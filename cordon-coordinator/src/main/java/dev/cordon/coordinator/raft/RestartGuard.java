@@ -3,6 +3,7 @@ package dev.cordon.coordinator.raft;
 import static dev.cordon.coordinator.raft.ElectionRule.LOG_ORDER;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.cordon.protocol.catalog.CoordinatorState;
 import dev.cordon.protocol.catalog.GetCoordinatorStateRequest;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -46,6 +48,7 @@ final class RestartGuard {
     private volatile boolean caughtUp;
     private long lastVoteRequestTerm;
     private volatile Set<String> lastSilentIds = Set.of();
+    private volatile Set<String> lastForeignIds = Set.of();
 
     /** @param coordinatorIds those of the node's configuration, which can differ from the voters */
     RestartGuard(String selfId, List<String> coordinatorIds, PeerProber prober) {
@@ -61,6 +64,10 @@ final class RestartGuard {
     /** What this member waits for until it has caught up. */
     String describeWait(RaftPosition own) {
         RaftPosition ownFloor = floor;
+        if (ownFloor == null && !lastForeignIds.isEmpty()) {
+            return "the catalogs of " + String.join(", ", new TreeSet<>(lastForeignIds))
+                    + " start from another restore than this or another coordinator's; move the outdated catalog directories away";
+        }
         if (ownFloor == null) {
             return "too few coordinators have reported their logs since its start"
                     + (lastSilentIds.isEmpty()
@@ -77,8 +84,10 @@ final class RestartGuard {
 
     /** Answers a probe. The log is read after the fences are set, so it holds all that the fenced members were promised. */
     CoordinatorState.Builder createReport(GetCoordinatorStateRequest request, Supplier<CoordinatorState> raftState) {
+        boolean wasCaughtUp = caughtUp;
         request.getFencedIdsList().forEach(id -> fences.addFence(id, TermFences.UNKNOWN_TERM));
-        CoordinatorState.Builder report = raftState.get().toBuilder().putAllFencedTerms(fences.getTerms());
+        CoordinatorState.Builder report =
+                raftState.get().toBuilder().putAllFencedTerms(fences.getTerms()).setIsCaughtUp(wasCaughtUp);
         RaftPosition known = ElectionRule.mergePositions(List.of(report.getKnownPosition(), reportedCommit));
         long term = report.getOwnPosition().getTerm();
         RaftPosition ownFloor = floor;
@@ -144,9 +153,18 @@ final class RestartGuard {
 
     /** Returns sufficient reports from members that have all fenced the silent ones, or null. */
     private @Nullable Map<String, CoordinatorState> collectReports(Supplier<CoordinatorState> raftState) {
-        Map<String, CoordinatorState> reports =
+        Map<String, CoordinatorState> answers =
                 prober.probeMembers(peerIds, GetCoordinatorStateRequest.getDefaultInstance());
         CoordinatorState own = raftState.get();
+        // The positions of two histories cannot be compared, so a member of another one counts as silent.
+        Set<String> foreignIds = Set.copyOf(Maps.filterValues(
+                        answers,
+                        answer -> hasEntries(own)
+                                ? haveOtherRestores(own, answer)
+                                : answers.values().stream().anyMatch(other -> haveOtherRestores(other, answer)))
+                .keySet());
+        lastForeignIds = foreignIds;
+        Map<String, CoordinatorState> reports = new TreeMap<>(Maps.filterKeys(answers, id -> !foreignIds.contains(id)));
         reports.forEach((peerId, report) -> checkMatchIndex(peerId, report, raftState));
         CoordinatorState latest = findLatestLog(own, reports);
         Set<String> silentIds = new HashSet<>(peerIds);
@@ -178,8 +196,21 @@ final class RestartGuard {
     /** The voters are those of the most current log, since this member's own may predate a change. */
     private boolean areSufficient(CoordinatorState own, Map<String, CoordinatorState> reports) {
         CoordinatorState latest = findLatestLog(own, reports);
-        return ElectionRule.intersectsEveryMajority(latest.getVoterIdsList(), selfId, reports.keySet())
-                && ElectionRule.intersectsEveryMajority(latest.getPreviousVoterIdsList(), selfId, reports.keySet());
+        Set<String> caughtUpIds =
+                Maps.filterValues(reports, CoordinatorState::getIsCaughtUp).keySet();
+        // A reporter that has not caught up may have lost the same entry as this member, and a silent voter may still
+        // hold it.
+        return Stream.of(latest.getVoterIdsList(), latest.getPreviousVoterIdsList())
+                .allMatch(voterIds -> voterIds.stream().allMatch(id -> id.equals(selfId) || reports.containsKey(id))
+                        || ElectionRule.intersectsEveryMajority(voterIds, selfId, caughtUpIds));
+    }
+
+    private static boolean haveOtherRestores(CoordinatorState first, CoordinatorState second) {
+        return hasEntries(first) && hasEntries(second) && !first.getRestoreId().equals(second.getRestoreId());
+    }
+
+    private static boolean hasEntries(CoordinatorState state) {
+        return state.getOwnPosition().getLastEntryIndex() >= 0;
     }
 
     private static CoordinatorState findLatestLog(CoordinatorState own, Map<String, CoordinatorState> reports) {
@@ -267,8 +298,9 @@ final class RestartGuard {
         if (floor == null
                 || (!preVote && isFenced(candidateId, candidate.getTerm()))
                 || prober.probeMember(candidateId)
-                        .filter(state ->
-                                state.hasFloor() && ElectionRule.allowsVote(state.getFloor(), candidate, preVote))
+                        .filter(state -> state.hasFloor()
+                                && ElectionRule.allowsVote(state.getFloor(), candidate, preVote)
+                                && !haveOtherRestores(state, raftState.get()))
                         .isEmpty()) {
             return VoteDecision.REFUSE;
         }

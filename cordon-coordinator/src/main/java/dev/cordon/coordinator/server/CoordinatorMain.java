@@ -16,8 +16,11 @@ import dev.cordon.coordinator.schedule.TaskEndpoint;
 import dev.cordon.coordinator.storage.StorageManager;
 import dev.cordon.coordinator.untrusted.CatalogAdapter;
 import dev.cordon.coordinator.untrusted.PoolThread;
+import dev.cordon.protocol.audit.LinkAuditRecord;
 import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.records.AuditRepair;
 import dev.cordon.protocol.records.AuditReplicator;
+import dev.cordon.protocol.records.RecordLog;
 import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.protocol.transport.Transport;
 import java.io.IOException;
@@ -57,7 +60,10 @@ public final class CoordinatorMain {
         context.addService(MembershipEndpoint.createService(transport, member, supervisor));
         Path directory = transport.getConfig().directory();
         AccessLog accessLog = new AccessLog(directory, AuditReplicator.create(transport));
-        AuditCopyEndpoint.createServices(directory, accessLog).forEach(context::addService);
+        RecordLog<LinkAuditRecord> linkLog = AuditCopyEndpoint.openLinkLog(directory);
+        AuditRepair auditRepair =
+                new AuditRepair(transport).addAccessLog(accessLog).addLinkLog(linkLog);
+        AuditCopyEndpoint.createServices(linkLog, accessLog).forEach(context::addService);
         context.addService(accessLog.createService());
         StorageManager.register(context, catalog, accessLog, () -> Instant.ofEpochMilli(clock.getCatalogMillis()));
         PoolThread pool = CatalogAdapter.register(context);
@@ -70,8 +76,10 @@ public final class CoordinatorMain {
         scheduler.start();
         context.addStopAction(scheduler::stop);
         context.addStopAction(member::stop);
+        context.addStopAction(auditRepair::close);
         context.startServer();
-        member.start();
+        auditRepair.start();
+        member.start(auditRepair::hasCopied);
         supervisor.start();
         return context;
     }

@@ -279,7 +279,7 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
         sendResponse(response, () -> {
             catalog.read(Catalog::getCatalogId).join();
             WorkerView workers = manager.getLeaderState().getWorkers();
-            return catalog.readLocally(state -> workers.countReplicas(state.getReplicaSets()));
+            return catalog.readLocally(state -> workers.countReplicas(state, request));
         });
     }
 

@@ -3,6 +3,7 @@ package dev.cordon.coordinator.storage;
 import static dev.cordon.coordinator.storage.Responses.sendResponse;
 import static dev.cordon.coordinator.storage.Responses.sendResponses;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import dev.cordon.coordinator.catalog.Catalog;
@@ -11,17 +12,28 @@ import dev.cordon.protocol.catalog.AddReplicasResponse;
 import dev.cordon.protocol.catalog.AssignedBlocks;
 import dev.cordon.protocol.catalog.BlobIds;
 import dev.cordon.protocol.catalog.Blocks;
+import dev.cordon.protocol.catalog.FilePaths;
+import dev.cordon.protocol.catalog.FindFilesRequest;
 import dev.cordon.protocol.catalog.ListAssignedBlocksRequest;
+import dev.cordon.protocol.catalog.NodeState;
+import dev.cordon.protocol.catalog.Orphans;
+import dev.cordon.protocol.catalog.RecordContactRequest;
+import dev.cordon.protocol.catalog.RecordContactResponse;
+import dev.cordon.protocol.catalog.RemoveReplicasResponse;
 import dev.cordon.protocol.catalog.ReplicaServiceGrpc;
 import dev.cordon.protocol.catalog.WorkerHeartbeat;
 import dev.cordon.protocol.catalog.WorkerHeartbeatResponse;
+import dev.cordon.protocol.catalog.WorkerStatus;
 import dev.cordon.protocol.cataloglog.AddReplicas;
 import dev.cordon.protocol.cataloglog.LogRecord;
+import dev.cordon.protocol.cataloglog.RemoveReplicas;
 import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.GuardedService;
 import dev.cordon.protocol.transport.Identity;
 import dev.cordon.storage.BlobNames;
+import dev.cordon.storage.ReplicaAnswers;
 import dev.cordon.storage.Replication;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -30,6 +42,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Tells each trusted worker which blobs to hold, and which to delete. */
 final class ReplicaEndpoint extends ReplicaServiceGrpc.ReplicaServiceImplBase {
@@ -45,24 +58,37 @@ final class ReplicaEndpoint extends ReplicaServiceGrpc.ReplicaServiceImplBase {
     }
 
     static GuardedService createService(ReplicatedCatalog catalog, StorageManager manager) {
-        return GuardedService.allow(new ReplicaEndpoint(catalog, manager), Role.TRUSTED_WORKER);
+        return GuardedService.allow(new ReplicaEndpoint(catalog, manager), Role.TRUSTED_WORKER)
+                .withMethodRoles(
+                        ReplicaServiceGrpc.getFindUnconfirmedFilesMethod(),
+                        Role.TRUSTED_WORKER,
+                        Role.ADMINISTRATOR,
+                        Role.ANALYST);
     }
 
     @Override
     public void sendHeartbeat(WorkerHeartbeat heartbeat, StreamObserver<WorkerHeartbeatResponse> response) {
         String workerId = Identity.getCaller().id();
-        catalog.recordWorkerContact(workerId);
         sendResponse(response, () -> {
             LeaderState leader = manager.getLeaderState();
-            leader.recordHeartbeat(
-                    heartbeat.getStatus().toBuilder().setWorkerId(workerId).build());
+            WorkerStatus.Builder status = heartbeat.getStatus().toBuilder().setWorkerId(workerId);
+            if (!heartbeat.getIncarnationId().equals(catalog.getIncarnationId())) {
+                status.setState(NodeState.NODE_STATE_RECOVERING);
+            }
+            leader.recordHeartbeat(status.build());
             WorkerView workers = leader.getWorkers();
             return catalog.readLocally(state -> createHeartbeatResponse(state, leader.getTerm(), workers));
         });
     }
 
+    @Override
+    public void recordContact(RecordContactRequest request, StreamObserver<RecordContactResponse> response) {
+        catalog.recordWorkerContact(Identity.getCaller().id());
+        sendResponse(response, RecordContactResponse::getDefaultInstance);
+    }
+
     private WorkerHeartbeatResponse createHeartbeatResponse(Catalog state, long term, WorkerView workers) {
-        if (state.getCatalogId().isEmpty()) {
+        if (catalog.getIncarnationId().isEmpty()) {
             throw Status.UNAVAILABLE
                     .withDescription("The catalog is not initialized yet")
                     .asRuntimeException();
@@ -71,9 +97,12 @@ final class ReplicaEndpoint extends ReplicaServiceGrpc.ReplicaServiceImplBase {
         boolean repairable = liveWorkerIds.size() >= Replication.TARGET_REPLICA_COUNT;
         return WorkerHeartbeatResponse.newBuilder()
                 .setCatalogId(state.getCatalogId())
+                .setIncarnationId(catalog.getIncarnationId())
                 .setAssignmentEpoch(Objects.hash(
                         term,
                         liveWorkerIds,
+                        workers.listTargetIds(),
+                        workers.listFailingIds(),
                         workers.lostWorkerIds(),
                         state.getPurgeCount(),
                         catalog.getUnconfirmedPublicationCount(),
@@ -85,6 +114,8 @@ final class ReplicaEndpoint extends ReplicaServiceGrpc.ReplicaServiceImplBase {
     public void listAssignedBlocks(ListAssignedBlocksRequest request, StreamObserver<AssignedBlocks> response) {
         String workerId = Identity.getCaller().id();
         sendResponses(response, () -> {
+            // A worker that has confirmed a blob, and then lost its disk, must not be UP before it knows of that blob.
+            catalog.waitForPendingPublications().join();
             catalog.read(Catalog::getCatalogId).join();
             WorkerView workers = manager.getLeaderState().getWorkers();
             Set<Long> knownFingerprints = new HashSet<>(request.getKnownFingerprintsList());
@@ -117,45 +148,98 @@ final class ReplicaEndpoint extends ReplicaServiceGrpc.ReplicaServiceImplBase {
         sendResponse(response, () -> {
             WorkerView workers = manager.getLeaderState().getWorkers();
             // A lost worker may have returned during the copy. A fourth listed replica would never be deleted.
-            List<String> neededIds = catalog.readLocally(state -> request.getBlobIdsList().stream()
-                    .filter(id -> state.findBlock(id)
-                            .filter(block -> workers.countMissingReplicas(block.getReplicasList()) > 0)
-                            .isPresent())
-                    .toList());
-            AddReplicas.Builder replicas = AddReplicas.newBuilder()
-                    .setWorkerId(workerId)
-                    .addAllBlobIds(neededIds)
-                    .addAllLostWorkerIds(workers.lostWorkerIds());
-            catalog.appendRecord(LogRecord.newBuilder().setAddReplicas(replicas))
-                    .join();
+            List<String> neededIds = selectBlobIds(
+                    request,
+                    block -> workers.countMissingReplicas(block.getReplicasList().stream()
+                                    .filter(id ->
+                                            !request.getLackingWorkerIdsList().contains(id))
+                                    .toList())
+                            > 0);
+            if (!neededIds.isEmpty()) {
+                catalog.appendRecord(LogRecord.newBuilder()
+                                .setAddReplicas(AddReplicas.newBuilder()
+                                        .setWorkerId(workerId)
+                                        .addAllBlobIds(neededIds)
+                                        .setSkipsReplicatedBlocks(true)
+                                        .addAllLostWorkerIds(catalog.readLocally(workers::listLostHolderIds))
+                                        .addAllLostWorkerIds(request.getLackingWorkerIdsList())))
+                        .join();
+            }
             return AddReplicasResponse.getDefaultInstance();
         });
     }
 
     @Override
-    public void findOrphans(BlobIds request, StreamObserver<BlobIds> response) {
+    public void removeReplicas(BlobIds request, StreamObserver<RemoveReplicasResponse> response) {
         String workerId = Identity.getCaller().id();
         sendResponse(response, () -> {
-            WorkerView workers = manager.getLeaderState().getWorkers();
-            return catalog.read(state -> selectOrphans(state, request, workers, workerId))
-                    .join();
+            List<String> targetIds = manager.getLeaderState().getWorkers().listTargetIds();
+            List<String> movableIds =
+                    selectBlobIds(request, block -> !block.getReplicasList().containsAll(targetIds));
+            if (!movableIds.isEmpty()) {
+                catalog.appendRecord(LogRecord.newBuilder()
+                                .setRemoveReplicas(RemoveReplicas.newBuilder()
+                                        .setWorkerId(workerId)
+                                        .addAllBlobIds(movableIds)))
+                        .join();
+            }
+            return RemoveReplicasResponse.getDefaultInstance();
         });
     }
 
-    private static BlobIds selectOrphans(Catalog state, BlobIds request, WorkerView workers, String workerId) {
-        if (!state.getCatalogId().equals(request.getCatalogId())) {
+    private List<String> selectBlobIds(BlobIds request, Predicate<Block> isSelected) {
+        return catalog.readLocally(state -> request.getBlobIdsList().stream()
+                .filter(id -> state.findBlock(id).filter(isSelected).isPresent())
+                .toList());
+    }
+
+    @Override
+    public void findOrphans(BlobIds request, StreamObserver<Orphans> response) {
+        String workerId = Identity.getCaller().id();
+        sendResponse(
+                response,
+                () -> catalog.read(state -> selectOrphans(state, request, workerId))
+                        .join());
+    }
+
+    private Orphans selectOrphans(Catalog state, BlobIds request, String workerId) {
+        if (request.getIncarnationId().isEmpty() || !request.getIncarnationId().equals(catalog.getIncarnationId())) {
             throw Status.FAILED_PRECONDITION
                     .withDescription("The disk of " + workerId + " belongs to another catalog")
                     .asRuntimeException();
         }
-        return BlobIds.newBuilder()
-                .addAllBlobIds(request.getBlobIdsList().stream()
-                        .filter(BlobNames::isValidId)
-                        .filter(id -> state.isOrphan(id)
-                                || state.findBlock(id)
-                                        .filter(block -> workers.isSurplus(block, workerId))
-                                        .isPresent())
-                        .toList())
+        Orphans.Builder orphans = Orphans.newBuilder();
+        for (String blobId : Iterables.filter(request.getBlobIdsList(), BlobNames::isValidId)) {
+            if (state.isOrphan(blobId)) {
+                orphans.addBlobIds(blobId);
+            } else {
+                state.findBlock(blobId)
+                        .filter(block -> !block.getReplicasList().contains(workerId))
+                        .ifPresent(orphans::addUnlistedBlocks);
+            }
+        }
+        return orphans.build();
+    }
+
+    @Override
+    public void findUnconfirmedFiles(FilePaths request, StreamObserver<FilePaths> response) {
+        FindFilesRequest query = FindFilesRequest.newBuilder()
+                .addAllPaths(request.getPathsList())
+                .setIncludeBlocks(true)
                 .build();
+        sendResponse(response, () -> {
+            List<FileEntry> files =
+                    catalog.read(state -> state.findFiles(query)).join();
+            ReplicaAnswers answers = catalog.confirmReplicas(files.stream()
+                            .flatMap(file -> file.getBlocksList().stream())
+                            .toList())
+                    .join();
+            return FilePaths.newBuilder()
+                    .addAllPaths(files.stream()
+                            .filter(file -> !file.getBlocksList().stream().allMatch(answers::hasMinimumReplicas))
+                            .map(FileEntry::getPath)
+                            .toList())
+                    .build();
+        });
     }
 }

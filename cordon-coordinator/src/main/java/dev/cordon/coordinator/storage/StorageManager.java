@@ -26,6 +26,7 @@ public final class StorageManager {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageManager.class);
     private static final long POLL_PERIOD_MILLIS = 100;
     private static final long HORIZON_PERIOD_MILLIS = 60_000;
+    private static final long DICTIONARY_CHECK_PERIOD_MILLIS = 250;
 
     private final ReplicatedCatalog catalog;
     private final List<String> workerIds;
@@ -48,10 +49,16 @@ public final class StorageManager {
         StorageManager manager = new StorageManager(catalog, workerIds, clock);
         context.addService(CatalogEndpoint.createService(catalog, manager, accessLog));
         context.addService(ReplicaEndpoint.createService(catalog, manager));
-        ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().daemon().name("storage-manager").factory());
+        ScheduledExecutorService executor = Executors.newScheduledThreadPool(
+                2, Thread.ofPlatform().daemon().name("storage-manager").factory());
         executor.scheduleWithFixedDelay(
                 NodeProcess.reportFailures(manager::appendDueRecords), 0, POLL_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+        DictionaryCheck dictionary = new DictionaryCheck(catalog, context.getTransport(), workerIds);
+        executor.scheduleWithFixedDelay(
+                NodeProcess.reportFailures(dictionary::runIfDue),
+                0,
+                DICTIONARY_CHECK_PERIOD_MILLIS,
+                TimeUnit.MILLISECONDS);
         context.addStopAction(executor::shutdownNow);
     }
 

@@ -2,49 +2,92 @@ package dev.cordon.coordinator.storage;
 
 import static dev.cordon.storage.Replication.TARGET_REPLICA_COUNT;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.cordon.coordinator.block.CompactBlock;
 import dev.cordon.coordinator.catalog.Catalog;
 import dev.cordon.coordinator.catalog.ReplicaSet;
+import dev.cordon.protocol.catalog.CountReplicasRequest;
 import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.catalog.ReplicaCounts;
 import dev.cordon.protocol.catalog.WorkerStatus;
-import dev.cordon.protocol.files.Block;
 import dev.cordon.storage.Replication;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The trusted workers at one moment, and which of them should hold a block. */
 record WorkerView(Map<String, WorkerStatus> statuses, Set<String> lostWorkerIds) {
+    /** Bounds the copies of a block that no worker can fetch. */
+    private static final int MAX_FAILING_TARGET_COUNT = 2;
+
     List<String> listLiveWorkerIds() {
+        return listWorkerIds(status -> status.getState() != NodeState.NODE_STATE_DOWN);
+    }
+
+    /** The workers that can take further replicas. */
+    List<String> listTargetIds() {
+        return listWorkerIds(status -> status.getState() == NodeState.NODE_STATE_UP && status.getUsableBytes() > 0);
+    }
+
+    /** The workers whose latest copies failed. */
+    List<String> listFailingIds() {
+        return listWorkerIds(status -> status.getMissingBlockCount() > 0);
+    }
+
+    private List<String> listWorkerIds(Predicate<WorkerStatus> isSelected) {
         return statuses.values().stream()
-                .filter(WorkerView::isLive)
+                .filter(isSelected)
                 .map(WorkerStatus::getWorkerId)
                 .toList();
     }
 
-    private static boolean isLive(WorkerStatus status) {
-        return status.getState() != NodeState.NODE_STATE_DOWN;
+    ReplicaCounts countReplicas(Catalog catalog, CountReplicasRequest request) {
+        Set<String> countedIds = Set.copyOf(listWorkerIds(status -> request.getIsVerified()
+                ? status.getState() != NodeState.NODE_STATE_DOWN
+                        && request.containsMissingIdsByWorker(status.getWorkerId())
+                : status.getState() == NodeState.NODE_STATE_UP));
+        ReplicaCounts.Builder counts = ReplicaCounts.newBuilder();
+        for (ReplicaSet set : catalog.getReplicaSets()) {
+            addBlocks(
+                    counts,
+                    set.getBlocks().size(),
+                    set.getStoredBytes(),
+                    set.getWorkerIds().stream().filter(countedIds::contains).count());
+        }
+        SetMultimap<String, String> lackingIdsByBlobId = HashMultimap.create();
+        request.getMissingIdsByWorkerMap()
+                .forEach((workerId, missing) ->
+                        missing.getBlobIdsList().forEach(blobId -> lackingIdsByBlobId.put(blobId, workerId)));
+        lackingIdsByBlobId
+                .asMap()
+                .forEach((blobId, lackingIds) -> catalog.findBlock(blobId).ifPresent(block -> {
+                    List<String> listedIds = block.getReplicasList().stream()
+                            .filter(countedIds::contains)
+                            .toList();
+                    // Its replica set has counted it with every listed replica.
+                    addBlocks(counts, -1, -block.getStoredBytes(), listedIds.size());
+                    addBlocks(
+                            counts,
+                            1,
+                            block.getStoredBytes(),
+                            listedIds.stream()
+                                    .filter(id -> !lackingIds.contains(id))
+                                    .count());
+                }));
+        return counts.build();
     }
 
-    ReplicaCounts countReplicas(Collection<ReplicaSet> sets) {
-        Set<String> liveWorkerIds = Set.copyOf(listLiveWorkerIds());
+    private void addBlocks(ReplicaCounts.Builder counts, int blockCount, long storedBytes, long replicaCount) {
         int expectedCount = Math.clamp(statuses.size(), 1, TARGET_REPLICA_COUNT);
-        ReplicaCounts.Builder counts = ReplicaCounts.newBuilder();
-        for (ReplicaSet set : sets) {
-            long replicaCount =
-                    set.getWorkerIds().stream().filter(liveWorkerIds::contains).count();
-            int blockCount = set.getBlocks().size();
-            counts.setBlockCount(counts.getBlockCount() + blockCount)
-                    .setStoredBytes(counts.getStoredBytes() + replicaCount * set.getStoredBytes())
-                    .setUnderReplicatedCount(
-                            counts.getUnderReplicatedCount() + (replicaCount < expectedCount ? blockCount : 0))
-                    .setUnavailableCount(counts.getUnavailableCount() + (replicaCount == 0 ? blockCount : 0));
-        }
-        return counts.build();
+        counts.setBlockCount(counts.getBlockCount() + blockCount)
+                .setStoredBytes(counts.getStoredBytes() + replicaCount * storedBytes)
+                .setUnderReplicatedCount(
+                        counts.getUnderReplicatedCount() + (replicaCount < expectedCount ? blockCount : 0))
+                .setUnavailableCount(counts.getUnavailableCount() + (replicaCount == 0 ? blockCount : 0));
     }
 
     /** Some blocks of one replica set, or none when the worker knows {@code fingerprint}. */
@@ -52,7 +95,7 @@ record WorkerView(Map<String, WorkerStatus> statuses, Set<String> lostWorkerIds)
 
     /** The blocks of which the worker has a listed replica, or is chosen to make up for a missing one. */
     List<Assignment> listAssignedBlocks(Catalog catalog, String workerId, Set<Long> knownFingerprints) {
-        List<String> liveWorkerIds = listLiveWorkerIds();
+        List<String> targetIds = listTargetIds();
         List<Assignment> assignments = new ArrayList<>();
         for (ReplicaSet set : catalog.findReplicaSets(id -> id.equals(workerId) || isLost(id))) {
             List<String> replicas = set.getWorkerIds();
@@ -65,9 +108,7 @@ record WorkerView(Map<String, WorkerStatus> statuses, Set<String> lostWorkerIds)
                 // One ranking for the whole set keeps a file's blocks together.
                 List<String> candidates = Replication.rankWorkers(
                         String.join(",", replicas),
-                        liveWorkerIds.stream()
-                                .filter(id -> !replicas.contains(id))
-                                .toList());
+                        targetIds.stream().filter(id -> !replicas.contains(id)).toList());
                 assigned = new ArrayList<>();
                 for (CompactBlock block : set.getBlocks()) {
                     if (isChosen(workerId, candidates, missingCount, block.getStoredBytes())) {
@@ -87,11 +128,24 @@ record WorkerView(Map<String, WorkerStatus> statuses, Set<String> lostWorkerIds)
         return assignments;
     }
 
+    /** A candidate whose copies fail keeps trying, and the next one is chosen as well. */
     private boolean isChosen(String workerId, List<String> candidates, int missingCount, long storedBytes) {
-        return candidates.stream()
-                .filter(id -> Objects.requireNonNull(statuses.get(id)).getUsableBytes() >= storedBytes)
-                .limit(missingCount)
-                .anyMatch(workerId::equals);
+        int chosenCount = 0;
+        int failingCount = 0;
+        for (String id : candidates) {
+            WorkerStatus status = Objects.requireNonNull(statuses.get(id));
+            if (status.getUsableBytes() < storedBytes) {
+                continue;
+            }
+            if (id.equals(workerId)) {
+                return true;
+            }
+            boolean isFailing = status.getMissingBlockCount() > 0 && failingCount++ < MAX_FAILING_TARGET_COUNT;
+            if (!isFailing && ++chosenCount >= missingCount) {
+                return false;
+            }
+        }
+        return false;
     }
 
     int countMissingReplicas(List<String> replicas) {
@@ -99,18 +153,17 @@ record WorkerView(Map<String, WorkerStatus> statuses, Set<String> lostWorkerIds)
                 - (int) replicas.stream().filter(id -> !isLost(id)).count();
     }
 
-    private boolean isLost(String workerId) {
-        return lostWorkerIds.contains(workerId) || !statuses.containsKey(workerId);
+    /** The workers with listed replicas that are lost, or no longer configured. */
+    List<String> listLostHolderIds(Catalog catalog) {
+        return catalog.findReplicaSets(this::isLost).stream()
+                .flatMap(set -> set.getWorkerIds().stream())
+                .filter(this::isLost)
+                .distinct()
+                .sorted()
+                .toList();
     }
 
-    /** An unlisted copy is given up only while a full set of listed replicas is on workers that lack nothing. */
-    boolean isSurplus(Block block, String workerId) {
-        return !block.getReplicasList().contains(workerId)
-                && block.getReplicasList().stream()
-                                .map(id -> statuses.getOrDefault(id, WorkerStatus.getDefaultInstance()))
-                                .filter(status -> status.getState() == NodeState.NODE_STATE_UP
-                                        && status.getMissingBlockCount() == 0)
-                                .count()
-                        >= TARGET_REPLICA_COUNT;
+    private boolean isLost(String workerId) {
+        return lostWorkerIds.contains(workerId) || !statuses.containsKey(workerId);
     }
 }

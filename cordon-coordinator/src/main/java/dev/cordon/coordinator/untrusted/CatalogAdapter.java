@@ -7,6 +7,7 @@ import dev.cordon.coordinator.ClusterCatalog;
 import dev.cordon.coordinator.CoordinatorContext;
 import dev.cordon.coordinator.JobCatalog;
 import dev.cordon.coordinator.SanitizedBlockListener;
+import dev.cordon.coordinator.catalog.RecoverySettings;
 import dev.cordon.coordinator.untrusted.PoolCatalog.ExpectedBlock;
 import dev.cordon.protocol.cataloglog.JobLinkBytes;
 import dev.cordon.protocol.files.Block;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects a {@link PoolThread} to the replicated catalog. */
 public final class CatalogAdapter implements PoolCatalog, SanitizedBlockListener {
-    private static final String MODE_SETTING = "untrusted-pool-mode";
+    private static final String MODE_SETTING = RecoverySettings.POOL_MODE;
 
     private final ClusterCatalog catalog;
     private final CatalogClient client;

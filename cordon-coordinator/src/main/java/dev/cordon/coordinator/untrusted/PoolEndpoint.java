@@ -141,7 +141,7 @@ public final class PoolEndpoint extends PoolServiceGrpc.PoolServiceImplBase {
     private synchronized void storeMode(ChangePoolModeRequest request) {
         PoolMode.Builder mode = pool.call(PoolState::getMode).join().toBuilder();
         if (request.hasLinkClosed()) {
-            mode.setLinkClosed(request.getLinkClosed());
+            mode.setLinkClosed(request.getLinkClosed()).clearIsClosedByRecovery();
         } else if (request.hasSuspended()) {
             if (mode.getSuspended() && !request.getSuspended()) {
                 mode.setResumedMillis(System.currentTimeMillis());

@@ -88,7 +88,7 @@ class RestartGuardTest {
     void replyIsDroppedWhenItsSenderWasFencedAfterTheRequest() {
         RecordingCall call = new RecordingCall();
         List<ServerCall<Object, Object>> filteredCalls = new ArrayList<>();
-        new RaftMessageFilter(guards.get("b"), () -> states.get("b"))
+        new RaftMessageFilter(guards.get("b"), () -> states.get("b"), () -> {})
                 .interceptCall(call, new Metadata(), (filtered, _) -> {
                     filteredCalls.add(filtered);
                     return new ServerCall.Listener<>() {};

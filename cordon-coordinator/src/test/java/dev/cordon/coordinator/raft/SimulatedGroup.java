@@ -2,6 +2,7 @@ package dev.cordon.coordinator.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.cordon.coordinator.raft.SimulatedMember.Disk;
 import dev.cordon.coordinator.raft.SimulatedMember.Entry;
 import dev.cordon.protocol.catalog.CoordinatorState;
@@ -19,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** The processes, disks and network of a group of {@link SimulatedMember}s, with the faults and the safety invariants. */
 final class SimulatedGroup {
@@ -84,15 +86,26 @@ final class SimulatedGroup {
         String lostId = drawMemberId();
         killMember(lostId);
         memberIds.stream().filter(id -> !id.equals(lostId)).forEach(this::startMember);
+        Set<String> caughtUpIds =
+                Maps.filterValues(members, member -> member.guard.isCaughtUp()).keySet();
         List<List<String>> voterSets = new ArrayList<>();
         for (String id : memberIds) {
             CoordinatorState state =
                     members.containsKey(id) ? members.get(id).getRaftState() : CoordinatorState.getDefaultInstance();
             voterSets.addAll(List.of(state.getVoterIdsList(), state.getPreviousVoterIdsList()));
         }
-        if (voterSets.stream().anyMatch(ids -> ids.contains(lostId) && ids.size() <= 3)) {
+        if (voterSets.stream()
+                .anyMatch(ids -> ids.contains(lostId)
+                        && (ids.size() <= 3 || !ElectionRule.intersectsEveryMajority(ids, "", caughtUpIds)))) {
             startMember(lostId);
         }
+    }
+
+    /** The members whose hosts refuse the connections of {@code observerId}. */
+    Set<String> listStoppedIds(String observerId) {
+        return memberIds.stream()
+                .filter(id -> !members.containsKey(id) && isReachable(observerId, id) && isReachable(id, observerId))
+                .collect(Collectors.toSet());
     }
 
     int getCommittedCount() {

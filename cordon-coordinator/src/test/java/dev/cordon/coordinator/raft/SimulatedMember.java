@@ -259,14 +259,15 @@ final class SimulatedMember {
         if (returnedId.isPresent()) {
             appendEntry(Stream.concat(voterIds.stream(), returnedId.stream()).toList(), voterIds);
         } else {
-            MembershipRule.findVoterToRetire(voterIds, id, silentIds).ifPresent(retiredId -> {
-                group.retirementCount++;
-                appendEntry(
-                        voterIds.stream()
-                                .filter(voterId -> !voterId.equals(retiredId))
-                                .toList(),
-                        voterIds);
-            });
+            MembershipRule.findVoterToRetire(voterIds, id, silentIds, group.listStoppedIds(id))
+                    .ifPresent(retiredId -> {
+                        group.retirementCount++;
+                        appendEntry(
+                                voterIds.stream()
+                                        .filter(voterId -> !voterId.equals(retiredId))
+                                        .toList(),
+                                voterIds);
+                    });
         }
     }
 

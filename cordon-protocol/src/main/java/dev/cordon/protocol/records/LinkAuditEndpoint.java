@@ -1,5 +1,7 @@
 package dev.cordon.protocol.records;
 
+import dev.cordon.protocol.audit.CheckConnectionRequest;
+import dev.cordon.protocol.audit.CheckConnectionResponse;
 import dev.cordon.protocol.audit.LinkAuditQuery;
 import dev.cordon.protocol.audit.LinkAuditRecord;
 import dev.cordon.protocol.audit.LinkAuditServiceGrpc;
@@ -9,7 +11,7 @@ import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.GuardedService;
 import io.grpc.stub.StreamObserver;
 
-/** Serves a log of link records to auditors. */
+/** Serves a log of link records to auditors, and to the nodes that repair their own. */
 public final class LinkAuditEndpoint extends LinkAuditServiceGrpc.LinkAuditServiceImplBase {
     private final RecordLog<LinkAuditRecord> log;
 
@@ -18,7 +20,8 @@ public final class LinkAuditEndpoint extends LinkAuditServiceGrpc.LinkAuditServi
     }
 
     public static GuardedService createService(RecordLog<LinkAuditRecord> log) {
-        return GuardedService.allow(new LinkAuditEndpoint(log), Role.ADMINISTRATOR, Role.AUDITOR)
+        return GuardedService.allow(
+                        new LinkAuditEndpoint(log), Role.ADMINISTRATOR, Role.AUDITOR, Role.COORDINATOR, Role.GATEWAY)
                 .withMethodRoles(LinkAuditServiceGrpc.getPruneLinkAuditMethod(), Role.AUDITOR);
     }
 
@@ -32,12 +35,19 @@ public final class LinkAuditEndpoint extends LinkAuditServiceGrpc.LinkAuditServi
         log.sendRecords(record -> matches(query, record), observer);
     }
 
+    @Override
+    public void checkConnection(CheckConnectionRequest request, StreamObserver<CheckConnectionResponse> observer) {
+        observer.onNext(CheckConnectionResponse.getDefaultInstance());
+        observer.onCompleted();
+    }
+
     public static boolean matches(LinkAuditQuery query, LinkAuditRecord record) {
         return (query.getKindsCount() == 0 || query.getKindsList().contains(record.getKind()))
                 && record.getTimeMillis() >= query.getSinceMillis()
                 && (query.getUntilMillis() == 0 || record.getTimeMillis() < query.getUntilMillis())
                 && (query.getUser().isEmpty()
                         || query.getUser().equals(record.getOrigin().getUser()))
+                && (query.getGatewayId().isEmpty() || query.getGatewayId().equals(record.getGatewayId()))
                 && (query.getJobId() == 0 || record.getJobIdsList().contains(query.getJobId()));
     }
 }

@@ -8,12 +8,15 @@ import dev.cordon.protocol.audit.PruneResponse;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +40,7 @@ public class RecordLog<T extends MessageLite> implements Closeable {
 
     private final Path directory;
     private final Parser<T> parser;
+    private final ToLongFunction<T> getTimeMillis;
     /** Held while a segment is synced or closed; taken after this object's own lock. */
     private final Object syncLock = new Object();
 
@@ -47,7 +51,8 @@ public class RecordLog<T extends MessageLite> implements Closeable {
     /** Guarded by {@code syncLock}. */
     private long syncedCount;
 
-    public RecordLog(Path directory, Parser<T> parser) throws IOException {
+    public RecordLog(Path directory, Parser<T> parser, ToLongFunction<T> getTimeMillis) throws IOException {
+        this.getTimeMillis = getTimeMillis;
         this.directory = Files.createDirectories(directory);
         this.parser = parser;
         syncDirectory(directory.toAbsolutePath().resolveSibling(""));
@@ -111,17 +116,33 @@ public class RecordLog<T extends MessageLite> implements Closeable {
 
     /** Reads every intact record, oldest first, and then throws if a segment was damaged. */
     public final void readRecords(Consumer<T> consumer) throws IOException {
-        IOException damage = null;
-        for (Path file : listSegments()) {
-            try {
-                readSegment(file, consumer);
-            } catch (IOException e) {
-                damage = e;
+        new SegmentReader<>(parser, getTimeMillis).readRecords(listSegments(), consumer);
+    }
+
+    Path getDirectory() {
+        return directory;
+    }
+
+    long getTimeMillis(T record) {
+        return getTimeMillis.applyAsLong(record);
+    }
+
+    /** Durably adds a segment of records that this log has missed, oldest first. */
+    final void addSegment(List<T> records) throws IOException {
+        Path temporaryFile = directory.resolve("incomplete");
+        try (FileOutputStream file = new FileOutputStream(temporaryFile.toFile())) {
+            OutputStream output = new BufferedOutputStream(file);
+            output.write(RecordFile.encodeHeader());
+            for (T record : records) {
+                output.write(RecordFile.encodeRecord(record));
             }
+            output.flush();
+            file.getFD().sync();
         }
-        if (damage != null) {
-            throw damage;
+        synchronized (this) {
+            Files.move(temporaryFile, findNextSegment(), StandardCopyOption.ATOMIC_MOVE);
         }
+        syncDirectory(directory);
     }
 
     /** Answers a call with the result of {@link #pruneSegments}. */
@@ -193,12 +214,16 @@ public class RecordLog<T extends MessageLite> implements Closeable {
         }
     }
 
-    private FileOutputStream openSegment() throws IOException {
+    private Path findNextSegment() throws IOException {
         List<Path> segments = listSegments();
         long number = segments.isEmpty()
                 ? 1
                 : Long.parseLong(segments.getLast().getFileName().toString().replace(".log", "")) + 1;
-        Path file = Files.write(directory.resolve("%010d.log".formatted(number)), RecordFile.encodeHeader());
+        return directory.resolve("%010d.log".formatted(number));
+    }
+
+    private FileOutputStream openSegment() throws IOException {
+        Path file = Files.write(findNextSegment(), RecordFile.encodeHeader());
         syncDirectory(directory);
         FileOutputStream output = new FileOutputStream(file.toFile(), true);
         segment = output;

@@ -69,7 +69,7 @@ public final class Transport implements AutoCloseable {
     private static final Set<Role> TRUSTED_CALLERS = EnumSet.complementOf(EnumSet.of(Role.UNTRUSTED_WORKER));
 
     private final NodeConfig config;
-    private final Set<String> memberIds;
+    private final Map<String, Role> rolesByMemberId;
     private final Credentials credentials;
     private final EventLoopGroup eventLoops;
     private final ExecutorService executor = Executors.newCachedThreadPool(createThreadFactory("rpc-"));
@@ -77,14 +77,18 @@ public final class Transport implements AutoCloseable {
     private final Map<String, ReconnectingChannel> channels = new ConcurrentHashMap<>();
     private final List<Server> servers = new CopyOnWriteArrayList<>();
     private final CoordinatorCaller coordinator;
+    private final Incarnation incarnation;
 
     public Transport(NodeConfig config) throws IOException {
         this.config = config;
-        memberIds = config.members().stream().map(Member::id).collect(Collectors.toUnmodifiableSet());
+        rolesByMemberId = config.members().stream().collect(Collectors.toUnmodifiableMap(Member::id, Member::role));
         credentials = new Credentials(config.directory());
         int eventLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
         eventLoops = new NioEventLoopGroup(eventLoopCount, createThreadFactory("network-"));
-        coordinator = new CoordinatorCaller(config.getMembers(Role.COORDINATOR), this::getChannel);
+        // A gateway keeps the catalog's state only for the session with one leader.
+        incarnation = new Incarnation(credentials.getIdentity().role() != Role.GATEWAY);
+        coordinator = new CoordinatorCaller(
+                config.getMembers(Role.COORDINATOR), id -> incarnation.interceptLeaderCalls(getChannel(id)));
     }
 
     /** Opens the transport of the node or user whose configuration is in {@code directory}. */
@@ -98,6 +102,10 @@ public final class Transport implements AutoCloseable {
 
     public Credentials getCredentials() {
         return credentials;
+    }
+
+    public Incarnation getIncarnation() {
+        return incarnation;
     }
 
     public CoordinatorCaller getCoordinator() {
@@ -132,7 +140,9 @@ public final class Transport implements AutoCloseable {
         OpenCalls openCalls = new OpenCalls(credentials);
         for (GuardedService service : services) {
             builder.addService(ServerInterceptors.intercept(
-                    service.getDefinition(), new AuthorizationInterceptor(service, credentials, openCalls)));
+                    service.getDefinition(),
+                    incarnation.createServerInterceptor(),
+                    new AuthorizationInterceptor(service, credentials, openCalls)));
         }
         Server server = builder.build().start();
         servers.add(server);
@@ -146,10 +156,13 @@ public final class Transport implements AutoCloseable {
 
     /** Returns the shared channel to a member. A call on a broken connection starts a new one without backoff. */
     public Channel getChannel(String memberId) {
-        if (!memberIds.contains(memberId)) {
+        Role role = rolesByMemberId.get(memberId);
+        if (role == null) {
             return new UnknownMemberChannel(memberId, executor);
         }
-        return channels.computeIfAbsent(memberId, id -> new ReconnectingChannel(openChannel(config.getMember(id))));
+        Channel channel =
+                channels.computeIfAbsent(memberId, id -> new ReconnectingChannel(openChannel(config.getMember(id))));
+        return role == Role.TRUSTED_WORKER ? incarnation.interceptWorkerCalls(channel) : channel;
     }
 
     /** Opens a channel with a TCP connection of its own, which the caller shuts down. */

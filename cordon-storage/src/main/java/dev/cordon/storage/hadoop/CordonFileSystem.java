@@ -201,7 +201,7 @@ public class CordonFileSystem extends ClusterFileSystem {
         Installation current = getInstallation();
         FileEntry file = getCatalog().getFile(resolveCatalogPath(path));
         current.listener.onFileOpened(file);
-        return new FSDataInputStream(current.storage.openFile(selector.apply(file)));
+        return new FSDataInputStream(current.storage.getJobView(jobId).openFile(selector.apply(file)));
     }
 
     @Override
@@ -230,7 +230,7 @@ public class CordonFileSystem extends ClusterFileSystem {
         }
         ExistingFileRule rule =
                 overwrite ? ExistingFileRule.EXISTING_FILE_RULE_REPLACE : ExistingFileRule.EXISTING_FILE_RULE_FAIL;
-        BlobOutputStream blobs = storage.createBlobStream();
+        BlobOutputStream blobs = storage.getJobView(jobId).createBlobStream();
         return new FSDataOutputStream(
                 new FilterOutputStream(blobs) {
                     private boolean closed;

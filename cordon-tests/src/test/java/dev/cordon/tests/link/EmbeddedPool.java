@@ -100,7 +100,8 @@ final class EmbeddedPool implements PoolCatalog, UntrustedPool.Listener, AutoClo
         pool.start(this);
         Path coordinatorDirectory = coordinator.getConfig().directory();
         List<GuardedService> services = new ArrayList<>(AuditCopyEndpoint.createServices(
-                coordinatorDirectory, new AccessLog(coordinatorDirectory, AuditReplicator.create(coordinator))));
+                AuditCopyEndpoint.openLinkLog(coordinatorDirectory),
+                new AccessLog(coordinatorDirectory, AuditReplicator.create(coordinator))));
         services.add(PoolEndpoint.createService(pool));
         coordinator.startServer(services);
         startTerm();

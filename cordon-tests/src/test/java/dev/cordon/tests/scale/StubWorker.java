@@ -7,6 +7,7 @@ import dev.cordon.protocol.blob.BlobServiceGrpc;
 import dev.cordon.protocol.blob.WriteBlobRequest;
 import dev.cordon.protocol.blob.WriteBlobResponse;
 import dev.cordon.protocol.catalog.BlobIds;
+import dev.cordon.protocol.catalog.Blocks;
 import dev.cordon.protocol.catalog.CatalogServiceGrpc;
 import dev.cordon.protocol.catalog.GetJobInputsRequest;
 import dev.cordon.protocol.catalog.ListAssignedBlocksRequest;
@@ -91,7 +92,7 @@ final class StubWorker extends BlobServiceGrpc.BlobServiceImplBase {
     }
 
     @Override
-    public void findMissingBlobs(BlobIds request, StreamObserver<BlobIds> response) {
+    public void findMissingReplicas(Blocks request, StreamObserver<BlobIds> response) {
         sendResponse(response, BlobIds.getDefaultInstance());
     }
 
@@ -109,8 +110,10 @@ final class StubWorker extends BlobServiceGrpc.BlobServiceImplBase {
         WorkerHeartbeatResponse last = null;
         AtomicBoolean isListing = new AtomicBoolean();
         while (!timer.isShutdown()) {
-            WorkerHeartbeatResponse response =
-                    call(channel -> ReplicaServiceGrpc.newBlockingStub(channel).sendHeartbeat(heartbeat));
+            WorkerHeartbeatResponse response = call(channel -> ReplicaServiceGrpc.newBlockingStub(channel)
+                    .sendHeartbeat(heartbeat.toBuilder()
+                            .setIncarnationId(transport.getIncarnation().getId())
+                            .build()));
             if (!response.equals(last) && isListing.compareAndSet(false, true)) {
                 long delayMillis = last == null
                         ? 0

@@ -120,6 +120,7 @@ class CoordinatorRecoveryTest {
         Files.createDirectory(cluster.getPath(followers.get(1), "catalog"));
         Files.createFile(cluster.getPath(followers.get(1), "catalog/force-recovery"));
         cluster.startNode(followers.get(1));
+        cluster.forgetIncarnation();
         assertThat(cluster.catalog.listStatus("/", false, false))
                 .extracting(status -> status.getEntry().getPath())
                 .containsExactly("/first", "/second");

@@ -9,6 +9,7 @@ import dev.cordon.protocol.catalog.CoordinatorStateServiceGrpc;
 import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.catalog.GetCoordinatorStateRequest;
 import dev.cordon.protocol.catalog.NodeState;
+import dev.cordon.protocol.catalog.ReplicaCounts;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.NodeConfig;
@@ -18,6 +19,7 @@ import dev.cordon.provision.ClusterDirectory;
 import dev.cordon.provision.LoopbackLayout;
 import dev.cordon.storage.BlobOutputStream;
 import dev.cordon.storage.CatalogClient;
+import dev.cordon.storage.ReplicaVerifier;
 import dev.cordon.storage.StorageClient;
 import dev.cordon.tests.Waits;
 import dev.cordon.trusted.server.TrustedWorkerMain;
@@ -111,6 +113,11 @@ final class EmbeddedCluster implements AutoCloseable {
         }
     }
 
+    /** Makes this cluster's client follow a restore or a forced recovery, as a new process would. */
+    void forgetIncarnation() {
+        transport.getIncarnation().setId("");
+    }
+
     void stopNode(String id) {
         stopActions.remove(id).run();
     }
@@ -135,6 +142,10 @@ final class EmbeddedCluster implements AutoCloseable {
 
     Path getReplicaPath(String workerId, String blobId) {
         return getPath(workerId, "blobs/data/" + blobId);
+    }
+
+    ReplicaCounts verifyReplicas() throws IOException {
+        return ReplicaVerifier.verifyReplicas(transport).counts();
     }
 
     long countReplicas(String blobId) {

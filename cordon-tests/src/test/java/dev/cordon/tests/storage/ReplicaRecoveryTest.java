@@ -279,7 +279,7 @@ class ReplicaRecoveryTest {
             assertThat(cluster.catalog.findStatus("/file")).isEmpty();
             assertThatThrownBy(() -> collectOrphans(cluster))
                     .isInstanceOf(StatusRuntimeException.class)
-                    .hasMessageContaining("belongs to another catalog");
+                    .hasMessageContaining("The catalog was restored, recovered or replaced");
 
             replaceCatalog(cluster, backup);
             assertThat(cluster.catalog.getFile("/file")).isEqualTo(file);
@@ -297,6 +297,7 @@ class ReplicaRecoveryTest {
         if (backup != null) {
             new CatalogDirectory(cluster.directory.getNodeDirectory(coordinators.getLast())).restoreBackup(backup);
         }
+        cluster.forgetIncarnation();
         for (String id : coordinators) {
             cluster.startNode(id);
         }

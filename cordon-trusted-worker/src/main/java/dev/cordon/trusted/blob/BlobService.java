@@ -1,5 +1,6 @@
 package dev.cordon.trusted.blob;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cordon.protocol.blob.BlobChunk;
 import dev.cordon.protocol.blob.BlobRange;
@@ -7,9 +8,11 @@ import dev.cordon.protocol.blob.BlobServiceGrpc;
 import dev.cordon.protocol.blob.CollectOrphansRequest;
 import dev.cordon.protocol.blob.CollectOrphansResponse;
 import dev.cordon.protocol.blob.GetWorkerStatusRequest;
+import dev.cordon.protocol.blob.VerifyReplicasRequest;
 import dev.cordon.protocol.blob.WriteBlobRequest;
 import dev.cordon.protocol.blob.WriteBlobResponse;
 import dev.cordon.protocol.catalog.BlobIds;
+import dev.cordon.protocol.catalog.Blocks;
 import dev.cordon.protocol.catalog.WorkerStatus;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.node.Role;
@@ -45,16 +48,16 @@ public final class BlobService extends BlobServiceGrpc.BlobServiceImplBase {
         store = context.getBlobStore();
     }
 
-    public static void register(WorkerContext context) {
+    public static void register(WorkerContext context) throws IOException {
         ReplicaReconciler reconciler = new ReplicaReconciler(context);
-        ReplicaMaintenance maintenance = new ReplicaMaintenance(context, reconciler);
+        ReplicaMaintenance maintenance = new ReplicaMaintenance(context, reconciler, new CatalogBinding(context));
         context.addService(GuardedService.allow(
                         new BlobService(context, reconciler, maintenance),
                         Role.TRUSTED_WORKER,
                         Role.ADMINISTRATOR,
                         Role.ANALYST)
                 .withMethodRoles(BlobServiceGrpc.getCollectOrphansMethod(), Role.ADMINISTRATOR)
-                .withMethodRoles(BlobServiceGrpc.getFindMissingBlobsMethod(), Role.COORDINATOR)
+                .withMethodRoles(BlobServiceGrpc.getFindMissingReplicasMethod(), Role.COORDINATOR, Role.TRUSTED_WORKER)
                 .withMethodRoles(
                         BlobServiceGrpc.getGetWorkerStatusMethod(), Role.ADMINISTRATOR, Role.ANALYST, Role.AUDITOR));
         context.addStartAction(maintenance::start);
@@ -78,20 +81,20 @@ public final class BlobService extends BlobServiceGrpc.BlobServiceImplBase {
     @Override
     public void readBlobRange(BlobRange range, StreamObserver<BlobChunk> response) {
         Optional<ByteBuffer> content = Optional.of(range.getBlock())
-                .filter(block -> BlobNames.isValidId(block.getBlobId()))
-                .flatMap(store::mapBlob)
-                .filter(blob -> range.getOffset() >= 0
+                .filter(block -> BlobNames.isValidId(block.getBlobId())
+                        && range.getOffset() >= 0
                         && range.getLength() >= 0
-                        && range.getLength() <= Math.min(BlobClient.CHUNK_BYTES, blob.limit() - range.getOffset()));
+                        && range.getLength()
+                                <= Math.min(BlobClient.CHUNK_BYTES, block.getStoredBytes() - range.getOffset()))
+                .flatMap(block -> store.readRange(block, range.getOffset(), range.getLength()));
         if (content.isEmpty()) {
             response.onError(Status.NOT_FOUND
                     .withDescription("no intact replica holds the range")
                     .asException());
             return;
         }
-        ByteBuffer slice = content.get().slice((int) range.getOffset(), range.getLength());
         response.onNext(BlobChunk.newBuilder()
-                .setData(UnsafeByteOperations.unsafeWrap(slice))
+                .setData(UnsafeByteOperations.unsafeWrap(content.get()))
                 .build());
         response.onCompleted();
     }
@@ -122,13 +125,32 @@ public final class BlobService extends BlobServiceGrpc.BlobServiceImplBase {
     }
 
     @Override
-    public void findMissingBlobs(BlobIds request, StreamObserver<BlobIds> response) {
+    public void findMissingReplicas(Blocks request, StreamObserver<BlobIds> response) {
         response.onNext(BlobIds.newBuilder()
-                .addAllBlobIds(request.getBlobIdsList().stream()
-                        .filter(id -> !BlobNames.isValidId(id) || !store.hasBlob(id))
+                .addAllBlobIds(request.getBlocksList().stream()
+                        .filter(block -> !BlobNames.isValidId(block.getBlobId()) || !store.confirmBlob(block))
+                        .map(Block::getBlobId)
                         .toList())
                 .build());
         response.onCompleted();
+    }
+
+    @Override
+    public void verifyReplicas(VerifyReplicasRequest request, StreamObserver<BlobIds> response) {
+        try {
+            ResponseStreams.sendMessages(
+                    Iterators.transform(reconciler.listReplicas().iterator(), this::verifyReplica), response);
+        } catch (IOException | StatusRuntimeException e) {
+            response.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asException());
+        }
+    }
+
+    private BlobIds verifyReplica(Block block) {
+        if (store.verifyBlob(block)) {
+            return BlobIds.getDefaultInstance();
+        }
+        store.reportMissing();
+        return BlobIds.newBuilder().addBlobIds(block.getBlobId()).build();
     }
 
     @Override
@@ -143,7 +165,7 @@ public final class BlobService extends BlobServiceGrpc.BlobServiceImplBase {
                     .withDescription("blob_id is malformed")
                     .asException();
         }
-        return store.verifyBlob(block).orElseThrow(() -> {
+        return store.readBlob(block).orElseThrow(() -> {
             store.reportMissing();
             return Status.NOT_FOUND
                     .withDescription("the replica is missing or corrupt")

@@ -3,13 +3,18 @@ package dev.cordon.trusted.blob;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.cordon.protocol.catalog.NodeState;
+import dev.cordon.protocol.catalog.RecordContactRequest;
 import dev.cordon.protocol.catalog.ReplicaServiceGrpc;
 import dev.cordon.protocol.catalog.WorkerHeartbeat;
 import dev.cordon.protocol.catalog.WorkerHeartbeatResponse;
 import dev.cordon.protocol.catalog.WorkerStatus;
 import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.node.Member;
+import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.CoordinatorCaller;
+import dev.cordon.protocol.transport.Failures;
 import dev.cordon.protocol.transport.NodeProcess;
+import dev.cordon.storage.DiskMonitor;
 import dev.cordon.storage.LocalBlobStore;
 import dev.cordon.trusted.WorkerContext;
 import java.io.IOException;
@@ -46,16 +51,17 @@ final class ReplicaMaintenance {
     private static final Duration MINIMUM_SCRUB_DELAY = Duration.ofSeconds(1);
 
     private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(
-            2, Thread.ofPlatform().daemon().name("replica-maintenance-", 0).factory());
+            3, Thread.ofPlatform().daemon().name("replica-maintenance-", 0).factory());
     private final WorkerContext context;
     private final CoordinatorCaller coordinator;
     private final LocalBlobStore store;
     private final ReplicaReconciler reconciler;
+    private final CatalogBinding binding;
+    private final DiskMonitor disk;
     private final Queue<Block> scrubQueue = new ArrayDeque<>();
 
-    /** A worker is RECOVERING until its first reconciliation has ended. */
-    private volatile WorkerStatus status =
-            WorkerStatus.newBuilder().setState(NodeState.NODE_STATE_RECOVERING).build();
+    private volatile @Nullable Reconciliation lastReconciliation;
+    private volatile String bindingFailure = "";
 
     private volatile @Nullable WorkerHeartbeatResponse lastResponse;
     private @Nullable Trigger lastTrigger;
@@ -67,7 +73,11 @@ final class ReplicaMaintenance {
 
     private record Trigger(WorkerHeartbeatResponse response, long failedReadCount) {}
 
-    ReplicaMaintenance(WorkerContext context, ReplicaReconciler reconciler) {
+    private record Reconciliation(String incarnationId, int missingBlockCount) {}
+
+    ReplicaMaintenance(WorkerContext context, ReplicaReconciler reconciler, CatalogBinding binding) {
+        this.binding = binding;
+        disk = new DiskMonitor(List.of(context.getConfig().directory().resolve("blobs")));
         this.context = context;
         this.reconciler = reconciler;
         coordinator = context.getTransport().getCoordinator();
@@ -75,6 +85,9 @@ final class ReplicaMaintenance {
     }
 
     void start() {
+        disk.start();
+        executor.scheduleWithFixedDelay(
+                NodeProcess.reportFailures(this::contactCoordinators), 0, HEARTBEAT_PERIOD.toMillis(), MILLISECONDS);
         executor.scheduleWithFixedDelay(
                 NodeProcess.reportFailures(this::sendHeartbeat), 0, HEARTBEAT_PERIOD.toMillis(), MILLISECONDS);
         executor.scheduleWithFixedDelay(
@@ -84,22 +97,71 @@ final class ReplicaMaintenance {
     void stop() {
         executor.shutdownNow();
         executor.close();
+        disk.close();
     }
 
+    /** A worker is RECOVERING until it has reconciled its disk with the current incarnation of the catalog. */
     WorkerStatus getStatus() {
-        return status;
+        Reconciliation last = lastReconciliation;
+        String reason = disk.isStalled()
+                ? "its disk has completed no write for " + DiskMonitor.STALL_SECONDS + " s"
+                : bindingFailure;
+        boolean isUp = last != null && last.incarnationId.equals(getIncarnationId()) && reason.isEmpty();
+        return WorkerStatus.newBuilder()
+                .setState(isUp ? NodeState.NODE_STATE_UP : NodeState.NODE_STATE_RECOVERING)
+                .setMissingBlockCount(last == null ? 0 : last.missingBlockCount)
+                .setRecoveryReason(reason)
+                .build();
     }
 
+    private String getIncarnationId() {
+        return context.getTransport().getIncarnation().getId();
+    }
+
+    /** A follower that more workers reach takes over from the leader. */
+    private void contactCoordinators() {
+        try {
+            for (Member member : context.getConfig().getMembers(Role.COORDINATOR)) {
+                var unused = ReplicaServiceGrpc.newFutureStub(
+                                context.getTransport().getChannel(member.id()))
+                        .withDeadlineAfter(HEARTBEAT_TIMEOUT)
+                        .recordContact(RecordContactRequest.getDefaultInstance());
+            }
+        } catch (RuntimeException | OutOfMemoryError e) {
+            logFailure("The contact with the coordinators", e);
+        }
+    }
+
+    /** A worker with a stalled disk falls silent, so that its blocks are copied elsewhere. */
     private void sendHeartbeat() {
+        if (disk.isStalled()) {
+            return;
+        }
         try {
             WorkerHeartbeat heartbeat = WorkerHeartbeat.newBuilder()
-                    .setStatus(status.toBuilder().setUsableBytes(store.getUsableBytes()))
+                    .setIncarnationId(getIncarnationId())
+                    .setStatus(getStatus().toBuilder()
+                            .setUsableBytes(disk.findFailure().isPresent() ? 0 : store.getUsableBytes()))
                     .build();
-            lastResponse = coordinator.call(channel -> ReplicaServiceGrpc.newBlockingStub(channel)
+            acceptResponse(coordinator.call(channel -> ReplicaServiceGrpc.newBlockingStub(channel)
                     .withDeadlineAfter(HEARTBEAT_TIMEOUT)
-                    .sendHeartbeat(heartbeat));
+                    .sendHeartbeat(heartbeat)));
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
             logFailure("The heartbeat", e);
+        }
+    }
+
+    private void acceptResponse(WorkerHeartbeatResponse response) {
+        try {
+            binding.bindToLeader(response);
+            bindingFailure = "";
+            lastResponse = response;
+        } catch (IOException e) {
+            lastResponse = null;
+            if (!Failures.describe(e).equals(bindingFailure)) {
+                bindingFailure = Failures.describe(e);
+                logFailure("The binding to the catalog", e);
+            }
         }
     }
 
@@ -113,13 +175,16 @@ final class ReplicaMaintenance {
             Trigger trigger = new Trigger(response, store.getFailedReadCount());
             if (trigger.equals(lastTrigger)) {
                 triggerNanos = nowNanos;
+            } else if (lastTrigger != null
+                    && !lastTrigger.response.getIncarnationId().equals(response.getIncarnationId())) {
+                reconcileNanos = nowNanos;
             }
             if (nowNanos - reconcileNanos >= 0
                     || (!trigger.equals(lastTrigger)
                             && nowNanos - earliestReconcileNanos >= 0
                             && nowNanos - triggerNanos >= triggerDelayNanos)) {
                 lastTrigger = trigger;
-                reconcile(response.getCatalogId());
+                reconcile(response);
             } else if (nowNanos - scrubNanos >= 0 && !scrubQueue.isEmpty()) {
                 Block block = scrubQueue.remove();
                 long delayNanos = Duration.ofSeconds(block.getStoredBytes())
@@ -134,15 +199,14 @@ final class ReplicaMaintenance {
         }
     }
 
-    private void reconcile(String catalogId) throws IOException {
+    private void reconcile(WorkerHeartbeatResponse leader) throws IOException {
         long startNanos = System.nanoTime();
         reconcileNanos = startNanos + RETRY_PERIOD.toNanos();
-        reconciler.checkCatalog(catalogId);
         ReplicaReconciler.Result result = reconciler.reconcile();
         long endNanos = System.nanoTime();
         // Back off after a long pass, so that frequent triggers do not load the leader.
         earliestReconcileNanos = endNanos + Math.min(9 * (endNanos - startNanos), MAXIMUM_TRIGGER_DELAY.toNanos());
-        reconcileNanos = endNanos + (result.missingBlockCount() > 0 ? RETRY_PERIOD : RECONCILE_PERIOD).toNanos();
+        reconcileNanos = endNanos + (result.needsRetry() ? RETRY_PERIOD : RECONCILE_PERIOD).toNanos();
         long spreadNanos =
                 Math.min(MAXIMUM_SPREAD.toNanos(), result.heldBlocks().size() * SPREAD_NANOS_PER_BLOCK);
         triggerDelayNanos = ThreadLocalRandom.current().nextLong(spreadNanos / 4, spreadNanos + 1);
@@ -151,13 +215,12 @@ final class ReplicaMaintenance {
             Collections.shuffle(blocks);
             scrubQueue.addAll(blocks);
         }
-        boolean recovering = status.getState() == NodeState.NODE_STATE_RECOVERING;
-        status = WorkerStatus.newBuilder()
-                .setState(NodeState.NODE_STATE_UP)
-                .setMissingBlockCount(result.missingBlockCount())
-                .build();
-        if (recovering) {
+        Reconciliation previous = lastReconciliation;
+        lastReconciliation = new Reconciliation(leader.getIncarnationId(), result.missingBlockCount());
+        if (previous == null) {
             context.runRecoveryActions();
+        }
+        if (previous == null || !previous.incarnationId.equals(leader.getIncarnationId())) {
             sendHeartbeat();
         }
     }

@@ -63,7 +63,7 @@ public final class ResultCache {
     private final Set<String> revokedOrigins = ConcurrentHashMap.newKeySet();
     private final AtomicLong bytesUntilBudgetCheck = new AtomicLong();
     private volatile long lastPurgedJobId;
-    private volatile Instant nextEvictionTime = Instant.MIN;
+    private volatile long nextEvictionNanos = System.nanoTime();
     private boolean isLoaded;
 
     /** The budget is a quarter of the disk space that nothing else uses. */
@@ -165,10 +165,16 @@ public final class ResultCache {
         eraseUnlessCurrent("purge_count", Long.toString(state.getPurgeCount()));
     }
 
+    /** Durably erases all results, and forgets the purges, whose count a restored catalog repeats. */
+    public synchronized void eraseHistory() throws IOException {
+        lastPurgedJobId = 0;
+        eraseAndWrite("purge_count", "0");
+    }
+
     /** Call periodically, so that the cache also yields to other data while no job writes to it. Returns at once. */
     public void evictIfDue() {
-        if (clock.instant().isAfter(nextEvictionTime)) {
-            nextEvictionTime = clock.instant().plus(EVICTION_INTERVAL);
+        if (System.nanoTime() - nextEvictionNanos >= 0) {
+            nextEvictionNanos = System.nanoTime() + EVICTION_INTERVAL.toNanos();
             Thread.startVirtualThread(() -> {
                 try {
                     evictFiles();
@@ -241,9 +247,12 @@ public final class ResultCache {
     }
 
     private void eraseUnlessCurrent(String fileName, String expectedText) throws IOException {
-        if (readText(fileName).equals(expectedText)) {
-            return;
+        if (!readText(fileName).equals(expectedText)) {
+            eraseAndWrite(fileName, expectedText);
         }
+    }
+
+    private void eraseAndWrite(String fileName, String text) throws IOException {
         for (String name : List.copyOf(filesByName.keySet())) {
             deleteFile(name);
         }
@@ -251,7 +260,7 @@ public final class ResultCache {
             Files.delete(path);
         }
         DurableFiles.syncDirectory(resultsDirectory);
-        DurableFiles.writeText(directory.resolve(fileName), expectedText);
+        DurableFiles.writeText(directory.resolve(fileName), text);
     }
 
     private String readText(String fileName) throws IOException {

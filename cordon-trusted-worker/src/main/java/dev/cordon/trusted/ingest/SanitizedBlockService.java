@@ -94,7 +94,7 @@ public final class SanitizedBlockService extends SanitizedBlockServiceGrpc.Sanit
 
     private Optional<OriginalBlock> findOriginal(Block block) {
         try {
-            return blobStore.mapBlob(block).map(OriginalBlock::open);
+            return blobStore.readBlob(block).map(OriginalBlock::open);
         } catch (CorruptBlockException e) {
             return Optional.empty();
         }

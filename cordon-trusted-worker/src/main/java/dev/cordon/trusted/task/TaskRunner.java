@@ -64,6 +64,7 @@ public final class TaskRunner implements AutoCloseable {
         worker.addRecoveryAction(runner::start);
         worker.addStopAction(runner::close);
         worker.addPurgeAction(runner::eraseEndedJobs);
+        worker.addIncarnationAction(runner::eraseAllJobs);
     }
 
     /** Job code can open any file and print it, so the spills and logs of every job that preceded the purge go. */
@@ -74,6 +75,14 @@ public final class TaskRunner implements AutoCloseable {
         processes.stopReleasedJobs(host.jobs);
         services.logs().deleteLogs(isPurged);
         services.cache().eraseResults(state);
+    }
+
+    private void eraseAllJobs() throws IOException {
+        plansByJobId.clear();
+        host.jobs.releaseAll();
+        processes.stopReleasedJobs(host.jobs);
+        services.logs().deleteLogs(_ -> true);
+        services.cache().eraseHistory();
     }
 
     List<GuardedService> getServices() {

@@ -1,0 +1,69 @@
+package dev.cordon.coordinator.catalog;
+
+import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import dev.cordon.protocol.catalog.ClusterSetting;
+import dev.cordon.protocol.pool.PoolMode;
+import java.util.List;
+import java.util.Map;
+
+/** The catalog's settings that a restore or a forced recovery writes. */
+public final class RecoverySettings {
+    /** A {@link PoolMode}. */
+    public static final String POOL_MODE = "untrusted-pool-mode";
+
+    /** Not empty until the workers have confirmed the blobs of a recovered dictionary. */
+    public static final String DICTIONARY_CHECK = "recovery.checks-dictionary";
+
+    /** The IDs of the incarnations after the first, oldest first and separated by commas. */
+    private static final String INCARNATIONS = "recovery.incarnations";
+
+    /** The incarnation that the latest restore began. */
+    private static final String RESTORE = "recovery.restore";
+
+    private final Map<String, ClusterSetting> settings;
+
+    RecoverySettings(Map<String, ClusterSetting> settings) {
+        this.settings = settings;
+    }
+
+    public List<String> listIncarnationIds() {
+        return Splitter.on(',')
+                .omitEmptyStrings()
+                .splitToList(getValue(INCARNATIONS).toStringUtf8());
+    }
+
+    /** Empty for a catalog that was never restored. */
+    public String getRestoreId() {
+        return getValue(RESTORE).toStringUtf8();
+    }
+
+    /** Only for a backup that is not installed yet. */
+    public void setRestoreId(String incarnationId) {
+        putValue(RESTORE, ByteString.copyFromUtf8(incarnationId));
+    }
+
+    /** The lost changes may have withdrawn blocks, labeled values or closed the link, so it is closed. */
+    void recordIncarnation(String incarnationId) {
+        putValue(INCARNATIONS, getValue(INCARNATIONS).concat(ByteString.copyFromUtf8(incarnationId + ",")));
+        putValue(DICTIONARY_CHECK, ByteString.copyFromUtf8(incarnationId));
+        // Concatenated messages are parsed as one, in which the later fields win.
+        putValue(
+                POOL_MODE,
+                getValue(POOL_MODE)
+                        .concat(PoolMode.newBuilder()
+                                .setLinkClosed(true)
+                                .setIsClosedByRecovery(true)
+                                .build()
+                                .toByteString()));
+    }
+
+    private ByteString getValue(String name) {
+        return settings.getOrDefault(name, ClusterSetting.getDefaultInstance()).getValue();
+    }
+
+    private void putValue(String name, ByteString value) {
+        settings.put(
+                name, ClusterSetting.newBuilder().setName(name).setValue(value).build());
+    }
+}

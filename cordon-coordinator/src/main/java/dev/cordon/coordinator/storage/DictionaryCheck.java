@@ -1,0 +1,125 @@
+package dev.cordon.coordinator.storage;
+
+import com.google.protobuf.ByteString;
+import dev.cordon.coordinator.catalog.RecoverySettings;
+import dev.cordon.coordinator.raft.ReplicatedCatalog;
+import dev.cordon.protocol.catalog.ListStatusRequest;
+import dev.cordon.protocol.catalog.PathStatus;
+import dev.cordon.protocol.cataloglog.LogRecord;
+import dev.cordon.protocol.cataloglog.RebuildDictionary;
+import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.transport.Transport;
+import dev.cordon.storage.DictionaryPaths;
+import dev.cordon.storage.ReplicaAnswers;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Rebuilds the dictionary of a recovered catalog, if the lost history has merged or purged the files that it names. */
+record DictionaryCheck(ReplicatedCatalog catalog, Transport transport, List<String> workerIds) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DictionaryCheck.class);
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
+
+    /** Blocks. A check that silent workers leave undecided stays due. */
+    void runIfDue() {
+        if (catalog.getLeadingTerm() < 0
+                || catalog.readLocally(state -> state.getSetting(RecoverySettings.DICTIONARY_CHECK))
+                        .isEmpty()) {
+            return;
+        }
+        try {
+            if (checkState()) {
+                catalog.putSetting(RecoverySettings.DICTIONARY_CHECK, ByteString.EMPTY)
+                        .join();
+            }
+        } catch (CompletionException e) {
+            LOGGER.info("The dictionary was not checked: {}", e.getMessage());
+        }
+    }
+
+    /** Returns whether each file of the dictionary's state has a replica. */
+    private boolean checkState() {
+        List<FileEntry> files = listFiles(DictionaryPaths.STATE);
+        ReplicaAnswers answers = askAllWorkers(files);
+        List<FileEntry> unconfirmedFiles = listUnconfirmedFiles(files, answers);
+        if (unconfirmedFiles.isEmpty()) {
+            return true;
+        }
+        List<String> lostPaths = answers.hasSilentWorker() ? List.of() : listLostSegmentPaths();
+        // The segments hold every entry of the merged file, so replacing that needs no proof of its loss.
+        boolean lacksMergeFile = unconfirmedFiles.stream()
+                .filter(file -> !DictionaryPaths.isIn(DictionaryPaths.ADDED, file.getPath()))
+                .flatMap(file -> file.getBlocksList().stream())
+                .anyMatch(block ->
+                        answers.listConfirmingWorkers(listAllWorkers(block)).isEmpty()
+                                && !answers.listLackingWorkers(block).isEmpty());
+        if (lacksMergeFile || !lostPaths.isEmpty()) {
+            catalog.appendRecord(LogRecord.newBuilder()
+                            .setRebuildDictionary(RebuildDictionary.newBuilder().addAllLostSegmentPaths(lostPaths)))
+                    .join();
+            LOGGER.warn(
+                    "The dictionary is rebuilt from its segments, without {} that every worker has deleted: {}",
+                    lostPaths.size(),
+                    lostPaths);
+        }
+        return false;
+    }
+
+    /** A segment's values are no longer withheld once it is dropped, so every configured worker must have answered. */
+    private List<String> listLostSegmentPaths() {
+        List<FileEntry> segments = listFiles(DictionaryPaths.CONTENTS);
+        ReplicaAnswers answers = askAllWorkers(segments);
+        return answers.hasSilentWorker()
+                ? List.of()
+                : listUnconfirmedFiles(segments, answers).stream()
+                        .map(FileEntry::getPath)
+                        .toList();
+    }
+
+    private List<FileEntry> listUnconfirmedFiles(List<FileEntry> files, ReplicaAnswers answers) {
+        return files.stream()
+                .filter(file -> file.getBlocksList().stream()
+                        .anyMatch(block -> answers.listConfirmingWorkers(listAllWorkers(block))
+                                .isEmpty()))
+                .toList();
+    }
+
+    private ReplicaAnswers askAllWorkers(List<FileEntry> files) {
+        return ReplicaAnswers.askWorkers(
+                        transport,
+                        files.stream()
+                                .flatMap(file -> file.getBlocksList().stream())
+                                .map(this::listAllWorkers)
+                                .toList(),
+                        CONFIRMATION_TIMEOUT)
+                .join();
+    }
+
+    /** Repair may have moved the replicas since the backup. */
+    private Block listAllWorkers(Block block) {
+        return block.toBuilder().clearReplicas().addAllReplicas(workerIds).build();
+    }
+
+    private List<FileEntry> listFiles(String directory) {
+        ListStatusRequest request = ListStatusRequest.newBuilder()
+                .setPath(directory)
+                .setRecursive(true)
+                .setIncludeBlocks(true)
+                .build();
+        try {
+            return catalog.read(state -> state.listStatus(request)).join().stream()
+                    .filter(status -> !status.getDirectory())
+                    .map(PathStatus::getEntry)
+                    .toList();
+        } catch (CompletionException e) {
+            if (Status.fromThrowable(e).getCode() == Status.Code.NOT_FOUND) {
+                return List.of();
+            }
+            throw e;
+        }
+    }
+}

@@ -1,0 +1,208 @@
+package dev.cordon.tests.storage;
+
+import static dev.cordon.bench.night.NightWorkspace.copyTree;
+import static dev.cordon.tests.storage.EmbeddedCluster.deleteTree;
+import static dev.cordon.tests.storage.EmbeddedCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import dev.cordon.client.JobClient;
+import dev.cordon.coordinator.raft.CatalogDirectory;
+import dev.cordon.ingest.block.OriginalBlock;
+import dev.cordon.ingest.policy.PolicyParser;
+import dev.cordon.loader.Ingester;
+import dev.cordon.loader.Progress;
+import dev.cordon.loader.Source;
+import dev.cordon.local.ClusterHealth;
+import dev.cordon.protocol.catalog.ChangeDictionary;
+import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.node.Member;
+import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.pool.GetPoolStatusRequest;
+import dev.cordon.protocol.pool.PoolServiceGrpc;
+import dev.cordon.protocol.transport.Transport;
+import dev.cordon.storage.DictionaryPaths;
+import dev.cordon.storage.PurgeReceipt;
+import dev.cordon.storage.StorageClient;
+import dev.cordon.tests.TestJars;
+import dev.cordon.tests.wiring.jobs.NumberJobs;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Goes back to an earlier catalog after ingests, a dictionary merge, a purge and jobs, while the trusted workers keep running. */
+class CatalogIncarnationTest {
+    private static final String POLICY = "format: csv\ncolumns: {name: sensitive, note: scan}\n";
+
+    /** Enough for a dictionary merge. */
+    private static final int FILE_COUNT = 33;
+
+    enum Recovery {
+        RESTORE_STARTS_FIRST,
+        RESTORE_STARTS_LAST,
+        FORCED
+    }
+
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @CsvSource({"3, RESTORE_STARTS_FIRST", "5, RESTORE_STARTS_LAST", "3, FORCED"})
+    void nothingOfTheLostHistoryIsUsedAndIngestWorks(int coordinatorCount, Recovery recovery) throws Exception {
+        Path jar = TestJars.writeJar(root.resolve("job.jar"), NumberJobs.class);
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), coordinatorCount, 2)) {
+            List<String> coordinatorIds = cluster.listIds(Role.COORDINATOR);
+            ingestFiles(cluster, "/kept", FILE_COUNT, index -> "Keptname" + index + ",x\n");
+            ingestFiles(cluster, "/purged", 1, _ -> "Purgedname,x\n");
+            assertThat(cluster.catalog.listFilePaths(DictionaryPaths.MERGED)).hasSize(1);
+            Path backup = Files.write(
+                    root.resolve("backup"), cluster.catalog.createBackup().toByteArray());
+            copyTree(cluster.getPath(cluster.waitForLeader(), "catalog"), root.resolve("old-disk"));
+
+            long lostVersion =
+                    cluster.writeFile("/input", "1\n2\n".getBytes(UTF_8)).getVersion();
+            assertThat(ReplicaIntegrityTest.runSum(cluster, jar, "/output")).isEqualTo("all\t3\n");
+            long lostJobId = getOnlyJobId(cluster);
+            ingestFiles(cluster, "/lost", 2 * FILE_COUNT, index -> "Lostname" + index + ",x\n");
+            cluster.catalog.purgePath("/purged");
+            assertThat(PurgeReceipt.collectConfirmations(cluster.transport).pendingNodeIds())
+                    .isEmpty();
+
+            for (String id : coordinatorIds) {
+                cluster.stopNode(id);
+                deleteTree(cluster.getPath(id, "catalog"));
+            }
+            recoverCatalog(cluster, recovery, backup);
+
+            assertThatThrownBy(() -> cluster.catalog.findStatus("/input"))
+                    .hasMessageContaining("The catalog was restored");
+            cluster.forgetIncarnation();
+            cluster.waitUntilWorkersAreUp();
+            assertThat(cluster.transport
+                            .getCoordinator()
+                            .call(channel -> PoolServiceGrpc.newBlockingStub(channel)
+                                    .getPoolStatus(GetPoolStatusRequest.getDefaultInstance()))
+                            .getMode()
+                            .getLinkClosed())
+                    .isTrue();
+            assertThat(cluster.catalog.findStatus("/lost")).isEmpty();
+            for (int index = 0; index < FILE_COUNT; index++) {
+                assertThat(cluster.readFile(cluster.catalog.getFile("/kept/" + index + ".csv")))
+                        .asString(UTF_8)
+                        .isEqualTo("name,note\nKeptname" + index + ",x\n");
+            }
+            assertThat(cluster.writeFile("/input", "4\n5\n".getBytes(UTF_8)).getVersion())
+                    .isNotEqualTo(lostVersion);
+            assertThat(ReplicaIntegrityTest.runSum(cluster, jar, "/output")).isEqualTo("all\t9\n");
+            assertThat(getOnlyJobId(cluster)).isNotEqualTo(lostJobId);
+            ingestFiles(cluster, "/next", 1, _ -> "Other,met nobody\nOther,met Keptname17\n");
+            Block block = cluster.catalog.getFile("/next/0.csv").getBlocks(0);
+            assertThat(OriginalBlock.open(cluster.storage.blobs().readBlob(block))
+                            .getSanitizedView()
+                            .getWithheldRows(1))
+                    .containsExactly(1);
+        }
+    }
+
+    private void recoverCatalog(EmbeddedCluster cluster, Recovery recovery, Path backup) throws Exception {
+        List<String> ids = cluster.listIds(Role.COORDINATOR);
+        if (recovery == Recovery.FORCED) {
+            copyTree(root.resolve("old-disk"), cluster.getPath(ids.getFirst(), "catalog"));
+            for (String id : ids.subList(0, 2)) {
+                Files.createFile(
+                        Files.createDirectories(cluster.getPath(id, "catalog")).resolve("force-recovery"));
+                cluster.startNode(id);
+            }
+            return;
+        }
+        String restoredId = recovery == Recovery.RESTORE_STARTS_FIRST ? ids.getFirst() : ids.getLast();
+        new CatalogDirectory(cluster.directory.getNodeDirectory(restoredId)).restoreBackup(backup);
+        for (String id : ids) {
+            if (id.equals(ids.getLast())) {
+                // Longer than an election among the others would take.
+                Thread.sleep(5_000);
+            }
+            cluster.startNode(id);
+        }
+    }
+
+    @Test
+    void workersServeNoEmptyCatalog() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 1, 2)) {
+            cluster.writeFile("/file", new byte[1]);
+            cluster.stopNode("coordinator-1");
+            deleteTree(cluster.getPath("coordinator-1", "catalog"));
+            cluster.startNode("coordinator-1");
+
+            try (Transport client = cluster.directory.openAdministratorTransport()) {
+                assertThatThrownBy(() -> StorageClient.create(client).blobs().writeBlob(ByteBuffer.allocate(1)))
+                        .hasMessageContaining("belongs to another catalog");
+                Member worker = client.getConfig().getMember("trusted-1");
+                waitUntil(
+                        "the status names the cause",
+                        () -> ClusterHealth.probe(client)
+                                .describeRecovery(worker)
+                                .contains("restore the catalog"));
+            }
+        }
+    }
+
+    /** An upgrade replaces the segments that the backup for a downgrade names. */
+    @Test
+    void retainedDictionaryFilesLastUntilAPurge() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 1, 2)) {
+            ingestFiles(cluster, "/first", 1, _ -> "Firstname,x\n");
+            FileEntry segment =
+                    cluster.catalog.listFiles(DictionaryPaths.CONTENTS).getFirst();
+            String blobId = segment.getBlocks(0).getBlobId();
+            cluster.catalog.changeDictionary(
+                    ChangeDictionary.newBuilder().setRetainsFiles(true).addRemovedSegmentPaths(segment.getPath()));
+            PurgeReceipt.collectConfirmations(cluster.transport);
+            assertThat(cluster.countReplicas(blobId)).isEqualTo(2);
+
+            cluster.catalog.purgePath("/first");
+            PurgeReceipt.collectConfirmations(cluster.transport);
+            assertThat(cluster.countReplicas(blobId)).isZero();
+        }
+    }
+
+    private static long getOnlyJobId(EmbeddedCluster cluster) throws IOException {
+        return Iterables.getOnlyElement(new JobClient(cluster.transport.getCoordinator()).listJobs(""))
+                .getId();
+    }
+
+    private static void ingestFiles(
+            EmbeddedCluster cluster, String directory, int fileCount, IntFunction<String> createRows)
+            throws IOException {
+        List<Source> sources = new ArrayList<>();
+        for (int index = 0; index < fileCount; index++) {
+            String path = directory + "/" + index + ".csv";
+            byte[] content = ("name,note\n" + createRows.apply(index)).getBytes(UTF_8);
+            sources.add(new Source(
+                    path, path, 1, PolicyParser.parse(POLICY), UTF_8, () -> new ByteArrayInputStream(content)));
+        }
+        try (Ingester ingester = new Ingester(cluster.transport, 4, new Progress() {
+            @Override
+            public void reportProgress(double fraction, String phase) {}
+
+            @Override
+            public void reportWarning(String message) {
+                throw new AssertionError(message);
+            }
+        })) {
+            ingester.ingestFiles(sources, new Ingester.Options(false, false, ""));
+        }
+    }
+}

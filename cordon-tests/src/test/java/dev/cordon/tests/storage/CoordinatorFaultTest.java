@@ -1,0 +1,275 @@
+package dev.cordon.tests.storage;
+
+import static dev.cordon.bench.night.NightWorkspace.copyTree;
+import static dev.cordon.tests.storage.EmbeddedCluster.deleteTree;
+import static dev.cordon.tests.storage.EmbeddedCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.cordon.coordinator.raft.CatalogDirectory;
+import dev.cordon.protocol.catalog.NodeState;
+import dev.cordon.protocol.node.Role;
+import dev.cordon.tests.Waits;
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.hadoop.util.functional.FunctionalIO;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Coordinators with damaged, old, full or stalled disks, and groups that have lost members. */
+class CoordinatorFaultTest {
+    @TempDir
+    Path root;
+
+    private EmbeddedCluster cluster;
+    private String leader;
+    private List<String> followers;
+
+    private void startCluster(int coordinatorCount, int workerCount) throws Exception {
+        cluster = new EmbeddedCluster(root.resolve("cluster"), coordinatorCount, workerCount);
+        cluster.catalog.makeDirectory("/first");
+        waitUntilAllAreUp();
+        leader = cluster.waitForLeader();
+        followers = cluster.listIds(Role.COORDINATOR).stream()
+                .filter(id -> !id.equals(leader))
+                .toList();
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    /** A directory in place of the probe's file fails each write, as a full disk does. */
+    @Test
+    void leaderThatCannotWriteExitsWhileItsLogStillHasSpace() throws Exception {
+        startCluster(3, 0);
+        replaceProbeFile(Files.createDirectory(root.resolve("obstacle")));
+        waitUntil("the leader has failed", () -> cluster.failedIds.contains(leader));
+        assertThat(cluster.failedIds).containsExactly(leader);
+    }
+
+    /** A write to a full pipe blocks, as one to a frozen disk does. */
+    @Test
+    void leaderWithAStalledDiskStepsDown() throws Exception {
+        startCluster(3, 0);
+        Path pipe = root.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        try (RandomAccessFile access = new RandomAccessFile(pipe.toFile(), "rw");
+                FileInputStream input = new FileInputStream(pipe.toFile())) {
+            Thread filler = Thread.ofPlatform()
+                    .daemon()
+                    .start(() -> FunctionalIO.uncheckIOExceptions(() -> {
+                        access.write(new byte[2 << 20]);
+                        return true;
+                    }));
+            waitUntil("the pipe is full", () -> input.available() > 0);
+            replaceProbeFile(pipe);
+            try {
+                waitUntil(
+                        "a follower leads",
+                        () -> followers.stream()
+                                .anyMatch(id -> cluster.getState(id).getLeader()));
+                assertThat(cluster.getState(leader).getRecoveryReason()).contains("its disk has completed no write");
+                cluster.catalog.makeDirectory("/second");
+            } finally {
+                Files.delete(cluster.getPath(leader, "catalog/disk-probe"));
+                waitUntil("the pipe is empty", () -> input.read(new byte[input.available()]) == 0 && !filler.isAlive());
+            }
+        }
+    }
+
+    private void replaceProbeFile(Path target) throws IOException {
+        Files.move(
+                Files.createSymbolicLink(root.resolve("link"), target),
+                cluster.getPath(leader, "catalog/disk-probe"),
+                StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** No time is skipped, and the wait ends before the silence that would retire the voter anyway. */
+    @Test
+    void stoppedVoterIsRetiredAtOnceSoThatAnotherCanRestart() throws Exception {
+        startCluster(3, 0);
+        cluster.stopNode(followers.get(0));
+        Waits.await()
+                .atMost(Duration.ofSeconds(19))
+                .until(() -> cluster.getState(followers.get(1)).getVoterIdsCount() == 2);
+        cluster.stopNode(followers.get(1));
+        cluster.startNode(followers.get(1));
+        cluster.catalog.renamePath("/first", "/renamed", false);
+    }
+
+    @Test
+    void forcedRecoveryGivesARetiredVoterItsVoteBack() throws Exception {
+        startCluster(3, 0);
+        String replaced = followers.get(0);
+        retireVoter(replaced);
+        List.of(leader, followers.get(1)).forEach(cluster::stopNode);
+        deleteTree(cluster.getPath(replaced, "catalog"));
+        for (String id : List.of(leader, replaced)) {
+            Files.createFile(
+                    Files.createDirectories(cluster.getPath(id, "catalog")).resolve("force-recovery"));
+            cluster.startNode(id);
+        }
+        cluster.forgetIncarnation();
+        assertThat(cluster.catalog.findStatus("/first")).isPresent();
+    }
+
+    @ParameterizedTest(name = "isEmpty={0}")
+    @ValueSource(booleans = {false, true})
+    void votersComeFromTheSnapshotAndNotFromADamagedFile(boolean isEmpty) throws Exception {
+        startCluster(3, 0);
+        String damaged = followers.get(1);
+        retireVoter(followers.get(0));
+        takeSnapshots(List.of(leader, damaged));
+        List.of(leader, damaged).forEach(cluster::stopNode);
+        Path file = findFile(damaged, "raft-meta.conf");
+        Files.writeString(
+                file,
+                isEmpty
+                        ? ""
+                        : Files.readString(file, StandardCharsets.ISO_8859_1).replace(damaged, "coordinatos-9"),
+                StandardCharsets.ISO_8859_1);
+
+        cluster.startNode(damaged);
+
+        waitUntil(damaged + " answers", () -> cluster.getState(damaged).hasOwnPosition());
+        assertThat(cluster.getState(damaged).getVoterIdsList()).containsExactlyInAnyOrder(leader, damaged);
+    }
+
+    @Test
+    void leaderReplacesADamagedSnapshotThatAFollowerNeeds() throws Exception {
+        startCluster(3, 0);
+        takeSnapshots(cluster.listIds(Role.COORDINATOR));
+        for (String id : List.of(leader, followers.get(1))) {
+            LocalBlobStoreTest.flipBit(findFile(id, "snapshot[._0-9]*"), 30);
+        }
+        cluster.stopNode(followers.get(0));
+        deleteTree(cluster.getPath(followers.get(0), "catalog"));
+        cluster.startNode(followers.get(0));
+        Waits.await()
+                .atMost(Duration.ofMinutes(2))
+                .until(() -> cluster.getState(followers.get(0)).getState() == NodeState.NODE_STATE_UP);
+    }
+
+    @Test
+    void twoOldDisksElectNoLeaderWhileTheLastHolderIsDown() throws Exception {
+        startCluster(5, 0);
+        for (String id : followers) {
+            copyTree(cluster.getPath(id, "catalog"), root.resolve(id));
+        }
+        cluster.catalog.makeDirectory("/acknowledged");
+        cluster.stopNode(leader);
+        followers.forEach(cluster::stopNode);
+        // To the others, a member that was rolled back looks like one that missed the change.
+        for (String id : followers) {
+            deleteTree(cluster.getPath(id, "catalog"));
+            copyTree(root.resolve(id), cluster.getPath(id, "catalog"));
+            cluster.startNode(id);
+        }
+
+        Waits.await()
+                .during(Duration.ofSeconds(6))
+                .atMost(Duration.ofSeconds(40))
+                .until(() ->
+                        followers.stream().noneMatch(id -> cluster.getState(id).hasFloor()));
+    }
+
+    @Test
+    void coordinatorThatMissedARestoreWaitsAndSaysWhy() throws Exception {
+        startCluster(3, 0);
+        Path backup = Files.write(
+                root.resolve("backup"), cluster.catalog.createBackup().toByteArray());
+        cluster.listIds(Role.COORDINATOR).forEach(cluster::stopNode);
+        for (String id : followers) {
+            deleteTree(cluster.getPath(id, "catalog"));
+        }
+        new CatalogDirectory(cluster.directory.getNodeDirectory(followers.get(0))).restoreBackup(backup);
+        for (String id : cluster.listIds(Role.COORDINATOR)) {
+            cluster.startNode(id);
+        }
+        waitUntil(
+                "every coordinator names the cause",
+                () -> cluster.listIds(Role.COORDINATOR).stream()
+                        .allMatch(id -> cluster.getState(id).getRecoveryReason().contains("another restore")));
+    }
+
+    @Test
+    void segmentNameIsSyncedOnAMajorityBeforeTheAcknowledgement() throws Exception {
+        startCluster(3, 0);
+        Set<Path> syncedNames = ConcurrentHashMap.newKeySet();
+        try (SyncObserver _ = new SyncObserver(root, path -> {
+            if (path != null && path.endsWith("/current")) {
+                Stream.of(new File(path).listFiles()).forEach(file -> syncedNames.add(file.toPath()));
+            }
+        })) {
+            // The second record of this size does not fit into the first one's segment.
+            for (int index = 0; index < 2; index++) {
+                cluster.catalog.putSetting("padding", ByteString.copyFrom(new byte[900_000]));
+            }
+            Set<Path> names = Set.copyOf(syncedNames);
+            String lastName = findFile(cluster.waitForLeader(), "log_inprogress_.*")
+                    .getFileName()
+                    .toString();
+            assertThat(names).filteredOn(name -> name.endsWith(lastName)).hasSizeGreaterThanOrEqualTo(2);
+        }
+    }
+
+    @Test
+    void leaderThatHalfOfTheWorkersCannotReachHandsOver() throws Exception {
+        startCluster(3, 2);
+        cluster.stopNode("trusted-1");
+        cluster.startNodeWithout("trusted-1", leader);
+        waitUntil(
+                "a follower leads",
+                () -> followers.stream().anyMatch(id -> cluster.getState(id).getLeader()));
+        cluster.waitUntilWorkersAreUp();
+    }
+
+    private void retireVoter(String stoppedId) {
+        cluster.stopNode(stoppedId);
+        waitUntil(
+                stoppedId + " is retired",
+                () -> cluster.listIds(Role.COORDINATOR).stream()
+                        .filter(id -> !id.equals(stoppedId))
+                        .map(cluster::getState)
+                        .allMatch(state -> state.getVoterIdsCount() == 2 && state.getPreviousVoterIdsCount() == 0));
+    }
+
+    /** A purge replaces the log by a snapshot. */
+    private void takeSnapshots(List<String> ids) throws IOException {
+        cluster.catalog.purgePath("/purged");
+        waitUntil(
+                "the logs are compacted",
+                () -> ids.stream().allMatch(id -> cluster.getState(id).getCompactedPurgeCount() == 1));
+    }
+
+    private void waitUntilAllAreUp() throws Exception {
+        for (String id : cluster.listIds(Role.COORDINATOR)) {
+            cluster.waitUntilCoordinatorIsUp(id);
+        }
+    }
+
+    private Path findFile(String id, String namePattern) throws IOException {
+        try (Stream<Path> files = Files.walk(cluster.getPath(id, "catalog/raft"))) {
+            return files.filter(file -> file.getFileName().toString().matches(namePattern))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+}

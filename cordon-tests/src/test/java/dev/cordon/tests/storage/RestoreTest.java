@@ -1,0 +1,135 @@
+package dev.cordon.tests.storage;
+
+import static dev.cordon.tests.storage.EmbeddedCluster.deleteTree;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import dev.cordon.tests.CommandResult;
+import dev.cordon.tests.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows the manual's procedures for lost disks on real processes. */
+@Timeout(900)
+class RestoreTest {
+    private static final List<String> COORDINATOR_IDS = List.of("coordinator-1", "coordinator-2", "coordinator-3");
+    private static final List<String> GATEWAY_IDS = List.of("gateway-1", "gateway-2");
+
+    @TempDir
+    static Path directory;
+
+    private static TestCluster cordon;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cordon = TestCluster.start(directory, 2, 1);
+        Files.writeString(
+                directory.resolve("strict.yaml"),
+                "{format: csv, columns: {name: sensitive, ward: public, note: scan}}");
+        Files.writeString(
+                directory.resolve("loose.yaml"), "{format: csv, columns: {name: public, ward: public, note: scan}}");
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cordon.close();
+    }
+
+    @Test
+    void restoredCatalogSendsNothingUntilTheLinkIsOpened() throws IOException {
+        stopNodes(List.of("untrusted-1"));
+        ingestRow("strict.yaml", "/notes", "Quentin Axel,ICU,sibling of Zebulon Quillfeather");
+        ingestRow("loose.yaml", "/relabeled", "Ottoline Vexworth,ER,stable");
+        cordon.run("catalog", "backup", "catalog.backup").assertSuccess();
+        protectValues();
+        Path staleLog = Files.writeString(findJobLogs().resolve("1.log"), "a row of the lost history");
+
+        stopNodes(COORDINATOR_IDS);
+        for (String id : COORDINATOR_IDS) {
+            deleteTree(cordon.getCluster().getNodeDirectory(id).resolve("catalog"));
+        }
+        CommandResult restore = cordon.run(
+                        "catalog",
+                        "restore",
+                        "catalog.backup",
+                        cordon.getCluster().getNodeDirectory("coordinator-2"))
+                .assertSuccess();
+        cordon.getCluster().start();
+
+        assertThat(cordon.run("link", "status").assertSuccess().output())
+                .contains("The link is closed", "cordon link open");
+        assertThat(restore.output()).contains("cordon link open");
+        assertThat(staleLog).doesNotExist();
+        protectValues();
+        ingestRow("strict.yaml", "/before-opening", "Other Person,BURNS,stable", "--wait");
+        assertThat(inspectUntrustedNode()).doesNotContain("BURNS");
+        cordon.run("link", "open").assertSuccess();
+        ingestRow("strict.yaml", "/after-opening", "Other Person,RENAL,stable", "--wait");
+        assertThat(inspectUntrustedNode()).contains("RENAL").doesNotContain("Quillfeather", "Vexworth");
+        cordon.run("catalog", "check").assertSuccess();
+    }
+
+    @Test
+    void auditLogsSurviveTheReplacementOfEveryDiskInTurn() throws IOException {
+        ingestRow("strict.yaml", "/audited", "Some Person,ICU,stable", "--wait");
+        List<String> expectedLogs = readAuditLogs();
+        assertThat(expectedLogs).allMatch(log -> log.contains("/audited"));
+        for (String id : Iterables.concat(GATEWAY_IDS, COORDINATOR_IDS)) {
+            stopNodes(List.of(id));
+            for (String name : List.of("audit", "link", "catalog")) {
+                Path path = cordon.getCluster().getNodeDirectory(id).resolve(name);
+                if (Files.exists(path)) {
+                    deleteTree(path);
+                }
+            }
+            cordon.getCluster().start();
+        }
+        assertThat(readAuditLogs()).isEqualTo(expectedLogs);
+    }
+
+    private static List<String> readAuditLogs() throws IOException {
+        return List.of(
+                cordon.run("audit", "--path", "/audited", "--format", "jsonl")
+                        .assertSuccess()
+                        .output(),
+                cordon.run("audit", "--access", "--path", "/audited", "--format", "jsonl")
+                        .assertSuccess()
+                        .output());
+    }
+
+    private static void protectValues() throws IOException {
+        ingestRow("strict.yaml", "/patients", "Zebulon Quillfeather,LAB,stable");
+        cordon.run("relabel", "--policy", "strict.yaml", "/relabeled").assertSuccess();
+    }
+
+    private static String inspectUntrustedNode() throws IOException {
+        return cordon.run("inspect", cordon.getCluster().getNodeDirectory("untrusted-1"))
+                .assertSuccess()
+                .output();
+    }
+
+    private static Path findJobLogs() {
+        return cordon.getCluster().getNodeDirectory("trusted-1").resolve("job-logs");
+    }
+
+    private static void stopNodes(List<String> ids) throws IOException {
+        for (String id : ids) {
+            cordon.getCluster().killNode(id);
+        }
+    }
+
+    private static void ingestRow(String policy, String path, String row, String... options) throws IOException {
+        Files.writeString(directory.resolve("rows.csv"), "name,ward,note\n" + row + "\n");
+        cordon.run(Stream.concat(Stream.of("ingest", "--policy", policy, "rows.csv", path), Stream.of(options))
+                        .toArray())
+                .assertSuccess();
+    }
+}

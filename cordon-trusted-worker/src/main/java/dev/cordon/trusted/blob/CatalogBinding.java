@@ -1,0 +1,86 @@
+package dev.cordon.trusted.blob;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.cordon.protocol.catalog.WorkerHeartbeatResponse;
+import dev.cordon.protocol.transport.Incarnation;
+import dev.cordon.storage.DurableFiles;
+import dev.cordon.trusted.WorkerContext;
+import io.grpc.Status;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog that this worker's blobs belong to, and the {@link Incarnation} that its other state belongs to.
+ *
+ * <pre>
+ * blobs/catalog_id    a UUID, which a restore keeps
+ * incarnation         a UUID; without this file, the catalog's ID
+ * </pre>
+ */
+final class CatalogBinding {
+    private static final Pattern UUID_PATTERN = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+
+    private final WorkerContext context;
+    private final Incarnation incarnation;
+    private final Path catalogIdFile;
+    private final Path incarnationFile;
+    private @Nullable String catalogId;
+    private @Nullable String incarnationId;
+
+    CatalogBinding(WorkerContext context) throws IOException {
+        this.context = context;
+        catalogIdFile = context.getConfig().directory().resolve("blobs/catalog_id");
+        incarnationFile = context.getConfig().directory().resolve("incarnation");
+        catalogId = readId(catalogIdFile);
+        incarnationId = readId(incarnationFile);
+        incarnation = context.getTransport().getIncarnation();
+        incarnation.setId(Stream.of(incarnationId, catalogId)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(""));
+        Status refusal = Status.UNAVAILABLE.withDescription("The disk of "
+                + context.getConfig().id() + " belongs to another catalog, or to another incarnation of it");
+        incarnation.setCallerCheck(callerId -> incarnation.differsFrom(callerId) ? refusal : Status.OK);
+    }
+
+    /**
+     * Binds a new disk to the leader's catalog, and drops the state of another incarnation.
+     *
+     * @throws IOException when the blobs belong to another catalog, for which they would all be orphans
+     */
+    synchronized void bindToLeader(WorkerHeartbeatResponse leader) throws IOException {
+        if (!leader.getCatalogId().equals(catalogId)) {
+            // An equal incarnation proves that only the file is damaged.
+            if (catalogId != null && !leader.getIncarnationId().equals(incarnationId)) {
+                throw new IOException(catalogIdFile + " names catalog " + catalogId
+                        + ", but the coordinators serve catalog " + leader.getCatalogId()
+                        + "; restore the catalog from a backup, or empty this worker's blobs directory");
+            }
+            DurableFiles.writeText(catalogIdFile, leader.getCatalogId());
+            catalogId = leader.getCatalogId();
+        }
+        if (!leader.getIncarnationId().equals(incarnationId)) {
+            if (!leader.getIncarnationId().equals(incarnation.getId())) {
+                context.runIncarnationActions();
+            }
+            DurableFiles.writeText(incarnationFile, leader.getIncarnationId());
+            incarnationId = leader.getIncarnationId();
+            incarnation.setId(incarnationId);
+        }
+    }
+
+    /** Null when the file does not exist. A damaged file gives a text that equals no ID. */
+    private static @Nullable String readId(Path file) throws IOException {
+        if (!Files.exists(file)) {
+            return null;
+        }
+        String text = new String(Files.readAllBytes(file), UTF_8).strip();
+        return UUID_PATTERN.matcher(text).matches() ? text : "(damaged)";
+    }
+}
