@@ -1,5 +1,8 @@
 package dev.cordon.cli;
 
+import java.util.TreeSet;
+import java.util.Set;
+import dev.cordon.protocol.pool.PoolStatus;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cordon.loader.Ingester;
@@ -80,11 +83,19 @@ final class IngestOptions {
     /** Says what the operation withheld beyond its labels, and which blocks its values have outdated. */
     void reportLabels(Transport transport, Ingester ingester, ProgressBar bar) throws IOException {
         ingester.getSummary().formatFindings().lines().forEach(bar::printLine);
-        reportWithdrawals(transport, waitForUpload, bar);
+        reportWithdrawals(transport, waitForUpload, ingester.hasOutdatedBlocks(), bar);
     }
 
-    /** @param wait whether to wait until the search is complete and the untrusted pool has deleted its copies */
     static void reportWithdrawals(Transport transport, boolean wait, ProgressBar bar) throws IOException {
+        reportWithdrawals(transport, wait, false, bar);
+    }
+
+    /**
+     * @param wait whether to wait until the search is complete and the untrusted pool has deleted its copies
+     * @param hasOutdatedBlocks whether the command has replaced blocks
+     */
+    private static void reportWithdrawals(Transport transport, boolean wait, boolean hasOutdatedBlocks, ProgressBar bar)
+            throws IOException {
         WithdrawOutdatedBlocksResponse search = Ingester.withdrawOutdatedBlocks(transport, SEARCH_TIMEOUT);
         for (String failure = ""; wait && !search.getIsComplete(); ) {
             if (!search.getFailure().isEmpty() && !search.getFailure().equals(failure)) {
@@ -100,9 +111,34 @@ final class IngestOptions {
                     + " one will be withdrawn, and the next ingest lists them.");
         }
         Map<String, Integer> countsByPath = new TreeMap<>(search.getWithdrawnCountsByPathMap());
-        if (countsByPath.isEmpty()) {
-            return;
+        boolean hasWithdrawals = hasOutdatedBlocks || !countsByPath.isEmpty();
+        waitForGateways(transport, hasWithdrawals);
+        if (!countsByPath.isEmpty()) {
+            printWithdrawnBlocks(countsByPath, bar);
         }
+        if (wait && hasWithdrawals) {
+            waitForRemovals(transport, bar);
+        }
+    }
+
+    /**
+     * Returns once what crosses the link was checked under the current labels.
+     *
+     * @param hasWithdrawals whether the command reports withdrawn blocks, which a silent gateway must not be sending
+     */
+    static void waitForGateways(Transport transport, boolean hasWithdrawals) throws IOException {
+        PoolStatus status = PurgeReceipt.waitForGateways(transport);
+        Set<String> pendingIds = new TreeSet<>(status.getWithdrawingGatewayIdsList());
+        if (hasWithdrawals) {
+            pendingIds.addAll(status.getUnconfirmedGatewayIdsList());
+        }
+        if (!pendingIds.isEmpty()) {
+            throw new IOException("The change is published, but these gateways may still be sending what it withdraws: "
+                    + String.join(", ", pendingIds) + ". Stop or restart them");
+        }
+    }
+
+    private static void printWithdrawnBlocks(Map<String, Integer> countsByPath, ProgressBar bar) {
         bar.printLine(
                 "cordon: warning: %,d block(s) of %,d file(s) show a value that was labeled after they were sanitized, and may have left already:"
                         .formatted(
@@ -116,7 +152,9 @@ final class IngestOptions {
         bar.printLine(
                 "They are withdrawn from the untrusted pool, but cannot be unsent. 'cordon relabel PATH' says when"
                         + " each left, and sends replacements.");
-        if (wait) {
+    }
+
+    private static void waitForRemovals(Transport transport, ProgressBar bar) throws IOException {
             List<String> pendingIds = PurgeReceipt.waitForRemovals(transport).stream()
                     .filter(worker -> !worker.getLive() || worker.getRemovingBlocks())
                     .map(UntrustedWorkerStatus::getId)
@@ -125,7 +163,6 @@ final class IngestOptions {
                 bar.printLine(
                         "These workers delete their copies when they are reachable: " + String.join(", ", pendingIds));
             }
-        }
     }
 
     void awaitUpload(Transport transport, List<FileEntry> files, ProgressBar bar) throws IOException {

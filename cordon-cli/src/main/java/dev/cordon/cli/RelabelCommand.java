@@ -59,6 +59,8 @@ final class RelabelCommand implements Callable<Integer> {
             List<Ingester.Rescan> rescans = ingester.relabelFiles(path, policy);
             List<FileEntry> files = rescans.stream().map(Ingester.Rescan::after).toList();
             bar.close();
+            // The audit log is final for these blocks only then.
+            IngestOptions.waitForGateways(transport, ingester.hasOutdatedBlocks());
             printOutdatedBlocks(transport, rescans);
             options.reportLabels(transport, ingester, bar);
             options.awaitUpload(transport, files, bar);

@@ -5,8 +5,8 @@ import dev.cordon.protocol.files.FileEntry;
 import java.util.List;
 
 /**
- * Follows the set of sanitized blocks that belong in the untrusted pool: those of ingested files that are not held,
- * and are current or pinned by a running job. Called in log order, only while this coordinator leads. Implementations
+ * Follows the set of sanitized blocks that belong in the untrusted pool: those of the current ingested files
+ * that are not held. Called in log order, only while this coordinator leads. Implementations
  * must not block.
  */
 public interface SanitizedBlockListener {
@@ -29,4 +29,7 @@ public interface SanitizedBlockListener {
      * and another file still holds it.
      */
     void onBlocksChanged(List<SanitizedBlock> addedBlocks, List<String> removedSanitizedIds);
+
+    /** The dictionary may have gained a value. */
+    default void onDictionaryChanged() {}
 }

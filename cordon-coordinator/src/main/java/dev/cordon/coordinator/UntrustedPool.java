@@ -49,6 +49,9 @@ public interface UntrustedPool {
         /** The worker has joined or left its group, so another process or machine may now have its ID. */
         default void onWorkerChanged(String workerId) {}
 
+        /** The job's code is forgotten, because it shows what was labeled after its plan. */
+        default void onCodeRevoked(long jobId) {}
+
         /** {@link UntrustedPool#findGroup} may now answer differently. */
         void onResidencyChanged();
 

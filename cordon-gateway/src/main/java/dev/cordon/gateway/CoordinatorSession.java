@@ -128,6 +128,7 @@ final class CoordinatorSession {
                 case RELEASE_TASK_ID -> attachment.releaseTask(command.getReleaseTaskId());
                 case EXCLUDE_WORKER_ID -> attachment.excludeWorker(command.getExcludeWorkerId());
                 case UPLOAD -> attachment.uploadBlock(command.getUpload());
+                case CANCEL_UPLOADS -> attachment.cancelUploads(command.getCancelUploads());
                 case IMPORT_BLOCK -> attachment.importBlock(command.getImportBlock());
                 case REMOVE_BLOCKS ->
                     attachment.removeBlocks(command.getRemoveBlocks().getSanitizedIdsList());

@@ -1,5 +1,6 @@
 package dev.cordon.gateway;
 
+import dev.cordon.protocol.link.BlockIds;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.cordon.protocol.link.BlockImport;
@@ -138,8 +139,12 @@ final class GroupAttachment {
         }
     }
 
+    void cancelUploads(BlockIds blocks) throws IOException {
+        uploads.cancelUploads(blocks.getSanitizedIdsList());
+        events.accept(GatewayEvent.newBuilder().setUploadsCancelled(blocks));
+    }
+
     void removeBlocks(List<String> sanitizedIds) throws IOException {
-        uploads.cancelUploads(sanitizedIds);
         send(Outbound.Control.removeBlocks(sanitizedIds));
     }
 

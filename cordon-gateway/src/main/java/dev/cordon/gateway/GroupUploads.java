@@ -1,5 +1,9 @@
 package dev.cordon.gateway;
 
+import java.util.ArrayList;
+import java.util.concurrent.TimeUnit;
+import java.io.InterruptedIOException;
+import io.grpc.ManagedChannel;
 import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.pool.BlockUpload;
@@ -27,6 +31,8 @@ final class GroupUploads {
     /** Two have two senders. Uploads with equal shares of the link would all finish, and all pause, at the same time. */
     private static final int LEADER_CONNECTION_COUNT = 4;
 
+    private static final Duration RESET_TIMEOUT = Duration.ofSeconds(1);
+
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupUploads.class);
 
     /** The end of the attachment cancels the uploads to a leader that is cut off. */
@@ -48,7 +54,10 @@ final class GroupUploads {
     /** The queued and running uploads that have not been cancelled. */
     private final Map<String, BlockUpload> uploadsById = new ConcurrentHashMap<>();
 
-    private final Map<Connection, Channel> channels = new ConcurrentHashMap<>();
+    private final Map<Connection, ManagedChannel> channels = new ConcurrentHashMap<>();
+
+    /** The channel of each running upload. Its socket may hold the whole block until the worker has answered. */
+    private final Map<String, ManagedChannel> channelsById = new ConcurrentHashMap<>();
 
     private record Connection(int memberIndex, int connectionIndex) {}
 
@@ -72,9 +81,47 @@ final class GroupUploads {
         queue.add(upload);
     }
 
-    /** A cancelled upload goes unanswered. */
-    void cancelUploads(List<String> sanitizedIds) {
-        sanitizedIds.forEach(uploadsById::remove);
+    /**
+     * Returns once no further byte of these uploads can leave. They go unanswered, and those that share a connection
+     * with them fail.
+     */
+    void cancelUploads(List<String> sanitizedIds) throws IOException {
+        List<ManagedChannel> resetChannels = new ArrayList<>();
+        synchronized (this) {
+            sanitizedIds.forEach(uploadsById::remove);
+            for (String sanitizedId : sanitizedIds) {
+                if (channelsById.remove(sanitizedId) instanceof ManagedChannel channel) {
+                    resetChannel(channel);
+                    resetChannels.add(channel);
+                }
+            }
+        }
+        long deadlineNanos = System.nanoTime() + RESET_TIMEOUT.toNanos();
+        try {
+            for (ManagedChannel channel : resetChannels) {
+                if (!channel.awaitTermination(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+                    throw new IOException("the connection of a cancelled upload did not close");
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the gateway is stopping");
+        }
+    }
+
+    /** Discards the bytes that the channel's socket has not sent. */
+    private synchronized void resetChannel(ManagedChannel channel) {
+        channels.values().remove(channel);
+        connections.closeChannel(channel.shutdownNow());
+    }
+
+    private synchronized Channel assignChannel(BlockUpload upload, Connection connection) {
+        ManagedChannel channel = channels.computeIfAbsent(
+                connection, _ -> connections.openChannel(group.members().get(connection.memberIndex()), true));
+        if (uploadsById.get(upload.getBlock().getSanitizedId()) == upload) {
+            channelsById.put(upload.getBlock().getSanitizedId(), channel);
+        }
+        return channel;
     }
 
     void excludeMember(int memberIndex) {
@@ -89,9 +136,8 @@ final class GroupUploads {
             int memberIndex = router.startUpload(senderIndex, leaderIndex, liveMembers.getAsLong(), startNanos);
             boolean isLeader = memberIndex == leaderIndex;
             Member member = group.members().get(memberIndex);
-            Channel channel = channels.computeIfAbsent(
-                    new Connection(memberIndex, isLeader ? senderIndex % LEADER_CONNECTION_COUNT : 0),
-                    _ -> connections.openChannel(member, true));
+            Channel channel = assignChannel(
+                    upload, new Connection(memberIndex, isLeader ? senderIndex % LEADER_CONNECTION_COUNT : 0));
             sendUpload(
                     upload,
                     new BlockUploader.Destination(
@@ -118,6 +164,10 @@ final class GroupUploads {
         String sanitizedId = upload.getBlock().getSanitizedId();
         BooleanSupplier isCancelled = () -> uploadsById.get(sanitizedId) != upload;
         Consumer<Status> onAnswered = status -> {
+            if (status.getCode() == Status.Code.DEADLINE_EXCEEDED
+                    && destination.channel() instanceof ManagedChannel channel) {
+                resetChannel(channel);
+            }
             if (!status.isOk() && !isCancelled.getAsBoolean()) {
                 LOGGER.info(
                         "The upload of block {} to {} ended with {}",
@@ -145,10 +195,11 @@ final class GroupUploads {
         }
     }
 
-    private void finishUpload(BlockUpload upload, long startNanos, UploadFinished.Builder finished) {
+    private synchronized void finishUpload(BlockUpload upload, long startNanos, UploadFinished.Builder finished) {
         router.endUpload(startNanos, finished.getSucceeded() ? upload.getBlock().getSanitizedBytes() : 0);
         String sanitizedId = upload.getBlock().getSanitizedId();
         if (uploadsById.get(sanitizedId) == upload && uploadsById.remove(sanitizedId, upload)) {
+            channelsById.remove(sanitizedId);
             onFinished.accept(finished.setSanitizedId(sanitizedId));
         }
     }

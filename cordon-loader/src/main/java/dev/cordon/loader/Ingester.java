@@ -1,5 +1,6 @@
 package dev.cordon.loader;
 
+import dev.cordon.protocol.files.Block;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -59,6 +60,7 @@ public final class Ingester implements AutoCloseable {
     private volatile String writerTag = "";
 
     private volatile LabelSummary summary = new LabelSummary();
+    private volatile boolean hasOutdatedBlocks;
 
     /** @param prunedDirectory when not empty, the directory whose other files are deleted */
     public record Options(boolean hold, boolean replace, String prunedDirectory) {}
@@ -123,6 +125,9 @@ public final class Ingester implements AutoCloseable {
             scan = scanFiles(sources, earlierByPath, options.replace(), false, true);
             existing = new ExistingFiles(
                     transport, storage.blobs(), scan.files(), catalog.findFiles(paths, true), options);
+            hasOutdatedBlocks = !options.prunedDirectory().isEmpty()
+                    || !existing.getNewlyHeldFiles().isEmpty()
+                    || existing.getChangedFiles().stream().anyMatch(file -> earlierByPath.containsKey(file.source().path()));
             publication = publishSegments(scan, existing.getLabelingFiles(), earlierByPath);
         }
         publication
@@ -271,6 +276,11 @@ public final class Ingester implements AutoCloseable {
         return new IngestWorkers(transport, StorageClient.create(transport).blobs()).withdrawOutdatedBlocks(timeout);
     }
 
+    /** Whether the last operation may have taken blocks from the untrusted pool, by a replacement or a hold. */
+    public boolean hasOutdatedBlocks() {
+        return hasOutdatedBlocks;
+    }
+
     /** What the last operation withheld. */
     public LabelSummary getSummary() {
         return summary;
@@ -288,6 +298,7 @@ public final class Ingester implements AutoCloseable {
 
     private void beginOperation(List<String> paths) throws IOException {
         upgradeDictionary();
+        hasOutdatedBlocks = false;
         declareWriter(paths);
     }
 
@@ -322,6 +333,13 @@ public final class Ingester implements AutoCloseable {
                                 .setHeld(old.getHeld() && !release)
                                 .build())
                 .toList();
+        hasOutdatedBlocks |= Streams.zip(
+                        before.stream(),
+                        after.stream(),
+                        (old, replacement) -> !old.getHeld()
+                                && !Lists.transform(old.getBlocksList(), Block::getSanitizedId)
+                                        .equals(Lists.transform(replacement.getBlocksList(), Block::getSanitizedId)))
+                .anyMatch(isOutdated -> isOutdated);
         publishFiles(
                 publication.setExistingFileRule(ExistingFileRule.EXISTING_FILE_RULE_REPLACE_VERSION),
                 replacements,

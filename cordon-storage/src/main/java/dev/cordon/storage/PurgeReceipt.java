@@ -1,5 +1,7 @@
 package dev.cordon.storage;
 
+import java.util.function.Predicate;
+import dev.cordon.protocol.pool.PoolStatus;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -25,7 +27,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 
 /**
- * Which nodes have erased the data of every purge so far. Gateways store none.
+ * Which nodes have erased the data of every purge so far. Gateways store none, but a silent one may still send it.
  *
  * @param confirmedNodeIds coordinators that have deleted their earlier log, trusted workers that have durably deleted
  *     replicas, spills and job logs, and untrusted workers whose group reports that the sanitized copies are gone
@@ -55,6 +57,7 @@ public record PurgeReceipt(List<String> confirmedNodeIds, List<String> pendingNo
         for (UntrustedWorkerStatus worker : waitForRemovals(transport, deadlineNanos)) {
             confirmations.put(worker.getId(), worker.getLive() && !worker.getRemovingBlocks());
         }
+        waitForGateways(transport).getUnconfirmedGatewayIdsList().forEach(id -> confirmations.put(id, false));
         return new PurgeReceipt(
                 List.copyOf(Maps.filterValues(confirmations, isConfirmed -> isConfirmed)
                         .keySet()),
@@ -106,17 +109,32 @@ public record PurgeReceipt(List<String> confirmedNodeIds, List<String> pendingNo
         return waitForRemovals(transport, System.nanoTime() + CONFIRMATION_TIMEOUT.toNanos());
     }
 
+    /** Returns when no gateway with a session still sends what the labels may not allow, or after a minute. */
+    public static PoolStatus waitForGateways(Transport transport) throws IOException {
+        return waitForStatus(
+                transport,
+                status -> status.getWithdrawingGatewayIdsCount() == 0,
+                System.nanoTime() + CONFIRMATION_TIMEOUT.toNanos());
+    }
+
     private static List<UntrustedWorkerStatus> waitForRemovals(Transport transport, long deadlineNanos)
             throws IOException {
+        return waitForStatus(
+                        transport,
+                        status -> status.getWorkersList().stream().noneMatch(UntrustedWorkerStatus::getRemovingBlocks),
+                        deadlineNanos)
+                .getWorkersList();
+    }
+
+    private static PoolStatus waitForStatus(Transport transport, Predicate<PoolStatus> isFinal, long deadlineNanos)
+            throws IOException {
         while (true) {
-            List<UntrustedWorkerStatus> workers = transport
+            PoolStatus status = transport
                     .getCoordinator()
                     .call(channel -> PoolServiceGrpc.newBlockingStub(channel)
-                            .getPoolStatus(GetPoolStatusRequest.getDefaultInstance()))
-                    .getWorkersList();
-            if (workers.stream().noneMatch(UntrustedWorkerStatus::getRemovingBlocks)
-                    || System.nanoTime() - deadlineNanos > 0) {
-                return workers;
+                            .getPoolStatus(GetPoolStatusRequest.getDefaultInstance()));
+            if (isFinal.test(status) || System.nanoTime() - deadlineNanos > 0) {
+                return status;
             }
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         }

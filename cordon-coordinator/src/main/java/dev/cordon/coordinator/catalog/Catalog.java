@@ -96,6 +96,9 @@ public final class Catalog {
         if (leadership == null) {
             sanitizedBlocks.updateFiles(changedFiles);
         } else {
+            if (changedFiles.stream().anyMatch(DictionaryFiles::isNewVersion)) {
+                leadership.blockListeners.forEach(SanitizedBlockListener::onDictionaryChanged);
+            }
             SanitizedBlockSet.Difference difference = sanitizedBlocks.updateAndCompareFiles(changedFiles);
             if (!difference.addedBlocks().isEmpty()
                     || !difference.removedSanitizedIds().isEmpty()) {

@@ -37,6 +37,13 @@ record DictionaryFiles(Namespace namespace) {
         }
     }
 
+    /** Whether the addition of {@code file} gave the dictionary a new version. */
+    static boolean isNewVersion(FileVersion file) {
+        return !file.isRetired()
+                && (DictionaryPaths.isIn(ADDED, file.getPath())
+                        || DictionaryPaths.isIn(DictionaryPaths.REVISION, file.getPath()));
+    }
+
     String computeVersion() {
         return DictionaryPaths.computeVersion(
                 namespace.streamCurrentFiles(STATE).map(FileVersion::getPath).toList());

@@ -373,6 +373,18 @@ public final class Scheduler implements UntrustedPool.Listener {
     }
 
     @Override
+    public void onCodeRevoked(long jobId) {
+        // A job whose map output is complete needs its code only after a loss, and its tasks then fail over.
+        if (jobs.find(jobId) instanceof ScheduledJob job
+                && job.phase == ScheduledJob.Phase.RUNNING
+                && job.untrustedCode != null
+                && !job.isReadyToReduce()) {
+            lifecycle.restartTrusted(
+                    job, true, "restarted inside, because the labels of a constant, a setting or a lookup table changed");
+        }
+    }
+
+    @Override
     public void onResidencyChanged() {
         untrusted.getGroups().onResidencyChanged();
     }

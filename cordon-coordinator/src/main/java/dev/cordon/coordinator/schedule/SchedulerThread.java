@@ -166,6 +166,11 @@ public final class SchedulerThread implements JobCatalog.Listener, UntrustedPool
     }
 
     @Override
+    public void onCodeRevoked(long jobId) {
+        post(current -> current.onCodeRevoked(jobId));
+    }
+
+    @Override
     public void onResidencyChanged() {
         post(Scheduler::onResidencyChanged);
     }

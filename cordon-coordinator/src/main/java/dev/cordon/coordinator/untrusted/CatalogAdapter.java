@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.untrusted;
 
+import dev.cordon.protocol.pool.RecheckCodeRequest;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -35,11 +36,13 @@ public final class CatalogAdapter implements PoolCatalog, SanitizedBlockListener
     private final CatalogClient client;
     private final PoolThread pool;
     private final ReadCounts readCounts;
+    private final CodeRechecker rechecker;
 
     private CatalogAdapter(CoordinatorContext context) {
         catalog = context.getCatalog();
         readCounts = new ReadCounts(catalog);
         client = new CatalogClient(context.getTransport().getCoordinator());
+        rechecker = new CodeRechecker(context.getTransport());
         pool = new PoolThread(context.getConfig(), this);
     }
 
@@ -69,6 +72,16 @@ public final class CatalogAdapter implements PoolCatalog, SanitizedBlockListener
     public void onBlocksChanged(List<SanitizedBlock> addedBlocks, List<String> removedSanitizedIds) {
 
         pool.onBlocksChanged(listExpectedBlocks(addedBlocks), removedSanitizedIds);
+    }
+
+    @Override
+    public void onDictionaryChanged() {
+        pool.post(PoolState::onDictionaryChanged);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> recheckCode(RecheckCodeRequest request) {
+        return rechecker.recheckCode(request);
     }
 
     @Override

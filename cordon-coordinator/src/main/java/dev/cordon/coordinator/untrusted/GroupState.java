@@ -1,5 +1,12 @@
 package dev.cordon.coordinator.untrusted;
 
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.List;
+import dev.cordon.protocol.untrusted.UntrustedTask;
+import dev.cordon.protocol.link.BlockIds;
+import dev.cordon.protocol.pool.BlockUpload;
+import java.util.function.Predicate;
 import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.pool.GatewayCommand;
 import java.util.HashMap;
@@ -25,6 +32,17 @@ final class GroupState {
 
         /** The block of each task that the group has not answered. */
         final Map<Long, String> blockIdsByTask = new HashMap<>();
+
+        final OpenUploads uploads = new OpenUploads();
+
+        /** The jobs whose current code the gateway was asked to send. */
+        final Set<Long> sentJobIds = new HashSet<>();
+
+        /** The tasks that wait for the search of a code which the group lacks, by ID. */
+        final Map<Long, UntrustedTask> waitingTasks = new LinkedHashMap<>();
+
+        /** The gateway was asked to send a code that is revoked now. */
+        boolean hasRevokedCode;
 
         Attachment(GatewaySession gateway, long epoch) {
             this.gateway = gateway;
@@ -83,6 +101,20 @@ final class GroupState {
         if (members != liveMembers) {
             liveMembers = members;
             membershipChangedNanos = nowNanos;
+        }
+    }
+
+    void sendUpload(BlockUpload upload) {
+        Objects.requireNonNull(attachment).uploads.addUpload(upload.getBlock().getSanitizedId());
+        send(GatewayCommand.newBuilder().setUpload(upload));
+    }
+
+    /** Cancels the uploads of the removed blocks, and those that must be searched again. */
+    void cancelUploads(Predicate<String> isRemoved, long nowNanos) {
+        List<String> sanitizedIds =
+                attachment == null ? List.of() : attachment.uploads.startCancellations(isRemoved, nowNanos);
+        if (!sanitizedIds.isEmpty()) {
+            send(GatewayCommand.newBuilder().setCancelUploads(BlockIds.newBuilder().addAllSanitizedIds(sanitizedIds)));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.untrusted;
 
+import dev.cordon.protocol.pool.RecheckCodeRequest;
 import dev.cordon.coordinator.block.BlockId;
 import dev.cordon.protocol.cataloglog.JobLinkBytes;
 import dev.cordon.protocol.pool.BlockUpload;
@@ -31,6 +32,9 @@ public interface PoolCatalog {
 
     /** The number of recent jobs that read the block's file. Does not block. */
     long countReads(String sanitizedId);
+
+    /** Completes with whether the current dictionary has a value that {@code request} shows. */
+    CompletableFuture<Boolean> recheckCode(RecheckCodeRequest request);
 
     CompletableFuture<PoolMode> readPoolMode();
 

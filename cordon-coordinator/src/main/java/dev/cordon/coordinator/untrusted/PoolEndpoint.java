@@ -1,6 +1,11 @@
 package dev.cordon.coordinator.untrusted;
 
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.collect.Lists;
+import dev.cordon.protocol.node.Member;
+import java.net.InetSocketAddress;
+import java.net.ConnectException;
+import java.net.Socket;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cordon.protocol.ProtocolVersion;
 import dev.cordon.protocol.cataloglog.JobLinkBytes;
@@ -34,6 +39,10 @@ import org.slf4j.LoggerFactory;
 /** Serves gateways and clients. */
 public final class PoolEndpoint extends PoolServiceGrpc.PoolServiceImplBase {
     private static final Logger LOGGER = LoggerFactory.getLogger(PoolEndpoint.class);
+    /** Longer than a session's timeout, after which a running gateway has detached its groups by itself. */
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(4);
+
+    private static final int PROBE_TIMEOUT_MILLIS = 500;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final long MAX_WAIT_MILLIS = 60_000;
 
@@ -131,11 +140,38 @@ public final class PoolEndpoint extends PoolServiceGrpc.PoolServiceImplBase {
     public void changePoolMode(ChangePoolModeRequest request, StreamObserver<PoolStatus> response) {
         respond(response, () -> {
             storeMode(request);
-            while (!pool.call(PoolState::isModeInEffect).join()) {
-                Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-            }
-            return pool.call(PoolState::getStatus).join();
+            List<String> unconfirmedIds = waitForIdleGateways();
+            return pool.call(PoolState::getStatus).join().toBuilder()
+                    .clearUnconfirmedGatewayIds()
+                    .addAllUnconfirmedGatewayIds(unconfirmedIds)
+                    .build();
         });
+    }
+
+    /** Returns the gateways that may still send although the link should be idle. */
+    private List<String> waitForIdleGateways() {
+        long deadlineNanos = System.nanoTime() + CONFIRMATION_TIMEOUT.toNanos();
+        while (true) {
+            List<String> sendingIds =
+                    pool.call(PoolState::listSendingGateways).join();
+            if (sendingIds.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
+                return pool.getGateways().stream()
+                        .filter(gateway -> sendingIds.contains(gateway.id()) && !isStopped(gateway))
+                        .map(Member::id)
+                        .toList();
+            }
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
+    }
+
+    /** The machine of a paused gateway accepts a connection, and that of an exited one refuses it. */
+    private static boolean isStopped(Member gateway) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(gateway.host(), gateway.port()), PROBE_TIMEOUT_MILLIS);
+            return false;
+        } catch (IOException e) {
+            return e instanceof ConnectException;
+        }
     }
 
     private synchronized void storeMode(ChangePoolModeRequest request) {

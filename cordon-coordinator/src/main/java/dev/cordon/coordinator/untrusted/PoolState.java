@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.untrusted;
 
+import java.util.stream.Stream;
 import com.google.common.collect.Lists;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.coordinator.UntrustedPool.JobResult;
@@ -62,13 +63,14 @@ final class PoolState {
 
     private final Clock clock;
     private final UntrustedPool.Listener listener;
-    private final int gatewayCount;
+    private final List<String> gatewayIds;
     private final long startNanos;
     private final Map<Integer, GroupState> groups = new TreeMap<>();
     private final Map<Long, GroupState> groupsByEpoch = new HashMap<>();
     private final Map<String, GatewaySession> gateways = new TreeMap<>();
     private final Map<String, LinkUsage> usageByGateway = new HashMap<>();
-    private final Map<Long, SealedCode> codeByJob = new HashMap<>();
+    private final JobCodes codes;
+    private final GatewayConfirmations confirmations = new GatewayConfirmations();
     private final Set<String> excludedWorkerIds = new HashSet<>();
     private final BlockResidency residency;
     private final UploadPlanner uploads;
@@ -84,15 +86,17 @@ final class PoolState {
     PoolState(
             long term,
             Collection<WorkerGroup> workerGroups,
-            int gatewayCount,
+            List<String> gatewayIds,
             Collection<ExpectedBlock> blocks,
             Function<String, @Nullable BlockUpload> findUpload,
             ToLongFunction<String> countReads,
+            JobCodes.Checker codeChecker,
             UntrustedPool.Listener listener,
             Clock clock) {
         this.clock = clock;
+        this.codes = new JobCodes(codeChecker);
         this.listener = listener;
-        this.gatewayCount = gatewayCount;
+        this.gatewayIds = gatewayIds;
         this.startNanos = clock.getNanos();
         this.lastEpoch = term << Integer.SIZE;
         workerGroups.forEach(group -> groups.put(group.number(), new GroupState(group, startNanos)));
@@ -121,9 +125,12 @@ final class PoolState {
                     .computeIfAbsent(residency.forgetBlock(sanitizedId), _ -> new ArrayList<>())
                     .add(sanitizedId);
         }
+        Set<String> removed = Set.copyOf(removedIds);
+        codes.listJobsWithTableBlock(removed::contains).forEach(this::revokeCode);
         rebalancer.finishMoves(clock.getNanos());
         added.forEach(residency::expectBlock);
         for (GroupState group : groups.values()) {
+            group.cancelUploads(removed::contains, clock.getNanos());
             removeBlocks(group, removedByGroup.getOrDefault(group.getNumber(), List.of()));
             if (!added.isEmpty()) {
                 uploads.clearBackoff(group, clock.getNanos());
@@ -132,22 +139,65 @@ final class PoolState {
         uploads.startUploads(clock.getNanos());
     }
 
+    /** What is being sent was searched under an earlier dictionary. */
+    void onDictionaryChanged() {
+        streamAttachments().forEach(attachment -> attachment.uploads.onDictionaryChanged(clock.getNanos()));
+        codes.onDictionaryChanged(clock.getNanos());
+    }
+
+    boolean isCheckAwaited(long checkId) {
+        return codes.isAwaited(checkId);
+    }
+
+    void onCodeChecked(long checkId, boolean isOutdated) {
+        codes.finishCheck(checkId, isOutdated).forEach(this::revokeCode);
+        submitWaitingTasks();
+    }
+
+    /** Only a reset stops a code that is still crossing, and the end of its epoch removes one that has arrived. */
+    private void revokeCode(long jobId) {
+        Stream.concat(streamAttachments(), confirmations.streamDrainingAttachments(clock.getNanos()))
+                .filter(attachment -> attachment.sentJobIds.contains(jobId))
+                .forEach(attachment -> attachment.hasRevokedCode = true);
+        listener.onCodeRevoked(jobId);
+        groups.values().stream()
+                .filter(group -> group.attachment != null && group.attachment.hasRevokedCode && !group.attachment.detaching)
+                .forEach(this::requestDetach);
+        releaseJob(jobId);
+    }
+
+    private void submitWaitingTasks() {
+        for (GroupState group : groups.values()) {
+            if (group.attachment != null) {
+                List<UntrustedTask> tasks = List.copyOf(group.attachment.waitingTasks.values());
+                group.attachment.waitingTasks.clear();
+                tasks.forEach(task -> submitTask(group.getNumber(), task));
+            }
+        }
+    }
+
+    private Stream<Attachment> streamAttachments() {
+        return groups.values().stream().map(group -> group.attachment).filter(Objects::nonNull);
+    }
+
     void addStoredJobBytes(long jobId, LinkBytes bytes) {
         jobBytes.addStoredBytes(jobId, bytes);
     }
 
     void defineJob(long jobId, SealedCode code) {
         releaseJob(jobId);
-        codeByJob.put(jobId, code);
+        codes.addCode(jobId, code, clock.getNanos());
     }
 
     void releaseJob(long jobId) {
-        codeByJob.remove(jobId);
+        codes.removeCode(jobId);
+        streamAttachments().forEach(attachment -> attachment.sentJobIds.remove(jobId));
         for (GatewaySession gateway : gateways.values()) {
             if (gateway.definedJobIds.remove(jobId)) {
                 gateway.send(GatewayCommand.newBuilder().setReleaseJobId(jobId));
             }
         }
+        submitWaitingTasks();
     }
 
     /** A task for an unreachable group is dropped: the listener has already been told that the group is lost. */
@@ -157,13 +207,22 @@ final class PoolState {
             return;
         }
         GatewaySession gateway = group.attachment.gateway;
+        Set<Long> sentJobIds = group.attachment.sentJobIds;
+        if (task.getJobsList().stream()
+                .anyMatch(slice -> codes.isChecking(slice.getJobId()) && !sentJobIds.contains(slice.getJobId()))) {
+            group.attachment.waitingTasks.put(task.getTaskId(), task);
+            return;
+        }
         for (UntrustedJobSlice slice : task.getJobsList()) {
-            SealedCode code = codeByJob.get(slice.getJobId());
+            SealedCode code = codes.findCode(slice.getJobId());
+            if (code != null) {
+                sentJobIds.add(slice.getJobId());
+            }
             if (code != null && gateway.definedJobIds.add(slice.getJobId())) {
                 gateway.send(GatewayCommand.newBuilder()
                         .setDefineJob(SealedJob.newBuilder()
                                 .setJobId(slice.getJobId())
-                                .setCode(code)));
+                                .setCode(code.toBuilder().clearCheckedTexts())));
             }
         }
         group.attachment.blockIdsByTask.put(task.getTaskId(), task.getSanitizedId());
@@ -172,7 +231,7 @@ final class PoolState {
 
     void releaseTask(int groupNumber, long taskId) {
         GroupState group = groups.get(groupNumber);
-        if (group != null && group.attachment != null) {
+        if (group != null && group.attachment != null && group.attachment.waitingTasks.remove(taskId) == null) {
             group.attachment.blockIdsByTask.remove(taskId);
             group.send(GatewayCommand.newBuilder().setReleaseTaskId(taskId));
         }
@@ -209,9 +268,13 @@ final class PoolState {
         }
     }
 
-    /** False while the link should be idle and a gateway has not confirmed that it is. */
-    boolean isModeInEffect() {
-        return isLinkEnabled() || groupsByEpoch.isEmpty();
+    /** While the link should be idle: the gateways that have not confirmed that they send nothing. */
+    List<String> listSendingGateways() {
+        return gatewayIds.stream()
+                .filter(id -> !isLinkEnabled()
+                        && (!confirmations.isConfirmed(id)
+                                || streamAttachments().anyMatch(attachment -> attachment.gateway.gatewayId.equals(id))))
+                .toList();
     }
 
     void openSession(GatewaySession session) {
@@ -225,6 +288,7 @@ final class PoolState {
         }
         session.lastMessageNanos = clock.getNanos();
         gateways.put(session.gatewayId, session);
+        confirmations.onSessionOpened(session.gatewayId);
         epochReports.sendAllReports(session);
     }
 
@@ -233,6 +297,7 @@ final class PoolState {
         gateways.remove(session.gatewayId, session);
         for (GroupState group : groups.values()) {
             if (group.attachment != null && group.attachment.gateway == session) {
+                confirmations.onAttachmentAbandoned(group.attachment, clock.getNanos());
                 onDetached(group, group.attachment);
             }
         }
@@ -267,11 +332,13 @@ final class PoolState {
         List.copyOf(gateways.values()).stream()
                 .filter(session -> nowNanos - session.lastMessageNanos > SESSION_TIMEOUT_NANOS)
                 .forEach(this::closeSession);
-        if (isLinkEnabled() && (gateways.size() == gatewayCount || nowNanos - startNanos > GATEWAY_WAIT_NANOS)) {
+        if (isLinkEnabled() && (gateways.size() == gatewayIds.size() || nowNanos - startNanos > GATEWAY_WAIT_NANOS)) {
             groups.values().stream()
                     .filter(group -> group.attachment == null && nowNanos >= group.nextAttachNanos)
                     .forEach(this::attach);
         }
+        codes.listOverdueJobs(nowNanos).forEach(this::revokeCode);
+        groups.values().forEach(group -> group.cancelUploads(_ -> false, nowNanos));
         boolean resuming =
                 getRemainingResumeMillis() > 0 && !groups.values().stream().allMatch(GroupState::isComplete);
         rebalancer.finishMoves(nowNanos);
@@ -312,11 +379,20 @@ final class PoolState {
                 .setBytesPendingUpload(residency.getPendingBytes())
                 .setUploadBytesPerSecond(uploads.getBytesPerSecond(clock.getNanos()))
                 .setMode(mode)
-                .putAllUsageByGateway(usageByGateway);
+                .putAllUsageByGateway(usageByGateway)
+                .addAllWithdrawingGatewayIds(listGatewayIds(streamAttachments().filter(this::isWithdrawing)))
+                .addAllUnconfirmedGatewayIds(listGatewayIds(confirmations
+                        .streamDrainingAttachments(clock.getNanos())
+                        .filter(attachment -> attachment.hasRevokedCode
+                                || attachment.uploads.hasUpload(id -> !residency.isExpected(id)))));
+        if (clock.getNanos() - startNanos < SESSION_TIMEOUT_NANOS) {
+            // They may still serve the previous leader.
+            gatewayIds.stream().filter(id -> !confirmations.isConfirmed(id)).forEach(status::addWithdrawingGatewayIds);
+        }
         for (GroupState group : groups.values()) {
             Attachment attachment = group.isReachable() ? group.attachment : null;
             boolean removingBlocks = attachment != null
-                    && (!attachment.removingIds.isEmpty() || rebalancer.isImportingUnexpectedBlock(group));
+                    && (!attachment.removingIds.isEmpty() || attachment.uploads.isCancelling() || rebalancer.isImportingUnexpectedBlock(group));
             for (int index = 0; index < group.workers.getSize(); index++) {
                 status.addWorkersBuilder()
                         .setId(group.workers.getMemberId(index))
@@ -330,6 +406,21 @@ final class PoolState {
             }
         }
         return status.build();
+    }
+
+    private boolean isWithdrawing(Attachment attachment) {
+        return attachment.uploads.isCancelling()
+                || attachment.uploads.hasOutdatedUploads()
+                || attachment.hasRevokedCode
+                || attachment.sentJobIds.stream().anyMatch(codes::isChecking);
+    }
+
+    private static List<String> listGatewayIds(Stream<Attachment> attachments) {
+        return attachments
+                .map(attachment -> attachment.gateway.gatewayId)
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     void close() {
@@ -434,7 +525,15 @@ final class PoolState {
                         event.getTaskFailed().getTaskId(), event.getTaskFailed().getAttempts());
                 listener.onTaskFailed(event.getTaskFailed().getTaskId());
             }
-            case UPLOAD_FINISHED -> uploads.onUploadFinished(group, event.getUploadFinished(), clock.getNanos());
+            case UPLOADS_CANCELLED ->
+                attachment
+                        .uploads
+                        .onCancelled(event.getUploadsCancelled().getSanitizedIdsList())
+                        .forEach(id -> residency.setUploadDeadline(group.getNumber(), id, clock.getNanos()));
+            case UPLOAD_FINISHED -> {
+                attachment.uploads.onFinished(event.getUploadFinished().getSanitizedId());
+                uploads.onUploadFinished(group, event.getUploadFinished(), clock.getNanos());
+            }
             case ENDED_EPOCH -> epochReports.addReport(event.getEndedEpoch(), gateways.values());
             case INCOMPATIBLE_MEMBER_INDEX -> group.incompatibleMembers |= 1L << event.getIncompatibleMemberIndex();
             case HEARTBEAT, DETACHED, EVENT_NOT_SET -> {}
@@ -449,6 +548,7 @@ final class PoolState {
         attachment.surplusBlockCount += surplus.size();
         if (attachment.surplusBlockCount <= MAX_SURPLUS_BLOCKS) {
             attachment.removingIds.addAll(surplus);
+            group.cancelUploads(Set.copyOf(surplus)::contains, clock.getNanos());
             removeBlocks(group, surplus);
         }
         listener.onResidencyChanged();

@@ -1,5 +1,9 @@
 package dev.cordon.coordinator.untrusted;
 
+import com.google.common.collect.Lists;
+import dev.cordon.protocol.pool.BlockUpload;
+import dev.cordon.protocol.node.Member;
+import dev.cordon.protocol.pool.RecheckCodeRequest;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.coordinator.untrusted.PoolCatalog.ExpectedBlock;
 import dev.cordon.protocol.link.WorkerGroup;
@@ -40,7 +44,7 @@ public final class PoolThread implements UntrustedPool, AutoCloseable {
     };
 
     private final Collection<WorkerGroup> groups;
-    private final int gatewayCount;
+    private final List<Member> gateways;
     private final PoolCatalog catalog;
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("untrusted-pool").factory(), new ThreadPoolExecutor.DiscardPolicy());
@@ -49,7 +53,7 @@ public final class PoolThread implements UntrustedPool, AutoCloseable {
 
     public PoolThread(NodeConfig config, PoolCatalog catalog) {
         this.groups = WorkerGroup.listGroups(config).values();
-        this.gatewayCount = config.getMembers(Role.GATEWAY).size();
+        this.gateways = config.getMembers(Role.GATEWAY);
         this.catalog = catalog;
     }
 
@@ -66,10 +70,11 @@ public final class PoolThread implements UntrustedPool, AutoCloseable {
             PoolState created = new PoolState(
                     term,
                     groups,
-                    gatewayCount,
+                    Lists.transform(gateways, Member::id),
                     blocks,
                     catalog::findUpload,
                     catalog::countReads,
+                    this::startCodeCheck,
                     Objects.requireNonNull(listener),
                     SYSTEM_CLOCK);
             state = created;
@@ -126,6 +131,10 @@ public final class PoolThread implements UntrustedPool, AutoCloseable {
         thread.close();
     }
 
+    List<Member> getGateways() {
+        return gateways;
+    }
+
     PoolCatalog getCatalog() {
         return catalog;
     }
@@ -160,6 +169,36 @@ public final class PoolThread implements UntrustedPool, AutoCloseable {
             }
         });
         return result;
+    }
+
+    /** Called on this thread. A table's block that no longer belongs outside needs no search. */
+    private void startCodeCheck(long checkId, SealedCode code) {
+        PoolState target = Objects.requireNonNull(state);
+        List<BlockUpload> tableBlocks = code.getTableSanitizedIdsList().stream()
+                .map(catalog::findUpload)
+                .filter(Objects::nonNull)
+                .toList();
+        CompletableFuture<Boolean> result = tableBlocks.size() < code.getTableSanitizedIdsCount()
+                ? CompletableFuture.completedFuture(true)
+                : catalog.recheckCode(RecheckCodeRequest.newBuilder()
+                        .setTexts(code.getCheckedTexts())
+                        .addAllTableBlocks(tableBlocks)
+                        .build());
+        Consumer<Runnable> whileAwaited = action -> post(current -> {
+            if (current == target && target.isCheckAwaited(checkId)) {
+                action.run();
+            }
+        });
+        var unused = result.whenComplete((isOutdated, error) -> {
+            if (error == null) {
+                whileAwaited.accept(() -> target.onCodeChecked(checkId, isOutdated));
+            } else {
+                var unusedRetry = thread.schedule(
+                        () -> whileAwaited.accept(() -> startCodeCheck(checkId, code)),
+                        TICK_INTERVAL.toMillis(),
+                        TimeUnit.MILLISECONDS);
+            }
+        });
     }
 
     private void readMode(PoolState target) {

@@ -127,7 +127,7 @@ final class UploadPlanner {
             residency.startUpload(group.getNumber());
             BlockUpload upload = findUpload.apply(block.sanitizedId());
             if (upload != null) {
-                group.send(GatewayCommand.newBuilder().setUpload(upload));
+                group.sendUpload(upload);
             } else {
                 // The catalog is ahead of its listener, which is about to remove the block.
                 residency.setUploadDeadline(group.getNumber(), block.sanitizedId(), nowNanos);

@@ -268,9 +268,9 @@ class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
     void closeTakesEffectWhenGatewaysConfirmAndOutlivesTheTerm() {
         PoolMode closed = PoolMode.newBuilder().setLinkClosed(true).build();
         state.setMode(closed);
-        assertThat(state.isModeInEffect()).isFalse();
+        assertThat(state.listSendingGateways()).isNotEmpty();
         runFor(1);
-        assertThat(state.isModeInEffect()).isTrue();
+        assertThat(state.listSendingGateways()).isEmpty();
         startTerm(closed, BLOCKS);
         runFor(60);
         assertThat(attachments).isEmpty();
@@ -322,12 +322,13 @@ class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
         state = new PoolState(
                 ++term,
                 GROUPS,
-                2,
+                List.of("gateway-1", "gateway-2"),
                 blocks,
                 blockId -> BlockUpload.newBuilder()
                         .setBlock(Block.newBuilder().setSanitizedId(blockId))
                         .build(),
                 blockId -> Long.parseLong(blockId),
+                (_, _) -> {},
                 this,
                 this);
         state.setMode(mode);
@@ -454,7 +455,7 @@ class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
         }
     }
 
-    private static WorkerGroup createGroup(int number, int size) {
+    static WorkerGroup createGroup(int number, int size) {
         return new WorkerGroup(
                 number,
                 IntStream.range(0, size)

@@ -1,5 +1,6 @@
 package dev.cordon.tests.link;
 
+import dev.cordon.protocol.pool.RecheckCodeRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
@@ -187,6 +188,11 @@ final class EmbeddedPool implements PoolCatalog, UntrustedPool.Listener, AutoClo
     @Override
     public List<String> listSanitizedIds(List<String> paths) {
         return List.copyOf(blocks.keySet());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> recheckCode(RecheckCodeRequest request) {
+        throw new AssertionError("The sealed code of these tests has no checked texts");
     }
 
     @Override

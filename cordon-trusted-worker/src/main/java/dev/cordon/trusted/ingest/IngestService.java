@@ -68,6 +68,7 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
         IngestService service = new IngestService(context, dictionary);
         context.addService(GuardedService.allow(service, Role.ADMINISTRATOR, Role.TRUSTED_WORKER)
                 .withMethodRoles(IngestServiceGrpc.getSearchBlocksMethod(), Role.TRUSTED_WORKER));
+        context.addService(GuardedService.allow(new CodeRecheckService(service.blobs, dictionary), Role.COORDINATOR));
         context.addService(GuardedService.allow(new LoadService(context, service.writer), Role.ADMINISTRATOR));
     }
 

@@ -1,0 +1,48 @@
+package dev.cordon.trusted.ingest;
+
+import dev.cordon.ingest.label.RecordingDictionary;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import dev.cordon.ingest.block.OriginalBlock;
+import java.io.IOException;
+import dev.cordon.protocol.pool.RecheckCodeRequest;
+import dev.cordon.storage.BlobClient;
+import dev.cordon.protocol.pool.BlockUpload;
+import dev.cordon.protocol.pool.RecheckCodeResponse;
+import io.grpc.Context;
+import dev.cordon.protocol.pool.CodeRecheckServiceGrpc;
+/** Tells the coordinator leader whether a job's sealed code shows a value that was labeled after its plan. */
+final class CodeRecheckService extends CodeRecheckServiceGrpc.CodeRecheckServiceImplBase {
+    private final BlobClient blobs;
+    private final WorkerDictionary dictionary;
+
+    CodeRecheckService(BlobClient blobs, WorkerDictionary dictionary) {
+        this.blobs = blobs;
+        this.dictionary = dictionary;
+    }
+
+    @Override
+    public void recheckCode(RecheckCodeRequest request, StreamObserver<RecheckCodeResponse> response) {
+        try {
+            // A caller's timeout must not cancel the load of the dictionary, which its next call needs.
+            boolean isOutdated = Context.ROOT.call(() -> isOutdated(request));
+            response.onNext(RecheckCodeResponse.newBuilder().setIsOutdated(isOutdated).build());
+            response.onCompleted();
+        } catch (Exception e) {
+            response.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asException());
+        }
+    }
+
+    private boolean isOutdated(RecheckCodeRequest request) throws IOException {
+        if (RecordingDictionary.hasValues(request.getTexts(), dictionary.getDictionarySince(System.nanoTime()))) {
+            return true;
+        }
+        for (BlockUpload table : request.getTableBlocksList()) {
+            if (SanitizedBlockService.holdsLaterLabels(
+                    OriginalBlock.open(blobs.readBlob(table.getBlock())), table.getTable(), dictionary)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
