@@ -1,8 +1,5 @@
 package dev.cordon.cli;
 
-import java.util.TreeSet;
-import java.util.Set;
-import dev.cordon.protocol.pool.PoolStatus;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cordon.loader.Ingester;
@@ -12,6 +9,7 @@ import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.ingest.WithdrawOutdatedBlocksResponse;
 import dev.cordon.protocol.pool.GetPoolStatusRequest;
 import dev.cordon.protocol.pool.PoolServiceGrpc;
+import dev.cordon.protocol.pool.PoolStatus;
 import dev.cordon.protocol.pool.UntrustedWorkerStatus;
 import dev.cordon.protocol.pool.WaitForUploadRequest;
 import dev.cordon.protocol.pool.WaitForUploadResponse;
@@ -22,7 +20,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import org.apache.hadoop.fs.Path;
 import org.jspecify.annotations.Nullable;
@@ -155,14 +155,14 @@ final class IngestOptions {
     }
 
     private static void waitForRemovals(Transport transport, ProgressBar bar) throws IOException {
-            List<String> pendingIds = PurgeReceipt.waitForRemovals(transport).stream()
-                    .filter(worker -> !worker.getLive() || worker.getRemovingBlocks())
-                    .map(UntrustedWorkerStatus::getId)
-                    .toList();
-            if (!pendingIds.isEmpty()) {
-                bar.printLine(
-                        "These workers delete their copies when they are reachable: " + String.join(", ", pendingIds));
-            }
+        List<String> pendingIds = PurgeReceipt.waitForRemovals(transport).stream()
+                .filter(worker -> !worker.getLive() || worker.getRemovingBlocks())
+                .map(UntrustedWorkerStatus::getId)
+                .toList();
+        if (!pendingIds.isEmpty()) {
+            bar.printLine(
+                    "These workers delete their copies when they are reachable: " + String.join(", ", pendingIds));
+        }
     }
 
     void awaitUpload(Transport transport, List<FileEntry> files, ProgressBar bar) throws IOException {

@@ -26,19 +26,26 @@ abstract class PoolModeCommand {
 
     static void changeMode(ClusterOption option, UnaryOperator<ChangePoolModeRequest.Builder> change)
             throws IOException {
-        callAndPrintMode(option, stub -> stub.changePoolMode(change.apply(ChangePoolModeRequest.newBuilder()).build()), true);
+        callAndPrintMode(
+                option,
+                stub -> stub.changePoolMode(
+                        change.apply(ChangePoolModeRequest.newBuilder()).build()),
+                true);
     }
 
     private static PoolStatus callAndPrintMode(
-            ClusterOption option, Function<PoolServiceGrpc.PoolServiceBlockingStub, PoolStatus> request, boolean needsConfirmation)
+            ClusterOption option,
+            Function<PoolServiceGrpc.PoolServiceBlockingStub, PoolStatus> request,
+            boolean needsConfirmation)
             throws IOException {
         try (Transport transport = option.openTransport()) {
             PoolStatus status =
                     transport.getCoordinator().call(channel -> request.apply(PoolServiceGrpc.newBlockingStub(channel)));
             if (needsConfirmation && status.getUnconfirmedGatewayIdsCount() > 0) {
-                throw new IOException("The change is recorded, but these gateways have not confirmed it and may still be sending: "
-                        + String.join(", ", status.getUnconfirmedGatewayIdsList())
-                        + ". Stop or restart them, and repeat the command");
+                throw new IOException(
+                        "The change is recorded, but these gateways have not confirmed it and may still be sending: "
+                                + String.join(", ", status.getUnconfirmedGatewayIdsList())
+                                + ". Stop or restart them, and repeat the command");
             }
             System.out.printf(
                     "The link is %s, and the untrusted pool is %s.%n",

@@ -1,8 +1,8 @@
 package dev.cordon.gateway;
 
-import dev.cordon.protocol.link.BlockIds;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.RateLimiter;
+import dev.cordon.protocol.link.BlockIds;
 import dev.cordon.protocol.link.BlockImport;
 import dev.cordon.protocol.link.LeaderCommand;
 import dev.cordon.protocol.link.LeaderEvent;

@@ -1,23 +1,23 @@
 package dev.cordon.gateway;
 
-import java.util.ArrayList;
-import java.util.concurrent.TimeUnit;
-import java.io.InterruptedIOException;
-import io.grpc.ManagedChannel;
 import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.pool.BlockUpload;
 import dev.cordon.protocol.pool.UploadFinished;
 import io.grpc.Channel;
+import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;

@@ -1,6 +1,5 @@
 package dev.cordon.loader;
 
-import dev.cordon.protocol.files.Block;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -12,6 +11,7 @@ import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.catalog.Publish;
+import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.ingest.WithdrawOutdatedBlocksResponse;
 import dev.cordon.protocol.node.Role;
@@ -127,7 +127,9 @@ public final class Ingester implements AutoCloseable {
                     transport, storage.blobs(), scan.files(), catalog.findFiles(paths, true), options);
             hasOutdatedBlocks = !options.prunedDirectory().isEmpty()
                     || !existing.getNewlyHeldFiles().isEmpty()
-                    || existing.getChangedFiles().stream().anyMatch(file -> earlierByPath.containsKey(file.source().path()));
+                    || existing.getChangedFiles().stream()
+                            .anyMatch(file ->
+                                    earlierByPath.containsKey(file.source().path()));
             publication = publishSegments(scan, existing.getLabelingFiles(), earlierByPath);
         }
         publication

@@ -1,7 +1,5 @@
 package dev.cordon.storage;
 
-import java.util.function.Predicate;
-import dev.cordon.protocol.pool.PoolStatus;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -15,6 +13,7 @@ import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.pool.GetPoolStatusRequest;
 import dev.cordon.protocol.pool.PoolServiceGrpc;
+import dev.cordon.protocol.pool.PoolStatus;
 import dev.cordon.protocol.pool.UntrustedWorkerStatus;
 import dev.cordon.protocol.transport.Transport;
 import io.grpc.StatusRuntimeException;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 
 /**
  * Which nodes have erased the data of every purge so far. Gateways store none, but a silent one may still send it.

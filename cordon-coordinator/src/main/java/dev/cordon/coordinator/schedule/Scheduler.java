@@ -380,7 +380,9 @@ public final class Scheduler implements UntrustedPool.Listener {
                 && job.untrustedCode != null
                 && !job.isReadyToReduce()) {
             lifecycle.restartTrusted(
-                    job, true, "restarted inside, because the labels of a constant, a setting or a lookup table changed");
+                    job,
+                    true,
+                    "restarted inside, because the labels of a constant, a setting or a lookup table changed");
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.cordon.coordinator.untrusted;
 
-import dev.cordon.protocol.pool.RecheckCodeRequest;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -20,6 +19,7 @@ import dev.cordon.protocol.pool.BlockOrigin;
 import dev.cordon.protocol.pool.BlockUpload;
 import dev.cordon.protocol.pool.LinkBytes;
 import dev.cordon.protocol.pool.PoolMode;
+import dev.cordon.protocol.pool.RecheckCodeRequest;
 import dev.cordon.storage.CatalogClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;

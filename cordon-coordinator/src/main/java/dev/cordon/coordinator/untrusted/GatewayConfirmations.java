@@ -1,11 +1,12 @@
 package dev.cordon.coordinator.untrusted;
 
 import com.google.common.collect.ArrayListMultimap;
-import java.util.HashSet;
-import java.util.stream.Stream;
 import com.google.common.collect.ListMultimap;
-import java.util.Set;
 import dev.cordon.coordinator.untrusted.GroupState.Attachment;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
+
 /** What gateways without a session may still send. The sockets of a paused process go on sending what they hold. */
 final class GatewayConfirmations {
     /** A gateway whose stream ends sooner after its last message has ended it, or has exited. */

@@ -1,18 +1,18 @@
 package dev.cordon.coordinator.untrusted;
 
-import java.util.LinkedHashMap;
-import java.util.Objects;
-import java.util.List;
-import dev.cordon.protocol.untrusted.UntrustedTask;
 import dev.cordon.protocol.link.BlockIds;
-import dev.cordon.protocol.pool.BlockUpload;
-import java.util.function.Predicate;
 import dev.cordon.protocol.link.WorkerGroup;
+import dev.cordon.protocol.pool.BlockUpload;
 import dev.cordon.protocol.pool.GatewayCommand;
+import dev.cordon.protocol.untrusted.UntrustedTask;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the coordinator knows of one worker group. */
@@ -114,7 +114,8 @@ final class GroupState {
         List<String> sanitizedIds =
                 attachment == null ? List.of() : attachment.uploads.startCancellations(isRemoved, nowNanos);
         if (!sanitizedIds.isEmpty()) {
-            send(GatewayCommand.newBuilder().setCancelUploads(BlockIds.newBuilder().addAllSanitizedIds(sanitizedIds)));
+            send(GatewayCommand.newBuilder()
+                    .setCancelUploads(BlockIds.newBuilder().addAllSanitizedIds(sanitizedIds)));
         }
     }
 

@@ -1,13 +1,14 @@
 package dev.cordon.coordinator.untrusted;
 
+import com.google.common.collect.Maps;
 import dev.cordon.protocol.task.SealedCode;
 import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Maps;
-import java.util.Objects;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The sealed code of the running jobs. Labels may change between a job's plan and the sending of its code, so a code is
  * sent only while a trusted worker's last search of it is as recent as the dictionary.

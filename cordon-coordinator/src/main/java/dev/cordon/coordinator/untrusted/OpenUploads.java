@@ -1,12 +1,13 @@
 package dev.cordon.coordinator.untrusted;
 
-import java.util.function.Predicate;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.HashSet;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Set;
-import com.google.common.collect.HashMultiset;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
 /** The uploads of one attachment of which bytes may still leave its gateway. */
 final class OpenUploads {
     /** An upload that ends within this time after a change of the dictionary is not started again. */

@@ -1,10 +1,10 @@
 package dev.cordon.coordinator.untrusted;
 
-import dev.cordon.protocol.pool.RecheckCodeRequest;
 import dev.cordon.coordinator.block.BlockId;
 import dev.cordon.protocol.cataloglog.JobLinkBytes;
 import dev.cordon.protocol.pool.BlockUpload;
 import dev.cordon.protocol.pool.PoolMode;
+import dev.cordon.protocol.pool.RecheckCodeRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,14 +1,10 @@
 package dev.cordon.coordinator.untrusted;
 
 import com.google.common.util.concurrent.RateLimiter;
-import com.google.common.collect.Lists;
-import dev.cordon.protocol.node.Member;
-import java.net.InetSocketAddress;
-import java.net.ConnectException;
-import java.net.Socket;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cordon.protocol.ProtocolVersion;
 import dev.cordon.protocol.cataloglog.JobLinkBytes;
+import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.pool.ChangePoolModeRequest;
 import dev.cordon.protocol.pool.GatewayCommand;
@@ -27,6 +23,9 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -152,8 +151,7 @@ public final class PoolEndpoint extends PoolServiceGrpc.PoolServiceImplBase {
     private List<String> waitForIdleGateways() {
         long deadlineNanos = System.nanoTime() + CONFIRMATION_TIMEOUT.toNanos();
         while (true) {
-            List<String> sendingIds =
-                    pool.call(PoolState::listSendingGateways).join();
+            List<String> sendingIds = pool.call(PoolState::listSendingGateways).join();
             if (sendingIds.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
                 return pool.getGateways().stream()
                         .filter(gateway -> sendingIds.contains(gateway.id()) && !isStopped(gateway))

@@ -1,6 +1,5 @@
 package dev.cordon.coordinator.untrusted;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Lists;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.coordinator.UntrustedPool.JobResult;
@@ -41,6 +40,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The untrusted pool during one leadership term, as a state machine. Only {@link #findGroup} is thread-safe. */
@@ -161,7 +161,8 @@ final class PoolState {
                 .forEach(attachment -> attachment.hasRevokedCode = true);
         listener.onCodeRevoked(jobId);
         groups.values().stream()
-                .filter(group -> group.attachment != null && group.attachment.hasRevokedCode && !group.attachment.detaching)
+                .filter(group ->
+                        group.attachment != null && group.attachment.hasRevokedCode && !group.attachment.detaching)
                 .forEach(this::requestDetach);
         releaseJob(jobId);
     }
@@ -392,7 +393,9 @@ final class PoolState {
         for (GroupState group : groups.values()) {
             Attachment attachment = group.isReachable() ? group.attachment : null;
             boolean removingBlocks = attachment != null
-                    && (!attachment.removingIds.isEmpty() || attachment.uploads.isCancelling() || rebalancer.isImportingUnexpectedBlock(group));
+                    && (!attachment.removingIds.isEmpty()
+                            || attachment.uploads.isCancelling()
+                            || rebalancer.isImportingUnexpectedBlock(group));
             for (int index = 0; index < group.workers.getSize(); index++) {
                 status.addWorkersBuilder()
                         .setId(group.workers.getMemberId(index))

@@ -1,14 +1,14 @@
 package dev.cordon.coordinator.untrusted;
 
 import com.google.common.collect.Lists;
-import dev.cordon.protocol.pool.BlockUpload;
-import dev.cordon.protocol.node.Member;
-import dev.cordon.protocol.pool.RecheckCodeRequest;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.coordinator.untrusted.PoolCatalog.ExpectedBlock;
 import dev.cordon.protocol.link.WorkerGroup;
+import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.pool.BlockUpload;
+import dev.cordon.protocol.pool.RecheckCodeRequest;
 import dev.cordon.protocol.task.SealedCode;
 import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.protocol.untrusted.UntrustedTask;

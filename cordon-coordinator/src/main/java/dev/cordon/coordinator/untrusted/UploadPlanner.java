@@ -2,7 +2,6 @@ package dev.cordon.coordinator.untrusted;
 
 import dev.cordon.coordinator.untrusted.PoolCatalog.ExpectedBlock;
 import dev.cordon.protocol.pool.BlockUpload;
-import dev.cordon.protocol.pool.GatewayCommand;
 import dev.cordon.protocol.pool.UploadFinished;
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,27 +1,29 @@
 package dev.cordon.coordinator.untrusted;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cordon.coordinator.UntrustedPool;
+import dev.cordon.coordinator.untrusted.PoolCatalog.ExpectedBlock;
+import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.link.BlockIds;
+import dev.cordon.protocol.pool.BlockUpload;
+import dev.cordon.protocol.pool.GatewayCommand;
+import dev.cordon.protocol.pool.GatewayCommand.CommandCase;
+import dev.cordon.protocol.pool.GatewayEvent;
 import dev.cordon.protocol.pool.GroupStatus;
 import dev.cordon.protocol.pool.PoolMode;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.cordon.protocol.pool.GatewayEvent;
-import dev.cordon.protocol.pool.GatewayCommand;
-import dev.cordon.protocol.untrusted.UntrustedTask;
-import dev.cordon.protocol.task.SealedCode;
-import dev.cordon.protocol.link.BlockIds;
-import dev.cordon.coordinator.UntrustedPool;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import dev.cordon.protocol.pool.BlockUpload;
-import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.pool.UploadFinished;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.cordon.protocol.untrusted.UntrustedJobSlice;
-import java.util.List;
 import dev.cordon.protocol.task.CheckedTexts;
-import dev.cordon.coordinator.untrusted.PoolCatalog.ExpectedBlock;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.cordon.protocol.pool.GatewayCommand.CommandCase;
+import dev.cordon.protocol.task.SealedCode;
+import dev.cordon.protocol.untrusted.UntrustedJobSlice;
+import dev.cordon.protocol.untrusted.UntrustedTask;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** What the pool sends, cancels and reports as pending when labels or the link's mode change. */
 class PoolWithdrawalTest implements UntrustedPool.Listener, PoolState.Clock {
     private static final String GATEWAY = "gateway-1";
@@ -124,7 +126,8 @@ class PoolWithdrawalTest implements UntrustedPool.Listener, PoolState.Clock {
     @ParameterizedTest
     @ValueSource(strings = {"value", "table", "timeout"})
     void revokingCodeThatWasSentEndsTheAttachment(String cause) {
-        sendEvent(GatewayEvent.newBuilder().setUploadFinished(UploadFinished.newBuilder().setSanitizedId(BLOCK)));
+        sendEvent(GatewayEvent.newBuilder()
+                .setUploadFinished(UploadFinished.newBuilder().setSanitizedId(BLOCK)));
         submitTask();
         state.onCodeChecked(checkIds.getLast(), false);
         state.onDictionaryChanged();
@@ -156,7 +159,8 @@ class PoolWithdrawalTest implements UntrustedPool.Listener, PoolState.Clock {
     }
 
     private void confirmCancellation() {
-        sendEvent(GatewayEvent.newBuilder().setUploadsCancelled(BlockIds.newBuilder().addSanitizedIds(BLOCK)));
+        sendEvent(GatewayEvent.newBuilder()
+                .setUploadsCancelled(BlockIds.newBuilder().addSanitizedIds(BLOCK)));
     }
 
     private void sendEvent(GatewayEvent.Builder event) {

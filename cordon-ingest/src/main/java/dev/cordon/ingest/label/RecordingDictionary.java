@@ -1,10 +1,11 @@
 package dev.cordon.ingest.label;
 
-import java.util.List;
-import java.util.TreeSet;
 import dev.cordon.protocol.task.CheckedTexts;
+import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
+
 /** Records the texts of a job's code in which it found no value, so that a later dictionary can search them again. */
 public final class RecordingDictionary implements Dictionary {
     private final Dictionary dictionary;

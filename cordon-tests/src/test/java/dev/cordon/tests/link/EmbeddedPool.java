@@ -1,6 +1,5 @@
 package dev.cordon.tests.link;
 
-import dev.cordon.protocol.pool.RecheckCodeRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
@@ -29,6 +28,7 @@ import dev.cordon.protocol.pool.BlockOrigin;
 import dev.cordon.protocol.pool.BlockUpload;
 import dev.cordon.protocol.pool.PoolMode;
 import dev.cordon.protocol.pool.PoolServiceGrpc;
+import dev.cordon.protocol.pool.RecheckCodeRequest;
 import dev.cordon.protocol.records.AuditReplicator;
 import dev.cordon.protocol.transport.GuardedService;
 import dev.cordon.protocol.transport.Transport;

@@ -10,6 +10,7 @@ import dev.cordon.loader.Ingester;
 import dev.cordon.loader.Progress;
 import dev.cordon.loader.Source;
 import dev.cordon.protocol.catalog.ChangeDictionary;
+import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.node.Role;
@@ -18,6 +19,7 @@ import dev.cordon.storage.VersionConflictException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,7 +45,7 @@ class DictionaryChangeTest {
 
     private static EmbeddedCluster cluster;
 
-    private interface Action {
+    interface Action {
         void run() throws IOException;
     }
 
@@ -57,10 +59,14 @@ class DictionaryChangeTest {
         cluster.close();
     }
 
-    /** Runs {@code action} once, when the ingester first reports {@code phase}. */
     private static Ingester createIngester(String phase, Action action) {
+        return createIngester(cluster, phase, action);
+    }
+
+    /** Runs {@code action} once, when the ingester first starts {@code phase}. */
+    static Ingester createIngester(EmbeddedCluster target, String phase, Action action) {
         AtomicBoolean hasRun = new AtomicBoolean();
-        return new Ingester(cluster.transport, 1, new Progress() {
+        return new Ingester(target.transport, 1, new Progress() {
             @Override
             public void reportProgress(double fraction, String reportedPhase) {}
 
@@ -81,7 +87,7 @@ class DictionaryChangeTest {
         });
     }
 
-    private static Source createSource(String path, String policy, String content) throws IOException {
+    static Source createSource(String path, String policy, String content) throws IOException {
         return new Source(
                 path,
                 path,
@@ -270,5 +276,33 @@ class DictionaryChangeTest {
                 .asString(UTF_8)
                 .isEqualTo(content);
         assertThat(isInDictionary("Louis Lost")).isTrue();
+    }
+
+    @Test
+    void anUpgradeWithdrawsTheBlocksOfAFileThatItCannotRead(@TempDir Path directory) throws Exception {
+        FileEntry file =
+                ingest("/upgraded", NOTES, "visit,note\n1,fine\n").ingested().getFirst();
+        ByteBuffer original = cluster.storage.blobs().readBlob(file.getBlocks(0));
+        try (EmbeddedCluster earlier = new EmbeddedCluster(directory, 1, 2);
+                Ingester ingester = createIngester(earlier, "", () -> {})) {
+            Block stored = earlier.storage.blobs().writeBlob(original);
+            FileEntry.Builder readable = file.toBuilder();
+            readable.getBlocksBuilder(0)
+                    .setBlobId(stored.getBlobId())
+                    .clearReplicas()
+                    .addAllReplicas(stored.getReplicasList());
+            FileEntry.Builder refused = readable.clone().setPath("/refused");
+            refused.getTableBuilder().setPolicy(NAMES);
+            earlier.catalog.publishFiles(
+                    List.of(readable.build(), refused.build()), ExistingFileRule.EXISTING_FILE_RULE_FAIL);
+
+            ingester.upgradeDictionary();
+
+            assertThat(earlier.catalog.listFilePaths(DictionaryPaths.STATE)).contains(DictionaryPaths.COMPLETE);
+            assertThat(earlier.catalog.getFile("/refused").getWithdrawnIdsList())
+                    .hasSize(1);
+            assertThat(earlier.catalog.getFile("/upgraded").getWithdrawnIdsList())
+                    .isEmpty();
+        }
     }
 }

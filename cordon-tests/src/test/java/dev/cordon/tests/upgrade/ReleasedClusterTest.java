@@ -40,7 +40,7 @@ class ReleasedClusterTest {
 
     @Test
     void releasedDirectoryOpensWhole(@TempDir Path directory) throws IOException, InterruptedException {
-        extractFixture(directory);
+        extractFixture("released.zip", directory);
         NodeConfig config = new ClusterDirectory(directory.resolve("cluster")).readClusterConfig();
         issueCredentials(config, directory);
         Path jar = TestJars.writeJar(directory.resolve("job.jar"), WardCounts.class);
@@ -91,6 +91,34 @@ class ReleasedClusterTest {
         }
     }
 
+    /** Commit bfbe6e28 wrote this directory, with {@code upgrade/write-second-fixture}. */
+    @Test
+    void theUpgradeOfTheSecondReleaseWithdrawsWhatIsNowWithheld(@TempDir Path directory)
+            throws IOException, InterruptedException {
+        extractFixture("second-release.zip", directory);
+        NodeConfig config = new ClusterDirectory(directory.resolve("cluster")).readClusterConfig();
+        issueCredentials(config, directory);
+        try (var _ = lockHost(config.members().getFirst().host());
+                TestCluster cordon = TestCluster.open(directory)) {
+            assertThat(inspectUntrustedNode(cordon)).contains("<b>Zelda</b>", "Ms Vornquist");
+
+            assertThat(cordon.run("cluster", "start").assertSuccess().errors())
+                    .contains("/notes/markup.csv: 1 block(s)", "/notes/subject.csv: 1 block(s)")
+                    .contains("/lost.csv has a block with no intact replica");
+
+            assertThat(inspectUntrustedNode(cordon))
+                    .contains("an ordinary note")
+                    .doesNotContain("Zelda", "Vornquist");
+            Path actual = Files.createDirectory(directory.resolve("actual"));
+            cordon.run("fs", "-get", "/patients", "/notes", actual).assertSuccess();
+            assertThat(TestCluster.readTree(actual)).isEqualTo(TestCluster.readTree(directory.resolve("expected")));
+            cordon.run("relabel", "--wait", "/notes").assertSuccess();
+            assertThat(inspectUntrustedNode(cordon))
+                    .contains("beside the markup")
+                    .doesNotContain("Zelda");
+        }
+    }
+
     /** Interrupts an upgrade in its last phase, and returns the phases that it began. */
     private static Set<String> runUpgradeUntilBlockCheck(TestCluster cordon) throws IOException {
         Set<String> phases = ConcurrentHashMap.newKeySet();
@@ -118,9 +146,9 @@ class ReleasedClusterTest {
                 .output();
     }
 
-    private static void extractFixture(Path directory) throws IOException {
+    private static void extractFixture(String name, Path directory) throws IOException {
         try (ZipInputStream zip =
-                new ZipInputStream(ReleasedClusterTest.class.getResourceAsStream("/upgrade/released.zip"))) {
+                new ZipInputStream(ReleasedClusterTest.class.getResourceAsStream("/upgrade/" + name))) {
             for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
                 Path file = directory.resolve(entry.getName());
                 Files.createDirectories(file.getParent());

@@ -1,16 +1,17 @@
 package dev.cordon.trusted.ingest;
 
+import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.ingest.label.RecordingDictionary;
+import dev.cordon.protocol.pool.BlockUpload;
+import dev.cordon.protocol.pool.CodeRecheckServiceGrpc;
+import dev.cordon.protocol.pool.RecheckCodeRequest;
+import dev.cordon.protocol.pool.RecheckCodeResponse;
+import dev.cordon.storage.BlobClient;
+import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import dev.cordon.ingest.block.OriginalBlock;
 import java.io.IOException;
-import dev.cordon.protocol.pool.RecheckCodeRequest;
-import dev.cordon.storage.BlobClient;
-import dev.cordon.protocol.pool.BlockUpload;
-import dev.cordon.protocol.pool.RecheckCodeResponse;
-import io.grpc.Context;
-import dev.cordon.protocol.pool.CodeRecheckServiceGrpc;
+
 /** Tells the coordinator leader whether a job's sealed code shows a value that was labeled after its plan. */
 final class CodeRecheckService extends CodeRecheckServiceGrpc.CodeRecheckServiceImplBase {
     private final BlobClient blobs;
@@ -26,7 +27,8 @@ final class CodeRecheckService extends CodeRecheckServiceGrpc.CodeRecheckService
         try {
             // A caller's timeout must not cancel the load of the dictionary, which its next call needs.
             boolean isOutdated = Context.ROOT.call(() -> isOutdated(request));
-            response.onNext(RecheckCodeResponse.newBuilder().setIsOutdated(isOutdated).build());
+            response.onNext(
+                    RecheckCodeResponse.newBuilder().setIsOutdated(isOutdated).build());
             response.onCompleted();
         } catch (Exception e) {
             response.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asException());
