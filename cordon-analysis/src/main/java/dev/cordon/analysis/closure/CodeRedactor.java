@@ -162,15 +162,15 @@ public final class CodeRedactor {
         return flow.computesWithExceptions() ? Map.of() : placeholderAliases;
     }
 
-    /** The names under which the redacted code may read a setting. */
-    public List<String> listSettingNames(String name) {
+    /** The names under which the redacted code may read a setting. {@code isComputed} if it is known to compute this one. */
+    public List<String> listSettingNames(String name, boolean isComputed) {
         String alias = settingAliases.get(name);
         if (alias == null) {
             return List.of(name);
         }
         boolean mayComputeName = !aliasedInstructions.containsAll(flow.getSettingNameSources())
                 && remainingTexts.stream().anyMatch(text -> !text.isEmpty() && name.startsWith(text));
-        return mayComputeName ? List.of(alias, name) : List.of(alias);
+        return isComputed || mayComputeName ? List.of(alias, name) : List.of(alias);
     }
 
     /** Maps a binary or an internal name, and keeps its form. */

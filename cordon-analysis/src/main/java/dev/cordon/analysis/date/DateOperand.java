@@ -62,7 +62,8 @@ record DateOperand(BasicValue type, long divisor, @Nullable Object constant) imp
         return switch (getName(call)) {
             // These return the number by which their receiver is encoded.
             case "java/util/Date.getTime", "java/time/LocalDate.toEpochDay" -> divisor;
-            case "java/time/LocalDate.plusDays", "java/time/LocalDate.minusDays" -> first.isDate() ? shifted : NO_DATE;
+            case "java/time/LocalDate.plusDays", "java/time/LocalDate.minusDays" ->
+                first.isDate() && addsIntegerDays(call, operands.getLast()) ? shifted : NO_DATE;
             case BETWEEN -> "java/time/temporal/ChronoUnit.DAYS".equals(first.constant) ? shifted : NO_DATE;
             case FLOOR_DIV ->
                 call.desc.equals("(JJ)J") ? multiplyDivisor(shifted, operands.getLast().constant) : NO_DATE;
@@ -72,6 +73,12 @@ record DateOperand(BasicValue type, long divisor, @Nullable Object constant) imp
                         : NO_DATE;
             default -> NO_DATE;
         };
+    }
+
+    /** A larger number of days may overflow, and the exception's message then depends on the date. */
+    private static boolean addsIntegerDays(MethodInsnNode call, DateOperand days) {
+        return call.getPrevious().getOpcode() == I2L
+                || (days.constant instanceof Long count && count == count.intValue());
     }
 
     static String getName(MethodInsnNode call) {

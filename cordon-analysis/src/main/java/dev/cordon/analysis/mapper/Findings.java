@@ -41,6 +41,8 @@ final class Findings {
     /** Where setup reads a setting whose name is not known. */
     @Nullable
     PlacementReason computedSetting;
+    /** Every such read. */
+    final Set<Site> computedSettingSites = new HashSet<>();
 
     /** The names, and prefixes of names, of the settings that are read outside setup. */
     final Set<String> laterSettings = new HashSet<>();

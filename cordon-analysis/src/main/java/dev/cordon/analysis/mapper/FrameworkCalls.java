@@ -7,6 +7,7 @@ import dev.cordon.protocol.job.PlacementReason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 
 /** The effects of calls on a mapper's context, configuration, counters and rows. */
@@ -144,6 +145,24 @@ final class FrameworkCalls {
         return result;
     }
 
+    private static @Nullable Integer findIntegerDefault(Call call) {
+        Set<Referent> defaults =
+                call.name().equals("getInt") ? call.getParameters().get(1).referents() : Set.of();
+        return defaults.size() == 1 && defaults.iterator().next() instanceof Referent.Constant(Integer value)
+                ? value
+                : null;
+    }
+
+    /** Hadoop expands settings, system properties and environment variables in the default values of these getters. */
+    private static boolean mayExpandDefault(Call call) {
+        return call.name().matches("get|getRange")
+                && call.getParameters().size() == 2
+                && !call.getParameters().get(1).referents().stream()
+                        .allMatch(value -> value == Opaque.NULL
+                                || value instanceof Referent.Setting
+                                || (value instanceof Referent.Constant(String text) && !text.contains("${")));
+    }
+
     private ValueSet readSetting(Site site, Call call) {
         PlacementReason position = site.createReason("", "");
         List<Referent> values = new ArrayList<>();
@@ -158,7 +177,7 @@ final class FrameworkCalls {
                 case Referent.Constant(String text)
                 when TASK_SETTING_PREFIXES.stream().noneMatch(text::startsWith) -> {
                     analysis.findings.settingNames.putIfAbsent(text, position);
-                    values.add(new Referent.Setting(text));
+                    values.add(new Referent.Setting(text, findIntegerDefault(call)));
                 }
                 case Referent.Constant _
                 when analysis.allowsTask -> {
@@ -175,6 +194,7 @@ final class FrameworkCalls {
                 when site.getPhase() == Phase.SETUP
                         && !(name instanceof Referent.Constant || name instanceof Referent.Prefix) -> {
                     analysis.findings.computedSetting = position;
+                    analysis.findings.computedSettingSites.add(site);
                     values.add(Opaque.UNKNOWN);
                 }
                 default ->
@@ -183,6 +203,9 @@ final class FrameworkCalls {
                             "the code reads a setting that may differ between tasks, or computes its name for each record",
                             "read settings in setup, and do not depend on the task or its input file");
             }
+        }
+        if (mayExpandDefault(call)) {
+            analysis.findings.settingPrefixes.putIfAbsent(MapperAnalysis.ANY_VARIABLE, position);
         }
         ValueSet result = ValueSet.copyOf(values);
         Type returnType = Type.getReturnType(call.descriptor());

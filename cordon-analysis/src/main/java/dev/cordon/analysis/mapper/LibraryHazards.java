@@ -88,7 +88,7 @@ final class LibraryHazards {
         }
         boolean mayHoldTimeZone = false;
         for (Referent referent : call.getParameters().getFirst().referents()) {
-            if (referent instanceof Referent.Setting(String name)) {
+            if (referent instanceof Referent.Setting(String name, Integer _)) {
                 analysis.findings.datePatternSettings.add(name);
                 mayHoldTimeZone |= analysis.settingsMayHoldTimeZones;
             } else {

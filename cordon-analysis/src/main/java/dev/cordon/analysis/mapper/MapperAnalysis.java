@@ -37,6 +37,9 @@ public record MapperAnalysis(
         boolean comparesValueIdentity,
         List<TrapRewriter.Target> unprovenInstructions,
         SetupInputs setupInputs) {
+    /** The entry of {@code settingPrefixes} for a default value that may hold a variable of the form <code>${name}</code>. */
+    public static final String ANY_VARIABLE = "";
+
     /**
      * What setup reads that only a run can list.
      *
@@ -44,15 +47,13 @@ public record MapperAnalysis(
      * @param needsLocalFiles whether it reads files in a way that the untrusted pool cannot replay
      * @param computedSetting the position of a read of a setting whose name is computed
      * @param recordFields the instance fields that records read, as {@code owner.name}
-     * @param sharedStatics the static fields that records read and setup uses
      */
     public record SetupInputs(
             @Nullable PlacementReason fileRead,
             boolean needsLocalFiles,
             @Nullable PlacementReason computedSetting,
-            Set<String> recordFields,
-            Set<String> sharedStatics) {
-        public static final SetupInputs NONE = new SetupInputs(null, false, null, Set.of(), Set.of());
+            Set<String> recordFields) {
+        public static final SetupInputs NONE = new SetupInputs(null, false, null, Set.of());
     }
 
     /** A test of the field in {@code column}, which is an index or a name, against {@code operand}. */

@@ -1,5 +1,7 @@
 package dev.cordon.analysis.mapper;
 
+import org.jspecify.annotations.Nullable;
+
 /** Something that a variable may hold: a mutable {@link HeapObject}, or an immutable value of known origin. */
 public sealed interface Referent
         permits HeapObject,
@@ -33,8 +35,8 @@ public sealed interface Referent
     /** A {@code Pattern} that was compiled from a constant. */
     record Regex(String text) implements Referent {}
 
-    /** The value of a setting, as text or parsed. */
-    record Setting(String name) implements Referent {}
+    /** The value of a setting, as text or parsed. {@code defaultValue} is that of {@code getInt}, if it is a constant. */
+    record Setting(String name, @Nullable Integer defaultValue) implements Referent {}
 
     /** An input field, or a value derived from it. {@code column} is its index or its name. */
     record Field(Referent column) implements Referent {}

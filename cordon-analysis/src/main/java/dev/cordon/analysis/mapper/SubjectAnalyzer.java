@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.objectweb.asm.tree.LdcInsnNode;
 
 /** Derives the traits of one {@link Subject} from what its entry points reach. Each instance analyzes once. */
@@ -130,12 +129,7 @@ final class SubjectAnalyzer {
                         .orElse(null),
                 findings.fileSites.containsValue(LibraryRules.Effect.LOCAL_READ),
                 findings.computedSetting,
-                recordReads.stream().map(location -> location.slot).collect(Collectors.toSet()),
-                Site.collectSites(List.of(entryPoints.setup)).stream()
-                        .flatMap(site -> Stream.concat(site.reads.stream(), site.writes.stream()))
-                        .filter(location -> location.object == null && recordReads.contains(location))
-                        .map(location -> location.slot)
-                        .collect(Collectors.toSet()));
+                recordReads.stream().map(location -> location.slot).collect(Collectors.toSet()));
     }
 
     /** Accepts and rejects what can be judged only once every site is known. */
@@ -156,6 +150,7 @@ final class SubjectAnalyzer {
             if (!inside.stream()
                     .allMatch(site -> !site.emits
                             && !findings.fileSites.containsKey(site)
+                            && !findings.computedSettingSites.contains(site)
                             && site.writes.stream().allMatch(isOwn)
                             && site.reads.stream()
                                     .allMatch(isOwn.or(location -> !findings.recordWrites.contains(location))))) {

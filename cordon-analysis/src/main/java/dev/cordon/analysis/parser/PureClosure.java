@@ -39,7 +39,14 @@ import org.objectweb.asm.tree.MethodNode;
  * only objects that they create. The arguments are immutable, so that needs no analysis of the heap.
  */
 final class PureClosure implements Opcodes {
+    /** Part of each hash, so that no verdict is taken from a worker that hashes less code. */
+    private static final int HASH_VERSION = 2;
+
     private static final int MAX_METHOD_COUNT = 64;
+    /** The methods of a mapper that only Hadoop calls. */
+    private static final Pattern TASK_METHOD =
+            Pattern.compile(".*\\(.*Lorg/apache/hadoop/(mapred|conf/).*|getConf\\(\\).*|close\\(\\)V");
+
     private static final Pattern LIBRARY_METHOD = Pattern.compile(
             "(java/(lang|math|util|util/(regex|stream|function))/(?!Class\\.|IO\\.|System\\.(?!arraycopy))[\\w$]+|java/io/(String|Buffered|)Reader|java/io/\\w*Exception|\\[.*)\\.(?!printStackTrace).*"
                     + "|org/apache/hadoop/io/Text\\.toString");
@@ -67,11 +74,15 @@ final class PureClosure implements Opcodes {
     static @Nullable PureClosure findClosure(ClassHierarchy hierarchy, Set<JobMethod> reachedMethods, JobMethod root) {
         PureClosure closure = new PureClosure(hierarchy, reachedMethods);
         closure.methods.add(root);
+        if (!root.hasAccess(ACC_STATIC)) {
+            closure.addCallbacks(root.owner(), true);
+        }
         for (int index = 0; index < closure.methods.size(); index++) {
             JobMethod method = closure.methods.get(index);
             if (index == MAX_METHOD_COUNT
                     || method.hasAccess(ACC_NATIVE | ACC_ABSTRACT)
-                    || !MemberUse.listUses(method).stream().allMatch(closure::addUse)) {
+                    || !MemberUse.listUses(method).stream().allMatch(closure::addUse)
+                    || !closure.addClassConstants(method)) {
                 return null;
             }
         }
@@ -100,7 +111,7 @@ final class PureClosure implements Opcodes {
         return splitsText;
     }
 
-    /** Equal for copies of the methods in other classes. */
+    /** Equal for copies of the methods in other classes, if they use no other objects of the job's classes. */
     String computeHash() {
         List<String> names = new ArrayList<>();
         Remapper numbering = new Remapper(ASM9) {
@@ -113,7 +124,7 @@ final class PureClosure implements Opcodes {
             }
         };
         ClassWriter writer = new ClassWriter(0);
-        writer.visit(V1_5, 0, "Closure", null, ClassHierarchy.OBJECT, null);
+        writer.visit(V1_5, 0, "Closure" + HASH_VERSION, null, ClassHierarchy.OBJECT, null);
 
         constants.forEach(constant -> writer.visitField(0, "constant", "Ljava/lang/String;", null, constant));
         List<JobMethod> hashedMethods = new ArrayList<>(methods);
@@ -141,14 +152,13 @@ final class PureClosure implements Opcodes {
                 node.instructions.resetLabels();
             }
         }
-        // Dispatch and handlers depend on the classes' supertypes.
-        for (int index = 0; index < names.size() && !createdTypes.isEmpty(); index++) {
-            if (createdTypes.contains(names.get(index))) {
-                String supertypes = hierarchy.getSupertypes(names.get(index)).stream()
-                        .map(numbering::map)
-                        .toList()
-                        .toString();
-                writer.visitField(0, "supertypes", "Ljava/lang/String;", null, supertypes);
+        // Dispatch and handlers depend on the classes' supertypes, and a record or an exception prints its class's
+        // name.
+        for (String name : List.copyOf(names)) {
+            if (createdTypes.contains(name)
+                    || constantClasses.stream().anyMatch(owner -> hierarchy.isSubtype(name, owner.name))) {
+                writer.visitField(
+                        0, "supertypes", "Ljava/lang/String;", null, String.join(";", hierarchy.getSupertypes(name)));
             }
         }
         try {
@@ -187,17 +197,51 @@ final class PureClosure implements Opcodes {
                     && LibraryRules.isAllowed(owner, use.name(), use.descriptor());
         }
         if (use.name().equals("<init>") && createdTypes.add(use.owner())) {
-            // Library code may call the overrides of an object that it is given.
-            reachedMethods.stream()
-                    .filter(method -> method.owner().equals(use.owner())
-                            && !method.hasAccess(ACC_STATIC)
-                            && !method.node().name.equals("<init>")
-                            && hierarchy.mayBeCalledByLibrary(method.node().name, method.node().desc))
-                    .sorted(Comparator.comparing(method -> method.node().name + method.node().desc))
-                    .forEach(this::addMethod);
+            addCallbacks(use.owner(), false);
         }
         addMethod(callee);
         return !isOverridden(callee);
+    }
+
+    /** Library code may call any method of an object that it is given, whichever class or interface declares it. */
+    private void addCallbacks(String type, boolean includesSubclasses) {
+        Set<String> exactTypes = new HashSet<>(Set.of(type));
+        reachedMethods.stream()
+                .map(JobMethod::owner)
+                .filter(owner -> includesSubclasses && hierarchy.isSubtype(owner, type))
+                .forEach(exactTypes::add);
+        reachedMethods.stream()
+                .filter(method -> exactTypes.stream().anyMatch(exact -> hierarchy.isSubtype(exact, method.owner()))
+                        && !method.hasAccess(ACC_STATIC)
+                        && !method.node().name.equals("<init>")
+                        && hierarchy.mayBeCalledByLibrary(method.node().name, method.node().desc)
+                        && !TASK_METHOD
+                                .matcher(method.node().name + method.node().desc)
+                                .matches())
+                .sorted(Comparator.comparing(method -> method.node().name + method.node().desc + method.owner()))
+                .forEach(this::addMethod);
+    }
+
+    /** A library finds an enum's constants through its class. Returns false for the class object of another job class. */
+    private boolean addClassConstants(JobMethod method) {
+        for (AbstractInsnNode instruction : method.node().instructions) {
+            if (instruction instanceof LdcInsnNode constant
+                    && constant.cst instanceof Type type
+                    && hierarchy.isJobClass(type.getInternalName())) {
+                if (!hierarchy.isSubtype(type.getInternalName(), "java/lang/Enum")) {
+                    return false;
+                }
+                addConstantClass(type.getInternalName());
+            }
+        }
+        return true;
+    }
+
+    private void addConstantClass(String name) {
+        if (constantClasses.add(Objects.requireNonNull(hierarchy.findClass(name)))) {
+            // A constant with a body is an instance of a subclass.
+            addCallbacks(name, true);
+        }
     }
 
     private void addMethod(JobMethod method) {
@@ -226,7 +270,7 @@ final class PureClosure implements Opcodes {
                 && hierarchy.findField(read.owner(), read.name()) instanceof JobField constant
                 && (constant.hasAccess(ACC_ENUM)
                         || (constant.hasAccess(ACC_SYNTHETIC) && read.name().startsWith("$SwitchMap$")))) {
-            constantClasses.add(Objects.requireNonNull(hierarchy.findClass(constant.owner())));
+            addConstantClass(constant.owner());
             return true;
         }
         if (!hierarchy.isJobClass(read.owner())) {

@@ -1,6 +1,7 @@
 package dev.cordon.ingest.label;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The labeled values, as the {@link Entries} that {@link ValueCollector} derives from them. */
 public interface Dictionary {
@@ -20,6 +21,13 @@ public interface Dictionary {
     /** The labeled values in a constant or setting of a job, matched as in a scan field, in lower case. */
     default List<String> findValuesInConstant(String text) {
         return new ValueMatcher(this).listValues(text, ValueMatcher.Scope.CONSTANT);
+    }
+
+    /** As {@link #findValuesInConstant}, and also the values that a driver has joined without a separator. */
+    default List<String> findValuesInSetting(String text) {
+        return Stream.concat(findValuesInConstant(text).stream(), JoinedValues.listValues(this, text).stream())
+                .distinct()
+                .toList();
     }
 
     /** The distinctive values in a name of a job's code. Short ones such as max and day are in most programs. */

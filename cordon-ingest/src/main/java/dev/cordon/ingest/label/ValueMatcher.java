@@ -22,7 +22,7 @@ final class ValueMatcher {
     /** A subject key that matches the own values of every subject. */
     static final long ANY_SUBJECT = 1;
 
-    /** A number with exactly this many digits matches only an unbroken run of digits. A shorter one may be an amount. */
+    /** In a field, a number with exactly this many digits matches only as it is grouped. A shorter one may be an amount. */
     static final int MIN_DIGITS = 5;
 
     /** A shorter own value of another record does not count in a public field. */
@@ -290,12 +290,14 @@ final class ValueMatcher {
         }
         if ((flags & (Entries.VALUE | Entries.PUBLIC_VALUE)) == 0) {
             // Two letters, such as the surname On, are a word of too many phrases.
+            int minLength = isOneToken ? 3 : text.countDigits(firstToken, endToken) > 0 ? 4 : DISTINCTIVE_LENGTH;
             return scope == Scope.CONSTANT
                     && (flags & Entries.SHORT_VALUE) != 0
-                    && ((text.getLength(firstToken, endToken) > 2 && isOneToken) || isWhole(firstToken, endToken));
+                    && (text.getLength(firstToken, endToken) >= minLength || isWhole(firstToken, endToken));
         }
         return switch (scope) {
-            case SCAN, CONSTANT ->
+            case CONSTANT -> true;
+            case SCAN ->
                 isOneToken
                         || text.getLength(firstToken, endToken) != MIN_DIGITS
                         || !text.isNumber(firstToken, endToken);

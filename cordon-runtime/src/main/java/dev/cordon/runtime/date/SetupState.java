@@ -1,17 +1,21 @@
 package dev.cordon.runtime.date;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.cordon.bytecode.LibraryRules;
 import dev.cordon.runtime.hadoop.JobClassLoader;
+import dev.cordon.runtime.hadoop.TaskCounters;
 import java.io.IOException;
 import java.io.NotSerializableException;
 import java.io.ObjectOutputStream;
 import java.io.OutputStream;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.nio.charset.Charset;
+import java.security.MessageDigest;
 import java.text.SimpleDateFormat;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
@@ -23,11 +27,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.io.Writable;
 import org.apache.hadoop.io.WritableUtils;
+import org.apache.hadoop.mapred.Reporter;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +47,25 @@ public record SetupState(String structureDigest, List<FieldValue> values) {
     /** {@code fieldName} is {@code owner.name}. */
     public record FieldValue(String fieldName, ByteString value) {}
 
-    /** Throws {@link NotSerializableException} if the state has a library object whose content cannot be read. */
+    /** Throws {@link NotSerializableException} if the state has a lambda, or a library object whose content cannot be read. */
     public static SetupState readState(Object mapper, Collection<String> staticFieldNames) throws IOException {
+        return readState(mapper, staticFieldNames, _ -> true, _ -> false);
+    }
+
+    /**
+     * As {@link #readState(Object, Collection)}, for a part of the state.
+     *
+     * @param includesField accepts instance fields of the job's classes, as {@code owner.name}
+     * @param isOmitted accepts the internal names of the classes whose objects are left out
+     */
+    public static SetupState readState(
+            Object mapper,
+            Collection<String> staticFieldNames,
+            Predicate<String> includesField,
+            Predicate<String> isOmitted)
+            throws IOException {
         Hasher hasher = Hashing.sha256().newHasher();
-        try (StateStream stream = new StateStream(Funnels.asOutputStream(hasher))) {
+        try (StateStream stream = new StateStream(Funnels.asOutputStream(hasher), includesField, isOmitted)) {
             stream.writeObject(mapper);
             for (String name : staticFieldNames) {
                 int dotIndex = name.lastIndexOf('.');
@@ -92,13 +114,18 @@ public record SetupState(String structureDigest, List<FieldValue> values) {
         /** Only such a year is parsed relative to the start of the format's century. */
         private static final Pattern SHORT_YEAR = Pattern.compile("(?<![yY])[yY]{1,2}(?![yY])");
         /** The library classes that the job's objects may extend, since they add no hidden state. */
-        private static final Pattern STATELESS_SUPERCLASS = Pattern.compile(
-                "java\\.lang\\.(Object|Record|Enum|ThreadLocal)|org\\.apache\\.hadoop\\.(mapreduce\\.Mapper|mapred\\.MapReduceBase|conf\\.Configured)");
+        private static final Pattern STATELESS_SUPERCLASS =
+                Pattern.compile("java\\.lang\\.(Object|Record|Enum|ThreadLocal)");
 
         final List<FieldValue> values = new ArrayList<>();
+        private final Predicate<String> includesField;
+        private final Predicate<String> isOmitted;
 
-        StateStream(OutputStream output) throws IOException {
+        StateStream(OutputStream output, Predicate<String> includesField, Predicate<String> isOmitted)
+                throws IOException {
             super(output);
+            this.includesField = includesField;
+            this.isOmitted = isOmitted;
             enableReplaceObject(true);
         }
 
@@ -108,11 +135,25 @@ public record SetupState(String structureDigest, List<FieldValue> values) {
             if (type.isArray()) {
                 return object;
             }
+            if (type.isHidden()) {
+                // Nothing in a lambda's class tells which of the job's expressions has created it.
+                throw new NotSerializableException("a lambda");
+            }
+            if (isOmitted.test(getName(type))) {
+                return List.of();
+            }
             if (isJobClass(type) && !LibraryRules.isLogging(getName(type))) {
                 return describeJobObject(object);
             }
             return switch (object) {
-                case Configuration _ -> getName(type);
+                case Configuration _, TaskAttemptContext _, Reporter _ -> "a handle of the task";
+                case TaskCounters.Cell counter -> Arrays.asList(counter.getGroup(), counter.getName());
+                case Charset charset -> Arrays.asList("a charset", charset.name());
+                case MessageDigest digest -> Arrays.asList(digest.getAlgorithm(), digestCopy(digest));
+                case ObjectMapper json ->
+                    Arrays.asList(
+                            json.getDeserializationConfig().getDeserializationFeatures(),
+                            json.getPropertyNamingStrategy() instanceof Object naming ? naming.getClass() : null);
                 case SimpleDateFormat format -> removeClock(format);
                 case DateTimeFormatter format ->
                     Arrays.asList(
@@ -130,12 +171,19 @@ public record SetupState(String structureDigest, List<FieldValue> values) {
             };
         }
 
-        /** Whether the class is a logger, a JSON parser, or a task's context or counter. */
+        /** Whether the class is a logger or one of Gson's parsers. The planner checks that code cannot tell two apart. */
         private static boolean isHandle(Class<?> type) {
-            return LibraryRules.isLogging(getName(type))
-                    || type.getName()
-                            .matches(
-                                    "org\\.apache\\.hadoop\\.mapred.*|dev\\.cordon\\..*|.*\\.(gson\\.(Gson|JsonParser)|databind\\.ObjectMapper)");
+            String name = getName(type);
+            return (LibraryRules.isLogging(name) && name.matches(".*(Log|Logger|Adapter|Stream)"))
+                    || name.matches("com/google/gson/(Gson|JsonParser)");
+        }
+
+        private static byte[] digestCopy(MessageDigest digest) throws NotSerializableException {
+            try {
+                return ((MessageDigest) digest.clone()).digest();
+            } catch (CloneNotSupportedException e) {
+                throw new NotSerializableException(digest.getClass().getName());
+            }
         }
 
         private List<@Nullable Object> describeJobObject(Object object) throws IOException {
@@ -146,7 +194,8 @@ public record SetupState(String structureDigest, List<FieldValue> values) {
                 Field[] fields = type.getDeclaredFields();
                 Arrays.sort(fields, Comparator.comparing(Field::getName));
                 for (Field field : fields) {
-                    if (!Modifier.isStatic(field.getModifiers())) {
+                    if (!Modifier.isStatic(field.getModifiers())
+                            && includesField.test(getName(type) + "." + field.getName())) {
                         parts.add(describeField(field, object));
                     }
                 }
@@ -168,8 +217,7 @@ public record SetupState(String structureDigest, List<FieldValue> values) {
             } catch (IllegalAccessException e) {
                 throw new IOException("Cannot read " + field, e);
             }
-            // No instruction of the job reads the fields of a lambda.
-            if (!field.getDeclaringClass().isHidden() && DateValues.encodeValue(value) instanceof ByteString encoded) {
+            if (DateValues.encodeValue(value) instanceof ByteString encoded) {
                 String name = getName(field.getDeclaringClass()) + "." + field.getName();
                 values.add(new FieldValue(name, encoded));
                 return name + " " + value.getClass().getName() + " " + encoded.size();
@@ -196,12 +244,11 @@ public record SetupState(String structureDigest, List<FieldValue> values) {
         }
 
         private static boolean isJobClass(Class<?> type) {
-            return type.getClassLoader() instanceof JobClassLoader;
+            return type.getClassLoader() instanceof JobClassLoader || LibraryRules.isHadoopJobCode(getName(type));
         }
 
-        /** The internal name, without the suffix that tells the classes of lambdas apart. */
         private static String getName(Class<?> type) {
-            return type.getName().replaceAll("/.*", "").replace('.', '/');
+            return type.getName().replace('.', '/');
         }
     }
 }

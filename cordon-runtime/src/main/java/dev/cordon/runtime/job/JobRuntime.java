@@ -13,6 +13,7 @@ import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.hadoop.MapperPool;
 import dev.cordon.runtime.map.BlockMapper;
 import dev.cordon.runtime.map.BlockMapperFactory;
+import dev.cordon.runtime.map.SetupFiles;
 import dev.cordon.runtime.shuffle.OrderedShuffle;
 import dev.cordon.runtime.shuffle.Shuffle;
 import dev.cordon.runtime.symbolic.Assumptions;
@@ -70,6 +71,7 @@ public final class JobRuntime {
                         configuration.getUseNewMapper() ? MRJobConfig.MAP_CLASS_ATTR : "mapred.mapper.class",
                         delegate.getClassName());
                 configuration.setInt(Assumptions.LABEL_COLUMN_SETTING, delegate.getLabelColumnIndex());
+                SetupFiles.selectCacheFiles(configuration, index);
                 traits = delegate.getTraits();
             }
             JobRuntime selection = new JobRuntime(new LoadedJob(mapperCode, configuration, traits), reducerDecomposed);
@@ -79,7 +81,7 @@ public final class JobRuntime {
         });
     }
 
-    /** Call if the code in the untrusted pool defers rows that this runtime's code would map. */
+    /** Call with the code that the untrusted pool gets, which may defer rows that this runtime's code would map. */
     public void setUntrustedCode(UntrustedCode code) {
         sanitizedJob = SanitizedJob.load(code);
     }

@@ -10,7 +10,6 @@ import dev.cordon.format.BlockView;
 import dev.cordon.protocol.untrusted.ClassFile;
 import dev.cordon.protocol.untrusted.DelegateMapper;
 import dev.cordon.protocol.untrusted.SanitizedMapResult;
-import dev.cordon.protocol.untrusted.Setting;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.protocol.untrusted.UntrustedJobSlice;
 import dev.cordon.runtime.BatchPool;
@@ -25,16 +24,12 @@ import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.map.BlockMapper;
 import dev.cordon.runtime.map.BlockPass;
+import dev.cordon.runtime.map.PlannedConfiguration;
 import dev.cordon.runtime.map.SetupFiles;
 import dev.cordon.runtime.shuffle.Shuffle;
 import dev.cordon.runtime.shuffle.SpillSpace;
-import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,7 +38,6 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import org.apache.hadoop.fs.FileUtil;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,7 +70,6 @@ public final class SanitizedJob {
     private final Object heldLock = new Object();
     private @Nullable HeldPartials held;
     private volatile @Nullable JobRuntime loadedRuntime;
-    private volatile @Nullable Path tableDirectory;
     private volatile boolean cancelled;
 
     private SanitizedJob(UntrustedCode code) {
@@ -125,7 +118,6 @@ public final class SanitizedJob {
         if (loadedRuntime instanceof JobRuntime loaded) {
             loaded.releaseMappers();
         }
-        deleteTables();
         synchronized (heldLock) {
             if (held != null) {
                 held.close();
@@ -147,36 +139,15 @@ public final class SanitizedJob {
         });
     }
 
-    private void deleteTables() {
-        if (cancelled && tableDirectory instanceof Path directory) {
-            FileUtil.fullyDelete(directory.toFile());
-        }
-    }
-
-    private LoadedJob addTables(LoadedJob job, List<ByteString> tables) {
-        try {
-            Path directory = Files.createTempDirectory("tables");
-            tableDirectory = directory;
-            return SetupFiles.createReplay(job, tables, directory);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        } finally {
-            deleteTables();
-        }
-    }
-
     private JobRuntime createRuntime(UntrustedCode untrusted) {
         JobCode code = CODES.get(untrusted.getClassesList(), _ -> JobCode.fromUntrustedCode(untrusted));
-        Map<String, String> settings = new HashMap<>();
-        for (Setting setting : untrusted.getSettingsList()) {
-            settings.put(setting.getName(), setting.getValue());
-        }
+        Map<String, String> settings = PlannedConfiguration.listSettings(untrusted);
         LoadedJob job = new LoadedJob(
                 code,
                 JobConfigurations.create(settings, JobClassLoaders.getSharedLoader(code)),
                 untrusted.getMapperTraits());
         return new JobRuntime(
-                job.mapperTraits().getReadsFiles() ? addTables(job, untrusted.getTablesList()) : job,
+                job.mapperTraits().getReadsFiles() ? SetupFiles.createReplay(job, untrusted.getTablesList()) : job,
                 untrusted.getReducerDecomposed());
     }
 

@@ -38,6 +38,7 @@ final class MapperInstance {
     final int labelColumnIndex;
     final boolean readsRows;
     final JobConf configuration;
+    private final JobConf mapperConfiguration;
     private final Context context;
     private final Object mapper;
     private final boolean usesNewApi;
@@ -47,9 +48,10 @@ final class MapperInstance {
     /** Emissions are dropped while it is null. */
     private @Nullable Emitter emitter;
 
-    /** Creates the mapper with the class loader of {@code configuration}, which job code may modify. */
-    MapperInstance(JobConf configuration) throws ReflectiveOperationException {
+    /** Creates the mapper with the class loader of {@code configuration}. Job code gets {@code mapperConfiguration}, and may modify it. */
+    MapperInstance(JobConf configuration, JobConf mapperConfiguration) throws ReflectiveOperationException {
         this.configuration = configuration;
+        this.mapperConfiguration = mapperConfiguration;
         Thread.currentThread().setContextClassLoader(configuration.getClassLoader());
         keyCodec = EmissionCodec.forKeys(configuration);
         valueCodec = EmissionCodec.forValues(configuration);
@@ -113,15 +115,12 @@ final class MapperInstance {
         long startBytes = ThreadCpuTime.readAllocatedBytes(Thread.currentThread());
         // What setup computes from a date is compared as the mapper's state.
         try (var _ = DateRecorder.install(null)) {
-            ReflectionUtils.setConf(mapper, configuration);
+            ReflectionUtils.setConf(mapper, mapperConfiguration);
             if (usesNewApi) {
                 SETUP.invokeExact(mapper, (Object) context);
             }
         }
         JobExecution.recordSetup(startBytes);
-        if (SetupFiles.isReplay(configuration)) {
-            DeferringMap.wrapTables(mapper);
-        }
         setupCounters = List.copyOf(counters.getCells());
     }
 
@@ -163,6 +162,12 @@ final class MapperInstance {
         totals.addAll(counters.drain());
     }
 
+    /** Drops what setup has counted, and the counters that it has only created. */
+    void discardSetupCounters() {
+        setupCounters = List.of();
+        var _ = counters.drain();
+    }
+
     private static MethodHandle findMapperMethod(String name, Class<?>... parameterTypes) {
         try {
             MethodHandle handle = MethodHandles.privateLookupIn(Mapper.class, MethodHandles.lookup())
@@ -175,7 +180,7 @@ final class MapperInstance {
 
     private final class Context extends MapperContext {
         Context() {
-            super(configuration, counters);
+            super(mapperConfiguration, counters);
         }
 
         @Override

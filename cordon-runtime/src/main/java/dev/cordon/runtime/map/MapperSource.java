@@ -3,7 +3,7 @@ package dev.cordon.runtime.map;
 import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.hadoop.LoadedJob;
-import dev.cordon.runtime.hadoop.TaskCounters;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.apache.hadoop.mapred.JobConf;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +13,7 @@ final class MapperSource {
     private final LoadedJob job;
     private final Supplier<ClassLoader> loaders;
     private @Nullable JobConf configuration;
+    private @Nullable JobConf mapperConfiguration;
     private @Nullable MapperInstance ready;
 
     /** {@code loaders} returns a new loader each time if the mapper has mutable static fields. */
@@ -34,9 +35,10 @@ final class MapperSource {
         ClassLoader loader = loaders.get();
         if (configuration == null || configuration.getClassLoader() != loader) {
             configuration = JobConfigurations.copy(job.configuration(), loader);
+            mapperConfiguration = PlannedConfiguration.restrictReads(configuration);
         }
         SetupFiles.startReplay(job);
-        return new MapperInstance(configuration);
+        return new MapperInstance(configuration, Objects.requireNonNull(mapperConfiguration));
     }
 
     /** Returns a mapper after its setup, whose emissions and counts are dropped. */
@@ -44,7 +46,7 @@ final class MapperSource {
         MapperInstance mapper = createMapper();
         mapper.setUp();
         mapper.passFirstRecord(job.mapperTraits());
-        mapper.drainCounters(new TaskCounters());
+        mapper.discardSetupCounters();
         return mapper;
     }
 

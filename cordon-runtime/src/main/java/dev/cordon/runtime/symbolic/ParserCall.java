@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.hadoop.io.Text;
 import org.jspecify.annotations.Nullable;
@@ -100,17 +101,31 @@ final class ParserCall {
         List<String> values = new ArrayList<>();
         try {
             for (Field field : receiverFields) {
-                Object value = field.get(receiver);
-                values.add(
-                        switch (value) {
-                            case Pattern pattern -> pattern.flags() + " " + pattern;
-                            case null, default -> Arrays.deepToString(new Object[] {value});
-                        });
+                values.add(encodeValue(field.get(receiver)));
             }
         } catch (IllegalAccessException e) {
             throw RowScope.abandonRun();
         }
         return values;
+    }
+
+    /** Each part has its class and its length, so different values have different encodings. */
+    private static String encodeValue(@Nullable Object value) {
+        if (value == null) {
+            return "null";
+        }
+        String content = switch (value) {
+            case Pattern pattern -> pattern.flags() + " " + pattern;
+            case char[] characters ->
+                Arrays.toString(new String(characters).chars().toArray());
+            case int[] numbers -> Arrays.toString(numbers);
+            case Object[] elements -> encodeValue(Arrays.asList(elements));
+            case List<?> elements ->
+                elements.stream().map(ParserCall::encodeValue).collect(Collectors.joining());
+            // The key is sent as UTF-8, which has no form for an unpaired surrogate.
+            default -> Arrays.toString(value.toString().chars().toArray());
+        };
+        return value.getClass().getName() + " " + content.length() + " " + content;
     }
 
     Class<?> getResultType() {

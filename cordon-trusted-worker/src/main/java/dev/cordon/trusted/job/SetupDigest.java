@@ -2,6 +2,7 @@ package dev.cordon.trusted.job;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.cordon.protocol.date.DateDependence;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a mapper's setup once more, and digests the files and settings that it reads on this worker. */
 public final class SetupDigest {
@@ -78,9 +80,10 @@ public final class SetupDigest {
         settings.put(recordedName, value == null ? "" : "=" + value);
     }
 
-    private Path resolveName(String name, boolean isLocal) {
+    private @Nullable ByteSource resolveName(String name, boolean isLocal) {
         try {
-            return isLocal ? resolveLocalName(name) : copyClusterFile(name);
+            Path file = isLocal ? resolveLocalName(name) : copyClusterFile(name);
+            return file == null ? null : MoreFiles.asByteSource(file);
         } catch (IOException | RuntimeException e) {
             // Job code may catch the error.
             isIncomplete = true;
@@ -88,13 +91,13 @@ public final class SetupDigest {
         }
     }
 
-    private Path resolveLocalName(String name) throws IOException {
+    private @Nullable Path resolveLocalName(String name) throws IOException {
         Path path = Path.of(name).toAbsolutePath().normalize();
         boolean isInWorkingDirectory = Path.of("").toAbsolutePath().equals(path.getParent());
         Path copy = isInWorkingDirectory ? sideFiles.get(String.valueOf(path.getFileName())) : path;
         if (copy == null && !Files.exists(path)) {
             addText("missing");
-            return path;
+            return null;
         }
         if (copy == null || !sideFiles.containsValue(copy)) {
             throw new IOException(name + " is not in the distributed cache");

@@ -2,6 +2,8 @@ package dev.cordon.trusted.plan;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Suppliers;
+import com.google.common.hash.HashCode;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.mapper.MapperAnalysis;
 import dev.cordon.analysis.mapper.MapperAnalyzer;
@@ -31,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.apache.hadoop.mapred.JobConf;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +52,9 @@ public final class AnalyzingPlanner implements JobPlanner {
             long jobId, JobSpec spec, List<FileEntry> inputs, boolean hasDelegates, CodeCheck codeCheck) {}
 
     private record CodeAnalyses(
-            MapperAnalyzer analyzer, Map<MapperAnalyzer.Subject, Optional<PlacementReason>> rewriteObstacles) {}
+            MapperAnalyzer analyzer,
+            Map<MapperAnalyzer.Subject, Optional<PlacementReason>> rewriteObstacles,
+            Supplier<HashCode> libraryDigest) {}
 
     private final Cache<JobCode, CodeAnalyses> analysesByCode = Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_CODES)
@@ -176,7 +181,9 @@ public final class AnalyzingPlanner implements JobPlanner {
         return analysesByCode.get(
                 code,
                 _ -> new CodeAnalyses(
-                        new MapperAnalyzer(LibraryStandIns.replaceLibraries(code)), new ConcurrentHashMap<>()));
+                        new MapperAnalyzer(LibraryStandIns.replaceLibraries(code)),
+                        new ConcurrentHashMap<>(),
+                        Suppliers.memoize(() -> CacheKeys.digestLibraries(code))));
     }
 
     private List<MapperAnalysis> analyzeMappers(JobCode code, List<MapperInputs> mappers) {
@@ -312,6 +319,7 @@ public final class AnalyzingPlanner implements JobPlanner {
                         plan,
                         mapperCode,
                         getAnalyses(mapperCode).analyzer().getHierarchy(),
+                        getAnalyses(code).libraryDigest().get(),
                         wiring,
                         analyses,
                         combiner);
@@ -332,58 +340,61 @@ public final class AnalyzingPlanner implements JobPlanner {
 
         /** Plans each mapper of blocks. Returns false if a setup or one of the first rows reaches a trap. */
         private boolean planBlocks(long jobId, CodeCheck codeCheck) throws IOException {
-            try (OffloadPlanner offload = new OffloadPlanner(
+            OffloadPlanner offload = new OffloadPlanner(
                     jobId,
                     spec,
                     inputs,
+                    !delegates.isEmpty(),
                     mapperCode,
                     getAnalyses(mapperCode).analyzer().getHierarchy(),
                     codeCheck,
                     probe,
                     files,
-                    explanation)) {
-                Traps.takeReachedIndex();
-                for (int index = 0; index < mappers.size(); index++) {
-                    if (passesCheck(findRewriteObstacle(
-                            mapperCode, wiring, mappers.get(index).wiring().getMapper()))) {
-                        plan.setRewriteMapper(true);
-                        offload.probeMapper(index, mappers.get(index), analyses.get(index), combiner, code);
-                    } else if (!delegates.isEmpty()) {
+                    explanation);
+            for (int index = 0; index < mappers.size(); index++) {
+                offload.addFilters(mappers.get(index), analyses.get(index));
+            }
+            Traps.takeReachedIndex();
+            for (int index = 0; index < mappers.size(); index++) {
+                if (passesCheck(findRewriteObstacle(
+                        mapperCode, wiring, mappers.get(index).wiring().getMapper()))) {
+                    plan.setRewriteMapper(true);
+                    offload.probeMapper(index, mappers.get(index), analyses.get(index), combiner, code);
+                } else if (!delegates.isEmpty()) {
+                    delegates.set(
+                            index,
+                            delegates.get(index).toBuilder()
+                                    .setRunsUnmodified(true)
+                                    .build());
+                }
+            }
+            OptionalInt trapIndex = Traps.takeReachedIndex();
+            if (trapIndex.isPresent()) {
+                explanation.clearReasons().addReasons(traps.reasons().get(trapIndex.getAsInt()));
+                return false;
+            }
+            if (offload.rejectsCombiner()) {
+                combiner = null;
+            }
+            if (offload.hasCandidates()
+                    && passesCheck(classes.checkOutputClasses())
+                    && passesCheck(checkCombinerSettings())) {
+                for (int index : offload.sealCode(delegates, combiner, plan)) {
+                    if (!delegates.isEmpty()) {
                         delegates.set(
                                 index,
                                 delegates.get(index).toBuilder()
-                                        .setRunsUnmodified(true)
+                                        .setMapsUntrusted(true)
                                         .build());
                     }
                 }
-                OptionalInt trapIndex = Traps.takeReachedIndex();
-                if (trapIndex.isPresent()) {
-                    explanation.clearReasons().addReasons(traps.reasons().get(trapIndex.getAsInt()));
-                    return false;
-                }
-                if (offload.rejectsCombiner()) {
-                    combiner = null;
-                }
-                if (offload.hasCandidates()
-                        && passesCheck(classes.checkOutputClasses())
-                        && passesCheck(checkCombinerSettings())) {
-                    for (int index : offload.sealCode(delegates, combiner, plan)) {
-                        if (!delegates.isEmpty()) {
-                            delegates.set(
-                                    index,
-                                    delegates.get(index).toBuilder()
-                                            .setMapsUntrusted(true)
-                                            .build());
-                        }
-                    }
-                }
-                explanation.addAllReasons(traps.deferralReasons());
-                if (offload.rejectsCombiner()) {
-                    passesCheck(Reasons.create(
-                            "the combiner's run-time check fails on the first rows, as for a floating-point sum of"
-                                    + " fractions, so the reducer gets ordered values",
-                            "sum whole numbers, such as cents in a long, or BigDecimal values"));
-                }
+            }
+            explanation.addAllReasons(traps.deferralReasons());
+            if (offload.rejectsCombiner()) {
+                passesCheck(Reasons.create(
+                        "the combiner's run-time check fails on the first rows, as for a floating-point sum of"
+                                + " fractions, so the reducer gets ordered values",
+                        "sum whole numbers, such as cents in a long, or BigDecimal values"));
             }
             traps.describe(plan);
             plan.putAllMapperIndexes(delegates.isEmpty() ? Map.of() : MapperInputs.indexPaths(mappers));

@@ -1,6 +1,7 @@
 package dev.cordon.trusted.plan;
 
 import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -11,13 +12,18 @@ import dev.cordon.analysis.mapper.MapperAnalysis;
 import dev.cordon.analysis.reducer.ReducerAnalysis;
 import dev.cordon.api.RowInputFormat;
 import dev.cordon.bytecode.ClassHierarchy;
+import dev.cordon.bytecode.LibraryRules;
+import dev.cordon.jvm.ConstantPool;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.SliceKind;
 import dev.cordon.protocol.untrusted.ClassFile;
 import dev.cordon.protocol.untrusted.DelegateMapper;
 import dev.cordon.protocol.untrusted.UntrustedCode;
+import dev.cordon.runtime.map.LibraryStandIns;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes the digest of all that a job's map output depends on, apart from the block and the platform. */
 final class CacheKeys {
+    /** Raise it whenever a result under an earlier key could be wrong, so that none of those is reused. */
+    private static final int KEY_VERSION = 2;
+
     /** The settings that the record readers and the codecs read. */
     private static final List<String> RUNTIME_SETTINGS =
             List.of(RowInputFormat.SKIP_MALFORMED, RowInputFormat.TOTAL_ROWS, "io.serializations");
@@ -44,15 +53,34 @@ final class CacheKeys {
                     "first_record_flags has_cache delegates reuses_failed_parser parsers reads_files")
             .split(" "));
 
-    private final Hasher hasher = Hashing.sha256().newHasher();
+    private final Hasher hasher = Hashing.sha256().newHasher().putInt(KEY_VERSION);
 
     private CacheKeys() {}
+
+    /**
+     * Digests the bundled libraries that the analysis replaces or skips, with all classes that they name. Trusted workers
+     * run the real ones.
+     */
+    static HashCode digestLibraries(JobCode code) {
+        ClassHierarchy analyzed = LibraryStandIns.replaceLibraries(code).getHierarchy();
+        Set<String> names = new TreeSet<>(code.getClassNames());
+        names.removeIf(name -> analyzed.isAnalyzed(name) && !LibraryRules.hasStandIns(name));
+        for (Deque<String> pending = new ArrayDeque<>(names); !pending.isEmpty(); ) {
+            ConstantPool.listStrings(Objects.requireNonNull(code.findClassFile(pending.remove()))).stream()
+                    .filter(name -> code.findClassFile(name) != null && names.add(name))
+                    .forEach(pending::add);
+        }
+        CacheKeys digest = new CacheKeys();
+        names.forEach(name -> digest.addBytes(Objects.requireNonNull(code.findClassFile(name))));
+        return digest.hasher.hash();
+    }
 
     /** Adds the key, or the reason why there is none, to a finished plan. Its splits must be fit for mapping by block. */
     static void addKey(
             JobPlan.Builder plan,
             JobCode code,
             ClassHierarchy hierarchy,
+            HashCode libraryDigest,
             JobWiring wiring,
             List<MapperAnalysis> mappers,
             ReducerAnalysis.@Nullable Decomposed combiner)
@@ -64,7 +92,9 @@ final class CacheKeys {
         MapperAnalysis mapper = MapperAnalysis.merge(mappers, List.of());
         CacheKeys key = new CacheKeys();
         Map<String, String> wiringSettings = wiring.getMapStageSettings();
-        key.addText(wiringSettings.toString());
+        key.addBytes(libraryDigest.asBytes());
+        key.hasher.putInt(wiringSettings.size()).putInt(plan.getMapperTraits().getDelegatesCount());
+        wiringSettings.forEach((name, value) -> key.addText(name + "=" + value));
         List<String> rootClassNames = new ArrayList<>(wiringSettings.values());
         for (DelegateMapper delegate : plan.getMapperTraits().getDelegatesList()) {
             key.addText(delegate.getClassName());
@@ -79,10 +109,6 @@ final class CacheKeys {
         List<String> dateNames = plan.getDateDependence().getSettingNamesList();
         if (plan.hasDateDependence()) {
             plan.getDateDependenceBuilder().setSamplesSanitizedRows(plan.hasUntrustedCode());
-            if (plan.hasUntrustedCode()) {
-                // The job's own code would see the withheld entries of its tables.
-                plan.setRedactedCode(plan.getUntrustedCode().getCode());
-            }
             key.addBytes(
                     plan.getDateDependence().toBuilder().clearValues().build().toByteArray());
         }
@@ -131,6 +157,9 @@ final class CacheKeys {
                 return Optional.of(
                         "under MultipleInputs, a mapper keeps state and a setup reads files or computed settings");
             }
+        }
+        if (mappers.stream().anyMatch(mapper -> mapper.settingPrefixes().containsKey(MapperAnalysis.ANY_VARIABLE))) {
+            return Optional.of("the default value of a setting may hold a variable");
         }
         if (plan.getHasVolatileRows()) {
             return Optional.of("the mapper may observe the clock or randomness");

@@ -11,6 +11,7 @@ import dev.cordon.analysis.closure.CodeRedactor.LabeledConstant;
 import dev.cordon.analysis.mapper.MapperAnalysis;
 import dev.cordon.analysis.parser.ParserMethods;
 import dev.cordon.bytecode.ClassHierarchy;
+import dev.cordon.bytecode.MemberUse;
 import dev.cordon.ingest.label.Dictionary;
 import dev.cordon.protocol.job.JobExplanation;
 import dev.cordon.protocol.job.LabeledWord;
@@ -35,7 +36,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
@@ -47,6 +50,8 @@ final class CodeCheck {
 
     /** A shorter operand occurs in other texts by chance. */
     private static final int MIN_QUOTED_OPERAND_LENGTH = 3;
+
+    private static final Pattern CAMEL_CASE = Pattern.compile("(?<=\\p{Ll})(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll})");
 
     private static final String SUGGESTION =
             "'cordon explain' lists the words; an administrator can declare ordinary ones with 'cordon policy allow'";
@@ -63,6 +68,7 @@ final class CodeCheck {
      * What a map stage would send.
      *
      * @param settings the values of those that the mapper reads
+     * @param computedNames the settings that a setup which computes names has read
      * @param ownSettings Cordon's own, which hold only numbers and texts that leave anyway
      * @param filterOperands constants and values of settings that stay inside, whatever the dictionary holds, each with its filter
      * @param tables the sanitized copies of side files
@@ -71,6 +77,7 @@ final class CodeCheck {
             JobWiring wiring,
             MapperAnalysis mapper,
             Map<String, String> settings,
+            Set<String> computedNames,
             Map<String, String> ownSettings,
             ColumnBinding columns,
             Map<String, PlacementReason> filterOperands,
@@ -111,7 +118,24 @@ final class CodeCheck {
         if (combiner != null) {
             classes.add(combiner);
         }
-        return new CodeRedactor(hierarchy, classes, settings, text -> findWords(dictionary, filterOperands, text));
+        return new CodeRedactor(
+                hierarchy,
+                classes,
+                readsSettingsInLibrary(hierarchy, mapper) ? Map.of() : settings,
+                text -> findWords(
+                        filterOperands,
+                        text,
+                        settings.containsValue(text)
+                                ? dictionary::findValuesInSetting
+                                : dictionary::findValuesInConstant));
+    }
+
+    /** Hadoop's own mappers are not sent, and so not rewritten: they would take an alias for the setting's value. */
+    private static boolean readsSettingsInLibrary(ClassHierarchy hierarchy, MapperAnalysis mapper) {
+        return mapper.reachedMethods().stream()
+                .filter(method -> !hierarchy.isJobClass(method.owner()))
+                .flatMap(method -> MemberUse.listUses(method).stream())
+                .anyMatch(use -> hierarchy.isSubtype(use.owner(), "org/apache/hadoop/conf/Configuration"));
     }
 
     /** Adds a reason to {@code explanation} only if the check itself fails. */
@@ -133,29 +157,18 @@ final class CodeCheck {
         List<LabeledConstant> matches = new ArrayList<>(redactor.getLabeledConstants());
         for (String name : new TreeSet<>(redactor.getKeptClassNames())) {
             matches.add(new LabeledConstant(
-                    dictionary.findValuesInName(name),
+                    findWords(
+                            stage.filterOperands(),
+                            CAMEL_CASE.matcher(name).replaceAll(" "),
+                            dictionary::findValuesInConstant),
                     PlacementReason.newBuilder()
                             .setClassName(name.replace('/', '.'))
                             .build(),
                     true,
                     ""));
         }
-        Map<String, String> settings = new TreeMap<>();
-        stage.settings().forEach((name, value) -> {
-            PlacementReason position = mapper.settingNames().getOrDefault(name, PlacementReason.getDefaultInstance());
-            Optional<String> alias = redactor.findSettingAlias(name, value);
-            matches.add(new LabeledConstant(
-                    findWords(dictionary, stage.filterOperands(), value),
-                    position,
-                    alias.isEmpty(),
-                    alias.isEmpty() ? "" : value));
-            for (String sentName : redactor.listSettingNames(name)) {
-                settings.put(sentName, alias.orElse(value));
-                if (sentName.equals(name)) {
-                    matches.add(new LabeledConstant(dictionary.findValuesInName(name), position, true, ""));
-                }
-            }
-        });
+        UntrustedCode.Builder code = UntrustedCode.newBuilder();
+        Map<String, String> settings = selectSettings(stage, redactor, dictionary, code, matches);
         matches.removeIf(match -> match.words().isEmpty());
         if (matches.stream().anyMatch(LabeledConstant::keepsJobInside)) {
             return new Result(JobPlan.getDefaultInstance(), matches);
@@ -171,8 +184,7 @@ final class CodeCheck {
         wiring.getMapStageSettings()
                 .forEach((name, value) -> settings.put(
                         name, hierarchy.isJobClass(value.replace('.', '/')) ? redactor.mapClassName(value) : value));
-        UntrustedCode.Builder code = UntrustedCode.newBuilder()
-                .addAllClasses(redactor.getClassFiles())
+        code.addAllClasses(redactor.getClassFiles())
                 .setMapperTraits((MapperTraits) renameMembers(ParserMethods.removeHashes(mapper.traits()), redactor))
                 .addAllTables(stage.tables())
                 .setReducerDecomposed(combiner != null);
@@ -191,9 +203,75 @@ final class CodeCheck {
                 matches);
     }
 
+    /**
+     * Returns the values to send, and adds the other names that the mapper may read to {@code code}. A labeled name stays
+     * inside with all that share its prefix, so the rows that read one of those are deferred.
+     */
+    private static Map<String, String> selectSettings(
+            Stage stage,
+            CodeRedactor redactor,
+            Dictionary dictionary,
+            UntrustedCode.Builder code,
+            List<LabeledConstant> matches) {
+        MapperAnalysis mapper = stage.mapper();
+        Set<String> names = new TreeSet<>(mapper.settingNames().keySet());
+        names.addAll(stage.settings().keySet());
+        Function<String, List<String>> findNameWords = name -> SettingsCheck.isMapperParameter(name)
+                ? dictionary.findValuesInName(name)
+                : findWords(stage.filterOperands(), name, dictionary::findValuesInSetting);
+        Set<String> prefixes = new TreeSet<>();
+        mapper.settingPrefixes().forEach((prefix, position) -> {
+            List<String> words = Stream.concat(
+                            Stream.of(prefix), names.stream().filter(name -> name.startsWith(prefix.trim())))
+                    .flatMap(name -> findNameWords.apply(name).stream())
+                    .distinct()
+                    .toList();
+            if (!prefix.equals(MapperAnalysis.ANY_VARIABLE)) {
+                matches.add(new LabeledConstant(words, position, false, ""));
+                if (words.isEmpty()) {
+                    prefixes.add(prefix.trim());
+                }
+            }
+        });
+        prefixes.stream()
+                .filter(prefix -> !SettingsCheck.mayNamePlatformSetting(prefix))
+                .forEach(code::addSettingPrefixes);
+        Map<String, String> settings = new TreeMap<>();
+        Set<String> unsetNames = new TreeSet<>();
+        for (String name : names) {
+            boolean hasSentPrefix = prefixes.stream().anyMatch(name::startsWith);
+            if (!hasSentPrefix && !mapper.settingNames().containsKey(name)) {
+                continue;
+            }
+            PlacementReason position = mapper.settingNames().getOrDefault(name, PlacementReason.getDefaultInstance());
+            List<String> sentNames = new ArrayList<>(redactor.listSettingNames(
+                    name, hasSentPrefix || stage.computedNames().contains(name)));
+            if (sentNames.contains(name) && !findNameWords.apply(name).isEmpty()) {
+                sentNames.remove(name);
+                matches.add(new LabeledConstant(findNameWords.apply(name), position, false, ""));
+            }
+            if (!(stage.settings().get(name) instanceof String value)) {
+                unsetNames.addAll(sentNames);
+                continue;
+            }
+            Optional<String> alias = redactor.findSettingAlias(name, value);
+            matches.add(new LabeledConstant(
+                    findWords(stage.filterOperands(), value, dictionary::findValuesInSetting),
+                    position,
+                    alias.isEmpty(),
+                    alias.isEmpty() ? "" : value));
+            sentNames.forEach(sentName -> settings.put(sentName, alias.orElse(value)));
+        }
+        if (mapper.traits().getReadsFiles()) {
+            unsetNames.addAll(SetupProbe.CACHE_SETTINGS);
+        }
+        code.addAllUnsetSettingNames(unsetNames);
+        return settings;
+    }
+
     /** A constant that only stands for a missing or Boolean value says nothing of a record. */
     private static List<String> findWords(
-            Dictionary dictionary, Map<String, PlacementReason> filterOperands, String text) {
+            Map<String, PlacementReason> filterOperands, String text, Function<String, List<String>> dictionary) {
         if (filterOperands.containsKey(text)) {
             return List.of(text);
         }
@@ -206,7 +284,7 @@ final class CodeCheck {
         }
         return LITERALS.contains(text.toLowerCase(Locale.ROOT)) || FilterCheck.isMissingValueMarker(text)
                 ? List.of()
-                : dictionary.findValuesInConstant(text);
+                : dictionary.apply(text);
     }
 
     /** A label or a message that repeats an operand would show it as well as the operand itself. */

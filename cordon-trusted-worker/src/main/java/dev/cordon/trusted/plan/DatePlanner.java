@@ -1,13 +1,12 @@
 package dev.cordon.trusted.plan;
 
+import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.date.DateFlow;
 import dev.cordon.analysis.date.DateRewriter;
 import dev.cordon.analysis.mapper.MapperAnalysis;
 import dev.cordon.bytecode.ClassHierarchy;
-import dev.cordon.bytecode.LibraryRules;
-import dev.cordon.bytecode.MemberUse;
 import dev.cordon.protocol.date.DateDependence;
 import dev.cordon.runtime.JobFailedException;
 import dev.cordon.runtime.date.SetupState;
@@ -17,8 +16,6 @@ import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.map.SetupFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,9 +27,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.mapred.JobConf;
-import org.objectweb.asm.Opcodes;
 
 /**
  * Finds the fields that hold date values, by running setup with tonight's dates and with other ones. A field that it
@@ -71,11 +66,11 @@ final class DatePlanner {
         if (shiftedDates.isEmpty()
                 || !merged.isMappableByBlock()
                 || merged.traits().getHasSplitEffects()
-                || hasUndescribedState(merged)) {
+                || SetupStates.hasUndescribedState(merged)) {
             return Optional.empty();
         }
         ClassHierarchy hierarchy = mapperCode.getHierarchy();
-        Set<String> staticFieldNames = listStaticFields(merged, hierarchy);
+        Set<String> staticFieldNames = SetupStates.listStaticFields(merged, hierarchy);
         Set<String> fieldNames = new TreeSet<>();
         List<SetupState> states = new ArrayList<>();
         for (int index = 0; index < mappers.size(); index++) {
@@ -110,17 +105,6 @@ final class DatePlanner {
                 : Optional.empty();
     }
 
-    /** {@link SetupState} omits a logger's name, and a formatter's table of texts and its resolver fields. */
-    private static boolean hasUndescribedState(MapperAnalysis mapper) {
-        return mapper.reachedMethods().stream()
-                .flatMap(method -> MemberUse.listUses(method).stream())
-                .anyMatch(use ->
-                        (LibraryRules.isLogging(use.owner()) && use.name().equals("getName"))
-                                || (use.owner().startsWith("java/time/format/")
-                                        && (use.name().equals("withResolverFields")
-                                                || use.descriptor().contains("Ljava/util/Map;"))));
-    }
-
     /** Returns another date for each setting that only setup reads, and whose value has a year. */
     private static Map<String, String> shiftDates(MapperAnalysis mapper, JobConf configuration) {
         Map<String, String> dates = new TreeMap<>();
@@ -135,36 +119,15 @@ final class DatePlanner {
         return dates;
     }
 
-    /** Without mutable statics, setup leaves them as the class initializers do, which read no settings. */
-    private static Set<String> listStaticFields(MapperAnalysis mapper, ClassHierarchy hierarchy) {
-        Set<String> names = new TreeSet<>();
-        if (mapper.traits().getHasMutableStatics()) {
-            mapper.laterMethods().stream()
-                    .flatMap(method -> MemberUse.listUses(method).stream())
-                    .filter(use -> use.instruction().getOpcode() == Opcodes.GETSTATIC)
-                    .forEach(use -> {
-                        if (hierarchy.findFieldOwner(use.owner(), use.name()) instanceof String owner
-                                && !LibraryRules.hasStandIns(owner)) {
-                            names.add(owner + "." + use.name());
-                        }
-                    });
-        }
-        return names;
-    }
-
     private static Optional<SetupState> runSetup(
             LoadedJob job, SideTables tables, Map<String, String> settings, Set<String> staticFieldNames) {
         JobConf configuration = JobConfigurations.copy(job.configuration(), SetupFiles.selectLoader(job));
         settings.forEach(configuration::set);
         SetupPaths paths = new SetupPaths(configuration);
         paths.localizeCache(configuration);
-        List<Path> copies = new ArrayList<>();
         SetupFiles.Resolver resolver = (name, isLocal) -> {
             try {
-                copies.add(Files.createTempFile("table", ""));
-                return Files.write(
-                        copies.getLast(),
-                        readTable(tables, paths, name, isLocal).toByteArray());
+                return ByteSource.wrap(readTable(tables, paths, name, isLocal).toByteArray());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -177,7 +140,6 @@ final class DatePlanner {
                 throw new JobFailedException("Setup", e);
             } finally {
                 JobClassLoaders.releaseLoader(configuration);
-                copies.forEach(copy -> FileUtil.fullyDelete(copy.toFile()));
             }
         });
     }

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -97,7 +98,8 @@ final class FilterCheck {
     private static @Nullable String resolve(Referent value, JobConf configuration) {
         return switch (value) {
             case Referent.Constant constant -> constant.value().toString();
-            case Referent.Setting setting -> configuration.get(setting.name());
+            case Referent.Setting setting ->
+                configuration.get(setting.name(), Objects.toString(setting.defaultValue(), null));
             default -> null;
         };
     }

@@ -7,7 +7,6 @@ import dev.cordon.analysis.closure.CodeRedactor.LabeledConstant;
 import dev.cordon.analysis.mapper.MapperAnalysis;
 import dev.cordon.analysis.reducer.ReducerAnalysis.Decomposed;
 import dev.cordon.bytecode.ClassHierarchy;
-import dev.cordon.bytecode.JobMethod;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.job.JobExplanation;
@@ -21,13 +20,9 @@ import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.job.JobRuntime;
-import dev.cordon.runtime.map.DeferringMap;
 import dev.cordon.runtime.map.SetupFiles;
 import dev.cordon.runtime.symbolic.Assumptions;
-import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -39,16 +34,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.mapred.JobConf;
 import org.jspecify.annotations.Nullable;
-import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.TypeInsnNode;
 
 /** Decides, one by one, which of a job's mappers of blocks may run in the untrusted pool, and seals their code. */
-final class OffloadPlanner implements Closeable {
+final class OffloadPlanner {
     private final JobSpec spec;
+    private final boolean hasDelegates;
     private final JobCode code;
     private final ClassHierarchy hierarchy;
     private final CodeCheck codeCheck;
@@ -60,7 +52,9 @@ final class OffloadPlanner implements Closeable {
     private final JobExplanation.Builder explanation;
     private final List<Candidate> candidates = new ArrayList<>();
     private final Set<String> sentTexts = new HashSet<>();
-    private @Nullable Path tableDirectory;
+    /** Those of all the job's mappers, whether or not they leave, since another mapper may hold the same text. */
+    private final Map<String, PlacementReason> filterOperands = new HashMap<>();
+
     private boolean rejectsCombiner;
 
     /** A mapper that may leave, unless the code check objects. */
@@ -78,6 +72,7 @@ final class OffloadPlanner implements Closeable {
             long jobId,
             JobSpec spec,
             List<FileEntry> inputs,
+            boolean hasDelegates,
             JobCode code,
             ClassHierarchy hierarchy,
             CodeCheck codeCheck,
@@ -85,6 +80,7 @@ final class OffloadPlanner implements Closeable {
             PlanningFiles files,
             JobExplanation.Builder explanation) {
         this.spec = spec;
+        this.hasDelegates = hasDelegates;
         jsonTables = inputs.stream()
                 .map(FileEntry::getTable)
                 .filter(table -> table.getFormat().equals("jsonl"))
@@ -103,6 +99,12 @@ final class OffloadPlanner implements Closeable {
         return rejectsCombiner;
     }
 
+    /** Call for each of the job's mappers, before the first is probed. */
+    void addFilters(MapperInputs selected, MapperAnalysis analysis) {
+        var _ = FilterCheck.findFilter(
+                analysis, selected.wiring().configuration(), selected.listTables(), filterOperands);
+    }
+
     /** Runs the mapper with {@code index} on its first sanitized rows, and keeps it as a candidate if nothing objects. */
     void probeMapper(
             int index, MapperInputs selected, MapperAnalysis proven, @Nullable Decomposed combiner, JobCode reducerCode)
@@ -112,21 +114,24 @@ final class OffloadPlanner implements Closeable {
                 wiring.configuration(), wiring.configuration().getClassLoader());
         MapperAnalysis analysis = proven;
         Map<String, String> settings = new HashMap<>();
+        Set<String> computedNames = new HashSet<>();
+        Map<String, String> cacheSettings = new HashMap<>();
         Map<String, PlacementReason> operands = new HashMap<>();
         boolean isUnfiltered =
                 passesCheck(FilterCheck.findFilter(analysis, configuration, selected.listTables(), operands));
         LoadedJob job = new LoadedJob(code, configuration, analysis.traits());
         if (!analysis.setupInputs().equals(MapperAnalysis.SetupInputs.NONE)) {
             sentTexts.clear();
+            tables.forgetPaths();
             List<LabeledConstant> matches = new ArrayList<>();
-            sentTexts.addAll(codeCheck.listSentConstants(hierarchy, wiring, analysis, operands, matches));
+            sentTexts.addAll(codeCheck.listSentConstants(hierarchy, wiring, analysis, filterOperands, matches));
             sentTexts.addAll(new SettingsCheck(spec, wiring.configuration()).listSendableValues(analysis));
-            SetupProbe.Replay replay = new SetupProbe(job, analysis, tables, sentTexts, createDirectory())
+            SetupProbe.Replay replay = new SetupProbe(job, analysis, tables, sentTexts)
                     .probeSetup(explanation::addReasons)
                     .orElse(null);
             if (replay == null) {
                 // Setup may look for a labeled name in a file's header.
-                matches.forEach(match -> CodeCheck.describeMatch(match, false, operands, explanation));
+                matches.forEach(match -> CodeCheck.describeMatch(match, false, filterOperands, explanation));
                 return;
             }
             PlacementReason position = Objects.requireNonNullElse(
@@ -136,21 +141,24 @@ final class OffloadPlanner implements Closeable {
                             .addAllOpenedTables(replay.openedTables())
                             .build(),
                     Maps.asMap(replay.readSettings(), _ -> position));
-            if (hasWithheldFields(analysis.traits()) && !passesCheck(findMapCast(analysis))) {
-                return;
+            if (proven.setupInputs().computedSetting() != null) {
+                computedNames.addAll(replay.readSettings());
             }
             replay.overrides().forEach(configuration::set);
-            settings.putAll(replay.cacheSettings());
+            cacheSettings.putAll(replay.cacheSettings());
         }
         if (!wiring.readsRows() && selected.findLabelColumn() >= 0) {
             settings.put(Assumptions.LABEL_COLUMN_SETTING, Integer.toString(selected.findLabelColumn()));
         }
         settings.forEach(configuration::set);
+        cacheSettings.forEach(configuration::set);
+        cacheSettings.forEach((name, value) ->
+                settings.put(hasDelegates ? SetupFiles.qualifyCacheSetting(name, index) : name, value));
         ColumnBinding columns = new ColumnBinding(wiring.readsRows() ? selected.listTables() : List.of(), jsonTables);
         columns.createSettings(columns.listNames(), Map.of()).forEach(configuration::set);
         job = new LoadedJob(code, configuration, analysis.traits());
         if (analysis.traits().getReadsFiles()) {
-            job = SetupFiles.createReplay(job, tables.getTables(), createDirectory());
+            job = SetupFiles.createReplay(job, tables.getTables());
         }
 
         SettingsCheck check = new SettingsCheck(spec, configuration);
@@ -166,11 +174,18 @@ final class OffloadPlanner implements Closeable {
                 && spec.getPlacement() != Placement.PLACEMENT_TRUSTED
                 && passesCheck(check.findRefusalReason(
                         analysis, wiring.getMapStageSettings().keySet()))) {
-
             candidates.add(new Candidate(
                     index,
                     selected,
-                    new CodeCheck.Stage(wiring, analysis, check.getValues(), settings, columns, operands, List.of()),
+                    new CodeCheck.Stage(
+                            wiring,
+                            analysis,
+                            check.getValues(),
+                            computedNames,
+                            settings,
+                            columns,
+                            filterOperands,
+                            List.of()),
                     firstRows));
         }
     }
@@ -188,41 +203,53 @@ final class OffloadPlanner implements Closeable {
             throws IOException {
         List<Candidate> accepted = new ArrayList<>();
         JobPlan sealed = JobPlan.getDefaultInstance();
-        boolean isRedacted = false;
-        for (Candidate candidate : candidates) {
-            if (checkCandidate(candidate, delegates, combiner) instanceof CodeCheck.Result alone) {
-                accepted.add(candidate);
-                reportWithheldEntries(candidate);
-                isRedacted |= !alone.matches().isEmpty()
-                        || hasWithheldFields(candidate.stage().mapper().traits());
-                sealed = alone.plan();
+        JobExplanation earlierReasons = explanation.build();
+        int operandCount;
+        // The check of one mapper may find an operand that an earlier one holds.
+        do {
+            operandCount = filterOperands.size();
+            accepted.clear();
+            explanation.clear().mergeFrom(earlierReasons);
+            for (Candidate candidate : candidates) {
+                if (passesCheck(findConflict(candidate, accepted))
+                        && checkCandidate(candidate, delegates, combiner) instanceof CodeCheck.Result alone) {
+                    accepted.add(candidate);
+                    sealed = alone.plan();
+                }
             }
-        }
+        } while (candidates.size() > 1 && filterOperands.size() > operandCount);
         plan.mergeFrom(
                 accepted.size() > 1
                         ? sealCandidates(accepted, delegates, combiner).plan()
                         : sealed);
-        if (isRedacted && plan.hasUntrustedCode()) {
+        if (plan.hasUntrustedCode()) {
             plan.setRedactedCode(plan.getUntrustedCode().getCode());
         }
         return plan.hasUntrustedCode() ? accepted.stream().map(Candidate::index).collect(Collectors.toSet()) : Set.of();
     }
 
-    @Override
-    public void close() {
-        if (tableDirectory != null) {
-            FileUtil.fullyDelete(tableDirectory.toFile());
-        }
+    /** Mappers share the sent settings, but each has its own name for a file. */
+    private static Optional<PlacementReason> findConflict(Candidate candidate, List<Candidate> accepted) {
+        return accepted.stream()
+                .flatMap(other -> Maps.difference(
+                        candidate.stage().settings(), other.stage().settings())
+                        .entriesDiffering()
+                        .keySet()
+                        .stream())
+                .findFirst()
+                .flatMap(name -> Reasons.createAt(
+                        locateMapper(candidate.inputs()),
+                        "another mapper needs a different part of the path in the setting " + name,
+                        "give each mapper a setting of its own"));
     }
 
     /** Seals the code of {@code candidate} alone. Returns null if that maps none of the first rows, or shows an operand. */
     private CodeCheck.@Nullable Result checkCandidate(
             Candidate candidate, List<DelegateMapper> delegates, @Nullable Decomposed combiner) throws IOException {
-        Map<String, PlacementReason> operands = candidate.stage().filterOperands();
         Map<String, PlacementReason> filters = candidate.firstRows().filters();
         FileEntry input = findFirstInput(candidate.inputs());
         while (true) {
-            filters.forEach(operands::putIfAbsent);
+            filters.forEach(filterOperands::putIfAbsent);
             CodeCheck.Result result = sealCandidates(List.of(candidate), delegates, combiner);
             // An operand that is no constant and no setting was computed from some that would leave.
             for (Map.Entry<String, PlacementReason> filter : filters.entrySet()) {
@@ -232,10 +259,13 @@ final class OffloadPlanner implements Closeable {
                 }
             }
             boolean isSealed = result.plan().hasUntrustedCode();
-            if (!isSealed || input == null || result.matches().isEmpty()) {
+            // A read of a setting that the plan cannot list may fail the setup.
+            boolean isComplete = result.matches().isEmpty()
+                    && candidate.stage().mapper().settingPrefixes().isEmpty();
+            if (!isSealed || input == null || isComplete) {
                 result.matches()
-                        .forEach(
-                                match -> CodeCheck.describeMatch(match, match.keepsJobInside(), operands, explanation));
+                        .forEach(match ->
+                                CodeCheck.describeMatch(match, match.keepsJobInside(), filterOperands, explanation));
                 return isSealed ? result : null;
             }
             MapperProbe.SealedOutcome outcome = probe.runSealedCode(
@@ -250,7 +280,13 @@ final class OffloadPlanner implements Closeable {
                     _ -> locateMapper(candidate.inputs()),
                     candidate.stage().wiring().configuration(),
                     input.getTable());
-            if (operands.keySet().containsAll(filters.keySet())) {
+            if (filterOperands.keySet().containsAll(filters.keySet())) {
+                if (outcome == null && result.matches().isEmpty()) {
+                    passesCheck(Reasons.createAt(
+                            locateMapper(candidate.inputs()),
+                            "the mapper fails on its first rows with only the settings that may leave",
+                            "read only the job's own settings, and use no variable in a default value"));
+                }
                 explanation.addAllReasons(filters.values());
                 describeMatches(candidate, result.matches(), outcome);
                 return outcome != null && filters.isEmpty() ? result : null;
@@ -265,8 +301,7 @@ final class OffloadPlanner implements Closeable {
                 || outcome.deferredRowCount() > candidate.firstRows().deferredCount();
         for (LabeledConstant match : matches) {
             if (defersMore || !candidate.stage().columns().isName(match.aliasedText())) {
-                CodeCheck.describeMatch(
-                        match, outcome == null, candidate.stage().filterOperands(), explanation);
+                CodeCheck.describeMatch(match, outcome == null, filterOperands, explanation);
             }
         }
     }
@@ -279,12 +314,12 @@ final class OffloadPlanner implements Closeable {
                 new ArrayList<>(Collections.nCopies(tables.getTables().size(), ByteString.EMPTY));
         Map<String, String> settings = new HashMap<>();
         Map<String, String> ownSettings = new HashMap<>();
-        Map<String, PlacementReason> operands = new HashMap<>();
+        Set<String> computedNames = new HashSet<>();
         for (Candidate candidate : sent) {
             MapperTraits traits = candidate.stage().mapper().traits();
             settings.putAll(candidate.stage().settings());
             ownSettings.putAll(candidate.stage().ownSettings());
-            operands.putAll(candidate.stage().filterOperands());
+            computedNames.addAll(candidate.stage().computedNames());
             traits.getOpenedTablesList().stream()
                     .filter(index -> index >= 0)
                     .forEach(index -> sentTables.set(index, tables.getTables().get(index)));
@@ -303,48 +338,16 @@ final class OffloadPlanner implements Closeable {
         return codeCheck.sealCode(
                 hierarchy,
                 new CodeCheck.Stage(
-                        first.wiring(), mapper, settings, ownSettings, first.columns(), operands, sentTables),
+                        first.wiring(),
+                        mapper,
+                        settings,
+                        computedNames,
+                        ownSettings,
+                        first.columns(),
+                        filterOperands,
+                        sentTables),
                 combiner == null ? null : combiner.classFile(),
                 explanation);
-    }
-
-    private boolean hasWithheldFields(MapperTraits traits) {
-        return traits.getOpenedTablesList().stream()
-                .anyMatch(index -> index >= 0
-                        && tables.getTables().get(index).toStringUtf8().contains(DeferringMap.WITHHELD));
-    }
-
-    /** A cast could tell a {@link DeferringMap} from the table that it wraps. */
-    private static Optional<PlacementReason> findMapCast(MapperAnalysis analysis) {
-        for (JobMethod method : analysis.reachedMethods()) {
-            for (AbstractInsnNode instruction : method.node().instructions) {
-                if (instruction instanceof TypeInsnNode type
-                        && (type.getOpcode() == Opcodes.CHECKCAST || type.getOpcode() == Opcodes.INSTANCEOF)
-                        && type.desc.matches("java/util/.+Map")) {
-                    return Reasons.createAt(
-                            PlacementReason.newBuilder()
-                                    .setClassName(method.owner().replace('/', '.'))
-                                    .setMethodName(method.node().name)
-                                    .build(),
-                            "the mapper casts a Map, and loads a file that has withheld fields",
-                            "use the table only through Map");
-                }
-            }
-        }
-        return Optional.empty();
-    }
-
-    private void reportWithheldEntries(Candidate candidate) {
-        if (hasWithheldFields(candidate.stage().mapper().traits())) {
-            Reasons.createAt(
-                            PlacementReason.newBuilder()
-                                    .setClassName(candidate.inputs().wiring().getMapper())
-                                    .setMethodName("setup")
-                                    .build(),
-                            "rows stay inside where the mapper needs a withheld field of a file that it has loaded",
-                            "look up only columns that the file's policy does not withhold")
-                    .ifPresent(explanation::addReasons);
-        }
     }
 
     private static PlacementReason locateMapper(MapperInputs selected) {
@@ -378,6 +381,12 @@ final class OffloadPlanner implements Closeable {
         rejectsCombiner |= outcome.rejectsCombiner();
         UnaryOperator<PlacementReason> locate =
                 traced -> traced.getClassName().isEmpty() ? locateMapper(selected) : traced;
+        Map<String, PlacementReason> filters = FilterCheck.listAssumedFilters(
+                outcome.assumptions(),
+                assumption -> locate.apply(outcome.trace().locateAssumption(assumption)),
+                job.getJob().configuration(),
+                input.getTable());
+        filters.forEach(filterOperands::putIfAbsent);
         if (outcome.defersEveryRow()) {
             List<PlacementReason> causes = outcome.trace()
                     .listCauses(index -> input.getTable().getColumns(index).getName());
@@ -393,20 +402,8 @@ final class OffloadPlanner implements Closeable {
                     .ifPresent(explanation::addReasons);
             return null;
         }
-        Map<String, PlacementReason> filters = FilterCheck.listAssumedFilters(
-                outcome.assumptions(),
-                assumption -> locate.apply(outcome.trace().locateAssumption(assumption)),
-                job.getJob().configuration(),
-                input.getTable());
         filters.keySet().removeAll(operands.keySet());
         return new FirstRows(outcome.deferredRowCount(), filters);
-    }
-
-    private Path createDirectory() throws IOException {
-        if (tableDirectory == null) {
-            tableDirectory = Files.createTempDirectory("tables");
-        }
-        return tableDirectory;
     }
 
     private boolean passesCheck(Optional<PlacementReason> obstacle) {

@@ -4,6 +4,7 @@ import dev.cordon.analysis.mapper.MapperAnalysis;
 import dev.cordon.protocol.job.InputFile;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.PlacementReason;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,6 +28,18 @@ final class SettingsCheck {
     private static final Pattern MAPPER_PARAMETER_NAME = Pattern.compile(
             "mapreduce\\.(job\\.reduces|mapper\\.regex.*|fieldsel\\..*)|mapred\\.(reduce\\.tasks|mapper\\.regex.*)");
     private static final Pattern VARIABLE = Pattern.compile("\\$\\{([^${}]*)}");
+
+    /** The platform sets some of these only in a task, so one that is unset here may have a value there. */
+    private static final Pattern TASK_PLATFORM_NAME = Pattern.compile("(mapreduce|mapred|fs|hadoop)\\..*");
+
+    /** The known uses of a slash other than in a path: within a date or its pattern, or before a unit. */
+    private static final Pattern ORDINARY_SLASHES = Pattern.compile("(?<![\\p{L}\\p{N}/])("
+            + "(\\d{1,4}|[yuMd]{1,4})(/(\\d{1,4}|[yuMd]{1,4})){1,2}(?=T\\d|[^\\p{L}\\p{N}/]|$)"
+            + "|(?i)n/a(?![\\p{L}\\p{N}/])"
+            + "|[\\p{L}\\p{N}]{1,5}(/([dmu\u00b5]?l|[km]?g|m?mol|mm3|min|hr?|d|day|(1\\.73)?m2))+(?![\\p{L}\\p{N}/]))");
+
+    private static final Pattern PATH_SLASH =
+            Pattern.compile("(?s)(?<!\\\\)[\\p{L}\\p{N}]/|/[\\p{L}\\p{N}]|(^\\s*|:)/.*[\\p{L}\\p{N}]");
 
     private final JobSpec spec;
     private final JobConf configuration;
@@ -70,13 +83,23 @@ final class SettingsCheck {
                 .toList();
     }
 
+    /** Whether the name is one of the platform's that may leave. */
+    static boolean isMapperParameter(String name) {
+        return MAPPER_PARAMETER_NAME.matcher(name).matches();
+    }
+
+    static boolean mayNamePlatformSetting(String prefix) {
+        Matcher matcher = PLATFORM_NAME.matcher(prefix.trim());
+        return matcher.matches() || matcher.hitEnd();
+    }
+
     private Map<String, PlacementReason> listReads(MapperAnalysis mapper) {
         Map<String, PlacementReason> names = new LinkedHashMap<>(mapper.settingNames());
         List<String> jobNames = new ArrayList<>(spec.getWithheldSettingsList());
         jobNames.addAll(spec.getSettingsMap().keySet());
         mapper.settingPrefixes()
                 .forEach((prefix, position) -> jobNames.stream()
-                        .filter(name -> name.startsWith(prefix))
+                        .filter(name -> !prefix.equals(MapperAnalysis.ANY_VARIABLE) && name.startsWith(prefix.trim()))
                         .sorted()
                         .forEach(name -> names.putIfAbsent(name, position)));
         return names;
@@ -89,18 +112,18 @@ final class SettingsCheck {
             return describeWithheld(position, name);
         }
         String raw = configuration.getRaw(name);
-        if (raw == null || !visited.add(name)) {
+        if (!visited.add(name)) {
             return Optional.empty();
         }
-        if ((PLATFORM_NAME.matcher(name).matches()
-                        && !MAPPER_PARAMETER_NAME.matcher(name).matches())
-                || namesPath(raw)) {
+        if (((raw == null ? TASK_PLATFORM_NAME : PLATFORM_NAME).matcher(name).matches() && !isMapperParameter(name))
+                || namesPath(name)
+                || (raw != null && namesPath(raw))) {
             return Reasons.createAt(
                     position,
                     "the mapper reads " + name + ", and paths and the platform's own settings never leave",
                     "pass what the mapper needs in a setting of the job's own");
         }
-        Matcher variable = VARIABLE.matcher(raw);
+        Matcher variable = VARIABLE.matcher(Objects.requireNonNullElse(raw, ""));
         while (variable.find()) {
             Optional<PlacementReason> obstacle = spec.containsSettings(variable.group(1))
                     ? checkSetting(variable.group(1), position, visited)
@@ -122,10 +145,10 @@ final class SettingsCheck {
                                         Objects.equals(configuration.getRaw(other), configuration.getRaw(name))));
     }
 
+    /** A slash beside a word, or before all words, shows a path unless it is known to be something else. */
     private boolean namesPath(String value) {
-        return value.contains("cordon:/")
-                || value.contains("file:/")
-                || value.matches("(?s)/[\\w.-]+(/[\\w.*-]+)+/?")
+        return (PATH_SLASH.matcher(ORDINARY_SLASHES.matcher(value).replaceAll(" ")).find()
+                        && !ZoneId.getAvailableZoneIds().contains(value.trim()))
                 || (!spec.getOutputPath().isEmpty() && value.contains(spec.getOutputPath()))
                 || spec.getInputFilesList().stream()
                         .map(InputFile::getPath)

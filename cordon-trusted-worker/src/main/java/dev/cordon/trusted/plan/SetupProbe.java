@@ -1,9 +1,14 @@
 package dev.cordon.trusted.plan;
 
+import com.google.common.io.ByteSource;
+import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.mapper.MapperAnalysis;
 import dev.cordon.analysis.mapper.MapperAnalysis.SetupInputs;
+import dev.cordon.bytecode.LibraryRules;
+import dev.cordon.jvm.HadoopClassPath;
 import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.runtime.JobFailedException;
+import dev.cordon.runtime.date.SetupState;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.hadoop.RecordingConfiguration;
@@ -11,8 +16,7 @@ import dev.cordon.runtime.map.LibraryStandIns;
 import dev.cordon.runtime.map.SetupFiles;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.io.NotSerializableException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.jspecify.annotations.Nullable;
@@ -32,16 +37,15 @@ import org.jspecify.annotations.Nullable;
  * with neither paths nor original files, and requires the same state.
  */
 final class SetupProbe {
-    private static final Set<String> CACHE_SETTINGS = Set.of(MRJobConfig.CACHE_FILES, MRJobConfig.CACHE_LOCALFILES);
+    static final Set<String> CACHE_SETTINGS = Set.of(MRJobConfig.CACHE_FILES, MRJobConfig.CACHE_LOCALFILES);
     private static final String SUGGESTION =
-            "ingest the file with a policy, skip its header, and keep no path in a field";
+            "ingest the file with a policy that withholds nothing, skip its header, and keep no path in a field";
 
     private final LoadedJob job;
+    private final MapperAnalysis mapper;
     private final SetupInputs inputs;
-    private final Set<String> laterSettings;
     private final SideTables tables;
     private final Set<String> sentTexts;
-    private final Path directory;
     private final SetupPaths paths;
     private final Set<String> readSettings = new TreeSet<>();
     private final List<String> openedNames = new ArrayList<>();
@@ -61,13 +65,12 @@ final class SetupProbe {
             Map<String, String> cacheSettings,
             List<Integer> openedTables) {}
 
-    SetupProbe(LoadedJob job, MapperAnalysis mapper, SideTables tables, Set<String> sentTexts, Path directory) {
+    SetupProbe(LoadedJob job, MapperAnalysis mapper, SideTables tables, Set<String> sentTexts) {
         this.job = job;
+        this.mapper = mapper;
         inputs = mapper.setupInputs();
-        laterSettings = mapper.laterSettings();
         this.tables = tables;
         this.sentTexts = sentTexts;
-        this.directory = directory;
         paths = new SetupPaths(job.configuration());
     }
 
@@ -91,58 +94,84 @@ final class SetupProbe {
         return Optional.empty();
     }
 
-    private Replay compareRuns() throws Exception {
-        RecordingConfiguration real = new RecordingConfiguration(job.configuration(), this::recordSetting);
-        real.setClassLoader(JobClassLoaders.createLoader(SetupFiles.redirectFiles(job.code())));
-        paths.localizeCache(real);
-        Object expected = setUpMapper(job, real, this::resolveName, () -> isRecording = true);
-        isRecording = false;
-        readSettings.removeAll(CACHE_SETTINGS);
+    private Replay compareRuns() throws IOException {
+        Object expected = setUpWithPaths(job.code());
+        Set<String> realSettings = Set.copyOf(readSettings);
+        List<Integer> realTables = List.copyOf(openedTables);
 
         Map<String, String> overrides = new TreeMap<>();
-        for (String name : readSettings) {
+        for (String name : realSettings) {
             String value = job.configuration().getTrimmed(name, "");
-            if (laterSettings.stream().noneMatch(name::startsWith) && namesOpenedFile(value)) {
+            if (mapper.laterSettings().stream().noneMatch(name::startsWith) && namesOpenedFile(value)) {
                 overrides.put(name, sentTexts.contains(value) ? value : hideName(value));
             }
         }
         Map<String, String> cacheSettings = inputs.fileRead() == null ? Map.of() : paths.describeCache(this::hideName);
+        JobCode standIns = LibraryStandIns.replaceLibraries(job.code());
         LoadedJob replay = SetupFiles.createReplay(
                 new LoadedJob(
-                        LibraryStandIns.replaceLibraries(job.code()),
+                        standIns,
                         job.configuration(),
                         job.mapperTraits().toBuilder()
-                                .addAllOpenedTables(openedTables)
+                                .addAllOpenedTables(realTables)
                                 .build()),
-                tables.getTables(),
-                directory);
-        RecordingConfiguration hidden = new RecordingConfiguration(replay.configuration(), this::recordSetting);
-        hidden.setClassLoader(JobClassLoaders.createLoader(replay.code()));
+                tables.getTables());
+        JobConf hidden = createConfiguration(replay);
         overrides.forEach(hidden::set);
         cacheSettings.forEach(hidden::set);
-        Set<String> realSettings = Set.copyOf(readSettings);
-        readSettings.clear();
-        Object actual = setUpMapper(replay, hidden, null, () -> isRecording = true);
-        isRecording = false;
-        readSettings.removeAll(CACHE_SETTINGS);
+        Object actual = setUpMapper(replay, hidden, null);
         if (refusal == null && !realSettings.equals(readSettings)) {
             refusal = "other settings when it has no paths";
-        } else if (refusal == null) {
-            refusal = StateComparison.findDifference(expected, actual, inputs)
-                    .map(field -> "a file, and the field " + field
-                            + " keeps its path, its header, or a withheld field other than in a Map")
-                    .orElse(null);
+        } else if (refusal == null && inputs.fileRead() != null && !haveSameState(expected, actual, standIns)) {
+            refusal = "a file, and the mapper keeps its path or its header";
         }
-        return new Replay(realSettings, overrides, cacheSettings, openedTables);
+        return new Replay(realSettings, overrides, cacheSettings, realTables);
     }
 
-    private static Object setUpMapper(
-            LoadedJob job, JobConf configuration, SetupFiles.@Nullable Resolver resolver, Runnable beforeSetup) {
+    /** A parser's stand-in has other fields than the parser, so a run with both the stand-ins and the paths covers those. */
+    private boolean haveSameState(Object expected, Object actual, JobCode standIns) throws IOException {
+        Set<String> staticFields = SetupStates.listStaticFields(mapper, standIns.getHierarchy());
+        Predicate<String> isRead = inputs.recordFields()::contains;
+        Predicate<String> isParser = name -> standIns != job.code()
+                && (LibraryRules.hasStandIns(name) || name.startsWith(HadoopClassPath.COMMONS_CSV));
         try {
-            return SetupFiles.setUpMapper(job, configuration, resolver, beforeSetup);
+            if (SetupStates.hasUndescribedState(mapper)) {
+                throw new NotSerializableException("a logger's name, or options of a formatter or of Gson");
+            }
+            return SetupState.readState(expected, staticFields, isRead, isParser)
+                            .equals(SetupState.readState(actual, staticFields, isRead, isParser))
+                    && (standIns == job.code()
+                            || SetupState.readState(setUpWithPaths(standIns), staticFields, isRead, _ -> false)
+                                    .equals(SetupState.readState(actual, staticFields, isRead, _ -> false)));
+        } catch (NotSerializableException e) {
+            refusal = "a file, and the mapper holds what cannot be compared between two runs: " + e.getMessage();
+            throw e;
+        }
+    }
+
+    private Object setUpWithPaths(JobCode code) {
+        LoadedJob redirected = new LoadedJob(SetupFiles.redirectFiles(code), job.configuration(), job.mapperTraits());
+        JobConf configuration = createConfiguration(redirected);
+        paths.localizeCache(configuration);
+        return setUpMapper(redirected, configuration, this::resolveName);
+    }
+
+    private JobConf createConfiguration(LoadedJob variant) {
+        JobConf configuration = new RecordingConfiguration(variant.configuration(), this::recordSetting);
+        configuration.setClassLoader(JobClassLoaders.createLoader(variant.code()));
+        return configuration;
+    }
+
+    /** Leaves the names that setup reads in {@link #readSettings}. */
+    private Object setUpMapper(LoadedJob variant, JobConf configuration, SetupFiles.@Nullable Resolver resolver) {
+        readSettings.clear();
+        try {
+            return SetupFiles.setUpMapper(variant, configuration, resolver, () -> isRecording = true);
         } catch (Throwable e) {
             throw new JobFailedException("Setup", e);
         } finally {
+            isRecording = false;
+            readSettings.removeAll(CACHE_SETTINGS);
             JobClassLoaders.releaseLoader(configuration);
         }
     }
@@ -164,19 +193,21 @@ final class SetupProbe {
                                 .anyMatch(opened -> opened.equals(value) || opened.endsWith("/" + value));
     }
 
-    private Path resolveName(String name, boolean isLocal) {
+    private @Nullable ByteSource resolveName(String name, boolean isLocal) {
         openedNames.add(name);
         try {
             String path = paths.findClusterPath(name, isLocal);
             int index = path == null ? -1 : tables.addTable(path);
             openedTables.add(index);
-            Path copy = directory.resolve("original" + index);
-            if (index >= 0 && !Files.exists(copy)) {
-                try (InputStream input = tables.openOriginal(index)) {
-                    Files.copy(input, copy);
-                }
+            if (index < 0) {
+                return null;
             }
-            return copy;
+            if (tables.hasWithheldFields(index)) {
+                throw new SideTables.RefusedException(path + ", which has a withheld field");
+            }
+            try (InputStream input = tables.openOriginal(index)) {
+                return ByteSource.wrap(input.readAllBytes());
+            }
         } catch (SideTables.RefusedException | IOException e) {
             // Job code may catch the error.
             refusal = e instanceof IOException ? name + ", which is not a readable file" : e.getMessage();

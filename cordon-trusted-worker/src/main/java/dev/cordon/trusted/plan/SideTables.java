@@ -7,7 +7,6 @@ import dev.cordon.format.OriginalView;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.files.Table;
-import dev.cordon.runtime.map.DeferringMap;
 import dev.cordon.storage.FileBlocks;
 import java.io.ByteArrayOutputStream;
 import java.io.FileNotFoundException;
@@ -27,6 +26,9 @@ import java.util.stream.IntStream;
 final class SideTables {
     /** Tables travel with the job's code. */
     private static final int MAX_TOTAL_BYTES = 2 << 20;
+
+    /** Starts the text of each withheld field. A table that has one never leaves. */
+    private static final String FILLER = "0w1t2h3";
 
     private final long jobId;
     private final PlanningFiles files;
@@ -68,7 +70,11 @@ final class SideTables {
         if (!file.hasTable()) {
             throw new RefusedException(path + ", which has no label policy");
         }
-        if (file.getLength() + entries.stream().mapToLong(FileEntry::getLength).sum() > MAX_TOTAL_BYTES) {
+        long otherBytes = entries.stream()
+                .filter(entry -> !entry.equals(file))
+                .mapToLong(FileEntry::getLength)
+                .sum();
+        if (file.getLength() + otherBytes > MAX_TOTAL_BYTES) {
             throw new RefusedException("more than " + MAX_TOTAL_BYTES + " bytes of files");
         }
         if (file.getHeld() || FileBlocks.isConverted(file)) {
@@ -91,10 +97,18 @@ final class SideTables {
                         path + ", whose sanitized copy leaves records out, or is not delimited text");
             }
         }
-        indexesByPath.put(path, tables.size());
-        entries.add(file);
-        tables.add(ByteString.copyFrom(text.toByteArray()));
-        return tables.size() - 1;
+        ByteString table = ByteString.copyFrom(text.toByteArray());
+        int index = IntStream.range(0, tables.size())
+                .filter(known ->
+                        entries.get(known).equals(file) && tables.get(known).equals(table))
+                .findFirst()
+                .orElse(tables.size());
+        if (index == tables.size()) {
+            entries.add(file);
+            tables.add(table);
+        }
+        indexesByPath.put(path, index);
+        return index;
     }
 
     private boolean isCurrent(FileEntry file) throws IOException {
@@ -103,6 +117,15 @@ final class SideTables {
         } catch (FileNotFoundException e) {
             return false;
         }
+    }
+
+    boolean hasWithheldFields(int index) {
+        return tables.get(index).toStringUtf8().contains(FILLER);
+    }
+
+    /** Call when {@code isSent} changes, so that no header keeps a name that only an earlier mapper holds. */
+    void forgetPaths() {
+        indexesByPath.clear();
     }
 
     InputStream openOriginal(int index) throws IOException {
@@ -130,7 +153,7 @@ final class SideTables {
                 if (block.getFacts(index).alwaysWithheld()
                         || Arrays.binarySearch(block.getWithheldRows(index), rowIndex) >= 0) {
                     // Distinct, since setup may reject a duplicate key.
-                    text.writeBytes((DeferringMap.WITHHELD + text.size()).getBytes(StandardCharsets.US_ASCII));
+                    text.writeBytes((FILLER + text.size()).getBytes(StandardCharsets.US_ASCII));
                 } else {
                     block.getColumn(index).readField(rowIndex, field);
                     text.write(field.array, field.offset, field.length);

@@ -147,7 +147,7 @@ final class BlockRunner {
             throw new AssertionError(e);
         }
         Map<String, String> sent = new HashMap<>(bindColumns(mapper, redactor.getColumnAliases()));
-        settings.forEach((name, value) -> redactor.listSettingNames(name)
+        settings.forEach((name, value) -> redactor.listSettingNames(name, false)
                 .forEach(sentName -> sent.put(
                         sentName,
                         code.findClassFile(value) != null && value.startsWith(mapper.name())

@@ -384,28 +384,34 @@ class CodeCheckTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "ThreadLocalMapper, true",
-        "WithheldThreadLocalMapper, false",
-        "SaltMapper, true",
-        "WithheldSaltMapper, false"
-    })
-    void withheldFieldInALibraryObjectKeepsCodeInside(String mapper, boolean expectsUntrustedCode) throws Exception {
-        JobPlan plan = planJob(Class.forName(CodeCheckTest.class.getName() + "$" + mapper), "/a/b.csv", DIAGNOSES);
+    @ValueSource(
+            classes = {
+                ThreadLocalMapper.class,
+                WithheldThreadLocalMapper.class,
+                SaltMapper.class,
+                WithheldSaltMapper.class,
+                LookupMapper.class
+            })
+    void lookupTableLeavesOnlyIfItWithholdsNothing(Class<?> mapper) throws Exception {
+        JobPlan plan = planPublicLookup(mapper, "/a/b.csv");
 
-        assertThat(plan.hasUntrustedCode()).as("%s", plan.getExplanation()).isEqualTo(expectsUntrustedCode);
+        assertThat(plan.hasUntrustedCode()).as("%s", plan.getExplanation()).isTrue();
+        assertThat(planJob(mapper, "/a/b.csv", DIAGNOSES).hasUntrustedCode()).isFalse();
     }
 
     @Test
-    void lookupTableLeavesWithoutPathsHeadersOrWithheldFields() throws IOException {
-        JobPlan plan = planJob(LookupMapper.class, "/oncology/roster.csv", DIAGNOSES);
+    void lookupTableLeavesWithoutPathsOrHeaders() throws IOException {
+        JobPlan plan = planPublicLookup(LookupMapper.class, "/oncology/roster.csv");
 
-        assertThat(readSealedCode(plan))
-                .contains("ward1,general")
-                .doesNotContain("oncology", "roster", "diagnosis", "ada obi", "900042", "hiv");
-        assertThat(planJob(LookupMapper.class, "/other/list.csv", List.of("Z99.89 dependence"))
-                        .getUntrustedCode())
+        assertThat(readSealedCode(plan)).contains("ward1,general").doesNotContain("oncology", "roster", "building");
+        assertThat(planPublicLookup(LookupMapper.class, "/other/list.csv").getUntrustedCode())
                 .isEqualTo(plan.getUntrustedCode());
+    }
+
+    private static JobPlan planPublicLookup(Class<?> mapper, String path) throws IOException {
+        byte[] content = "ward,program,building\nward1,general,North\n".getBytes(UTF_8);
+        return planMapper(mapper, path, "format: csv\ndefault: public\n", content)
+                .plan();
     }
 
     @ParameterizedTest

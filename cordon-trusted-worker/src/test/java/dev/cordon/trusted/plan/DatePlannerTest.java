@@ -67,7 +67,6 @@ class DatePlannerTest {
         "Doubled, 0",
         "Magnitude, 0",
         "Stored, 0",
-        "Supplied, 0",
         "Zoned, 1"
     })
     void reusesOnlyBlocksWhoseOutputIsUnchanged(String mapperName, double minimumShare) throws Exception {
@@ -120,6 +119,7 @@ class DatePlannerTest {
                 "Lazy",
                 "Cached",
                 "Captured",
+                "Supplied",
                 "StaticList",
                 "Matched",
                 "TextTable",
