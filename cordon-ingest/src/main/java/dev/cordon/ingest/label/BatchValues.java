@@ -80,7 +80,11 @@ final class BatchValues {
     /** Returns whether the value is now found in every field that contains it. */
     private boolean addDictionaryValue(Schema.Column column) {
         int tokenCount = text.getTokenCount();
-        if (column.common() || !text.isOwnValue(0, tokenCount)) {
+        if (!text.isOwnValue(0, tokenCount)) {
+            return false;
+        }
+        if (column.common()) {
+            addShortValue(0, tokenCount);
             return false;
         }
         if (column.matchWords() && !column.isPublic()) {
@@ -95,6 +99,9 @@ final class BatchValues {
         int identifierFlag = text.isIdentifier(0, tokenCount) ? Entries.IDENTIFIER : 0;
         if (!column.isPublic()) {
             ValueMatcher.addEntries(text, 0, tokenCount, Entries.VALUE | identifierFlag, entryConsumer);
+            if (tokenCount > 1 && text.getLength() == ValueMatcher.MIN_DIGITS && text.isNumber(0, tokenCount)) {
+                entries.addEntry(ValueMatcher.computeGroupingKey(text, 0, tokenCount) | Entries.VALUE);
+            }
             return identifierFlag != 0;
         }
         long key = Entries.combineKeys(text.computeKey(), column.key()) | Entries.PUBLIC_VALUE;

@@ -85,6 +85,13 @@ final class ValueMatcher {
         }
     }
 
+    /** The key of a code of {@link #MIN_DIGITS} digits, such as 296.32, with the position of its first separator. */
+    static long computeGroupingKey(NormalizedText text, int firstToken, int endToken) {
+        return Entries.combineKeys(
+                text.computeKey(text.getTokenStart(firstToken), MIN_DIGITS),
+                (long) (endToken - firstToken) * MIN_DIGITS + text.getLength(firstToken, firstToken + 1));
+    }
+
     private static long computeLengthKey(int digitCount) {
         return Entries.createKey(Entries.mix(digitCount), true);
     }
@@ -300,7 +307,8 @@ final class ValueMatcher {
             case SCAN ->
                 isOneToken
                         || text.getLength(firstToken, endToken) != MIN_DIGITS
-                        || !text.isNumber(firstToken, endToken);
+                        || !text.isNumber(firstToken, endToken)
+                        || dictionary.getFlags(computeGroupingKey(text, firstToken, endToken)) != 0;
             case NAME -> text.isDistinctive(firstToken, endToken);
             case PUBLIC ->
                 isWhole(firstToken, endToken)

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /** Where a mapper's code deferred rows of a sanitized block and made assumptions. It walks the stack, so use it on few rows. */
 public final class DeferralTrace {
@@ -35,6 +36,18 @@ public final class DeferralTrace {
                     .build());
         }
         return causes;
+    }
+
+    /** Whether a row needed the content of its line, or of a column that {@code isSelected} accepts by its index. */
+    public boolean needsContent(IntPredicate isSelected) {
+        return deferrals.stream()
+                .anyMatch(deferral -> deferral.columnIndex() < 0
+                        ? deferral.cause().equals(RowScope.LINE_CAUSE)
+                        : isSelected.test(deferral.columnIndex()));
+    }
+
+    public Set<Assumption> listAssumptions() {
+        return assumptionPositions.keySet();
     }
 
     /** Returns an empty position if no traced row made {@code assumption}. */

@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowScope implements AutoCloseable {
     private static final int NO_GENERATION = -1;
     private static final int EXPENSIVE_ROW_CHARACTERS = 256;
-    private static final String LINE_CAUSE =
-            "the mapper needs withheld content of the line, or the exact form of a field";
+    static final String LINE_CAUSE = "the mapper needs withheld content of the line, or the exact form of a field";
     private static final Deque<RowScope> IDLE = new ConcurrentLinkedDeque<>();
     private static final ThreadLocal<@Nullable RowScope> CURRENT = new ThreadLocal<>();
     private static final Error ABANDONED = new RowAbandonedError();

@@ -45,8 +45,8 @@ class ParserCallTest {
                         .setClassName(Parser.class.getName())
                         .setFieldName("setting"))
                 .build();
-        return Objects.requireNonNull(
-                        ParserCall.find(method, ParserUse.newBuilder().addArguments("").build(), new Parser(setting)))
+        return Objects.requireNonNull(ParserCall.find(
+                        method, ParserUse.newBuilder().addArguments("").build(), new Parser(setting)))
                 .describeReceiver();
     }
 }

@@ -53,6 +53,8 @@ final class CodeCheck {
 
     private static final Pattern CAMEL_CASE = Pattern.compile("(?<=\\p{Ll})(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll})");
 
+    private static final Pattern DATE = Pattern.compile("(\\d{1,4}([-/.]\\d{1,4}){2}|\\d{8})([T ][\\d:.]+Z?)?");
+
     private static final String SUGGESTION =
             "'cordon explain' lists the words; an administrator can declare ordinary ones with 'cordon policy allow'";
 
@@ -70,7 +72,6 @@ final class CodeCheck {
      * @param settings the values of those that the mapper reads
      * @param computedNames the settings that a setup which computes names has read
      * @param ownSettings Cordon's own, which hold only numbers and texts that leave anyway
-     * @param filterOperands constants and values of settings that stay inside, whatever the dictionary holds, each with its filter
      * @param tables the sanitized copies of side files
      */
     record Stage(
@@ -80,8 +81,16 @@ final class CodeCheck {
             Set<String> computedNames,
             Map<String, String> ownSettings,
             ColumnBinding columns,
-            Map<String, PlacementReason> filterOperands,
+            Filters filters,
             List<ByteString> tables) {}
+
+    /**
+     * How the job's mappers use their constants and the values of their settings.
+     *
+     * @param operands those that stay inside, whatever the dictionary holds, each with its filter
+     * @param testedTexts those that are parsed, or compared with anything
+     */
+    record Filters(Map<String, PlacementReason> operands, Set<String> testedTexts) {}
 
     /** {@code plan} has the untrusted code, unless one of the {@code matches} keeps the job inside. */
     record Result(JobPlan plan, List<LabeledConstant> matches) {}
@@ -91,11 +100,11 @@ final class CodeCheck {
             ClassHierarchy hierarchy,
             JobWiring wiring,
             MapperAnalysis mapper,
-            Map<String, PlacementReason> filterOperands,
+            Filters filters,
             List<LabeledConstant> matches) {
         try {
             CodeRedactor redactor =
-                    redactCode(hierarchy, wiring, mapper, Map.of(), filterOperands, null, dictionaries.apply());
+                    redactCode(hierarchy, wiring, mapper, Map.of(), filters, null, dictionaries.apply());
             matches.addAll(redactor.getLabeledConstants());
             return CodeConstants.listConstants(redactor.getClassFiles());
         } catch (IOException | AnalyzerException e) {
@@ -109,7 +118,7 @@ final class CodeCheck {
             JobWiring wiring,
             MapperAnalysis mapper,
             Map<String, String> settings,
-            Map<String, PlacementReason> filterOperands,
+            Filters filters,
             @Nullable ClassFile combiner,
             Dictionary dictionary)
             throws AnalyzerException {
@@ -122,12 +131,7 @@ final class CodeCheck {
                 hierarchy,
                 classes,
                 readsSettingsInLibrary(hierarchy, mapper) ? Map.of() : settings,
-                text -> findWords(
-                        filterOperands,
-                        text,
-                        settings.containsValue(text)
-                                ? dictionary::findValuesInSetting
-                                : dictionary::findValuesInConstant));
+                text -> findWords(dictionary, filters, text, settings.containsValue(text)));
     }
 
     /** Hadoop's own mappers are not sent, and so not rewritten: they would take an alias for the setting's value. */
@@ -147,8 +151,7 @@ final class CodeCheck {
         CodeRedactor redactor;
         try {
             dictionary = dictionaries.apply();
-            redactor = redactCode(
-                    hierarchy, wiring, mapper, stage.settings(), stage.filterOperands(), combiner, dictionary);
+            redactor = redactCode(hierarchy, wiring, mapper, stage.settings(), stage.filters(), combiner, dictionary);
         } catch (IOException | AnalyzerException e) {
             Reasons.create("the code check failed: " + e.getMessage(), "submit the job again")
                     .ifPresent(explanation::addReasons);
@@ -158,9 +161,10 @@ final class CodeCheck {
         for (String name : new TreeSet<>(redactor.getKeptClassNames())) {
             matches.add(new LabeledConstant(
                     findWords(
-                            stage.filterOperands(),
+                            dictionary,
+                            stage.filters(),
                             CAMEL_CASE.matcher(name).replaceAll(" "),
-                            dictionary::findValuesInConstant),
+                            false),
                     PlacementReason.newBuilder()
                             .setClassName(name.replace('/', '.'))
                             .build(),
@@ -218,7 +222,7 @@ final class CodeCheck {
         names.addAll(stage.settings().keySet());
         Function<String, List<String>> findNameWords = name -> SettingsCheck.isMapperParameter(name)
                 ? dictionary.findValuesInName(name)
-                : findWords(stage.filterOperands(), name, dictionary::findValuesInSetting);
+                : findWords(dictionary, stage.filters(), name, true);
         Set<String> prefixes = new TreeSet<>();
         mapper.settingPrefixes().forEach((prefix, position) -> {
             List<String> words = Stream.concat(
@@ -256,7 +260,7 @@ final class CodeCheck {
             }
             Optional<String> alias = redactor.findSettingAlias(name, value);
             matches.add(new LabeledConstant(
-                    findWords(stage.filterOperands(), value, dictionary::findValuesInSetting),
+                    findWords(dictionary, stage.filters(), value, true),
                     position,
                     alias.isEmpty(),
                     alias.isEmpty() ? "" : value));
@@ -269,22 +273,30 @@ final class CodeCheck {
         return settings;
     }
 
-    /** A constant that only stands for a missing or Boolean value says nothing of a record. */
-    private static List<String> findWords(
-            Map<String, PlacementReason> filterOperands, String text, Function<String, List<String>> dictionary) {
-        if (filterOperands.containsKey(text)) {
+    private static List<String> findWords(Dictionary dictionary, Filters filters, String text, boolean isSetting) {
+        if (filters.operands().containsKey(text)) {
             return List.of(text);
         }
-        List<String> quotedOperands = filterOperands.keySet().stream()
+        List<String> quotedOperands = filters.operands().keySet().stream()
                 .filter(operand -> quotesOperand(text, operand))
                 .sorted()
                 .toList();
         if (!quotedOperands.isEmpty()) {
             return quotedOperands;
         }
-        return LITERALS.contains(text.toLowerCase(Locale.ROOT)) || FilterCheck.isMissingValueMarker(text)
-                ? List.of()
-                : dictionary.apply(text);
+        if (isLiteral(text)) {
+            return List.of();
+        }
+        // Each date that bounds a report is someone's birth date, so it is not matched with the common values.
+        if (filters.testedTexts().contains(text) && DATE.matcher(text).matches()) {
+            return dictionary.findValuesInName(text);
+        }
+        return isSetting ? dictionary.findValuesInSetting(text) : dictionary.findValuesInConstant(text);
+    }
+
+    /** A text that only stands for a missing or Boolean value says nothing of a record. */
+    static boolean isLiteral(String text) {
+        return LITERALS.contains(text.toLowerCase(Locale.ROOT)) || FilterCheck.isMissingValueMarker(text);
     }
 
     /** A label or a message that repeats an operand would show it as well as the operand itself. */

@@ -76,9 +76,7 @@ final class FilterCheck {
             for (int i = 0; selector != null && i < table.getColumnsCount(); i++) {
                 TableColumn column = table.getColumns(i);
                 if (column.getColumnClass() == ColumnClass.COLUMN_CLASS_SENSITIVE
-                        && (selector.strip().equals(Integer.toString(i))
-                                || selector.strip()
-                                        .equalsIgnoreCase(column.getName().strip()))
+                        && selectsColumn(selector, table, i)
                         && !isIncidental(comparison.operand(), configuration, table, i)) {
                     return Reasons.createAt(
                             comparison.position(),
@@ -89,6 +87,14 @@ final class FilterCheck {
             }
         }
         return Optional.empty();
+    }
+
+    /** {@code selector} is an index or a name. */
+    static boolean selectsColumn(String selector, Table table, int columnIndex) {
+        return selector.strip().equals(Integer.toString(columnIndex))
+                || selector.strip()
+                        .equalsIgnoreCase(
+                                table.getColumns(columnIndex).getName().strip());
     }
 
     static boolean isMissingValueMarker(String text) {
@@ -113,6 +119,10 @@ final class FilterCheck {
         if (text == null) {
             return operand == Referent.Opaque.NULL || operand instanceof Referent.Setting;
         }
+        return isIncidental(text, table, columnIndex);
+    }
+
+    static boolean isIncidental(String text, Table table, int columnIndex) {
         StringBuilder header = new StringBuilder();
         table.getColumnsList()
                 .subList(columnIndex, table.getColumnsCount())

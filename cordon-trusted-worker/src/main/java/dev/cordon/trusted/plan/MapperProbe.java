@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class MapperProbe {
     private static final Logger LOG = LoggerFactory.getLogger(MapperProbe.class);
     private static final int ROW_COUNT = 24;
+    private static final int SAMPLED_ROW_COUNT = 512;
     private static final long TIMEOUT_SECONDS = 5;
 
     record Outcome(
@@ -56,11 +57,14 @@ public final class MapperProbe {
 
     record SealedOutcome(int deferredRowCount, List<Assumption> assumptions) {}
 
+    /** {@code trace} is that of a run on {@code rows} of {@code block}, or null if the mapper failed on the first rows. */
+    record Sample(BlockView block, BitSet rows, @Nullable DeferralTrace trace) {}
+
     private final PlanningFiles blocks;
     /** The rows of the last probe, for the next one to take. No lock is held while job code runs, since that may not end. */
     private final AtomicReference<@Nullable OpenRows> idleRows = new AtomicReference<>();
 
-    private record OpenRows(String blobId, BlockView view) {}
+    private record OpenRows(String blobId, FirstRows view) {}
 
     MapperProbe(PlanningFiles blocks) {
         this.blocks = blocks;
@@ -97,6 +101,24 @@ public final class MapperProbe {
             timeout.cancel(false);
             job.cancel();
         }
+    }
+
+    /** Runs the mapper on the first rows, and on others from all parts of the block. */
+    Sample sampleBlock(LoadedJob job, Block block) throws IOException {
+        FirstRows firstRows = takeFirstRows(block).view();
+        BlockView view = firstRows.block();
+        BitSet rows = new BitSet();
+        rows.set(0, firstRows.getRowCount());
+        for (long index = 0; index < SAMPLED_ROW_COUNT && view.getRowCount() > 0; index++) {
+            rows.set((int) (index * view.getRowCount() / SAMPLED_ROW_COUNT));
+        }
+        Optional<DeferralTrace> trace = runJobCode(job, () -> {
+            BlockMapper mapper = new JobRuntime(job, false).acquireMapper();
+            // This selects the rewrite that the trace uses.
+            mapper.mapSanitized(firstRows, new EmissionBatch());
+            return mapper.traceRows(view, rows);
+        });
+        return new Sample(view, rows, trace.orElse(null));
     }
 
     private OpenRows takeFirstRows(Block block) throws IOException {

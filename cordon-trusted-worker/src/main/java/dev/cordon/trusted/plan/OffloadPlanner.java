@@ -7,6 +7,7 @@ import dev.cordon.analysis.closure.CodeRedactor.LabeledConstant;
 import dev.cordon.analysis.mapper.MapperAnalysis;
 import dev.cordon.analysis.reducer.ReducerAnalysis.Decomposed;
 import dev.cordon.bytecode.ClassHierarchy;
+import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.job.JobExplanation;
@@ -20,17 +21,22 @@ import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.job.JobRuntime;
+import dev.cordon.runtime.map.LibraryStandIns;
 import dev.cordon.runtime.map.SetupFiles;
 import dev.cordon.runtime.symbolic.Assumptions;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -39,6 +45,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides, one by one, which of a job's mappers of blocks may run in the untrusted pool, and seals their code. */
 final class OffloadPlanner {
+    /** Of one mapper's input: the first block of the first file, and the last block of so many more. */
+    private static final int MAX_SAMPLED_FILES = 4;
+
+    private final long jobId;
+    private final PlanningFiles files;
     private final JobSpec spec;
     private final boolean hasDelegates;
     private final JobCode code;
@@ -54,6 +65,10 @@ final class OffloadPlanner {
     private final Set<String> sentTexts = new HashSet<>();
     /** Those of all the job's mappers, whether or not they leave, since another mapper may hold the same text. */
     private final Map<String, PlacementReason> filterOperands = new HashMap<>();
+
+    private final CodeCheck.Filters filters = new CodeCheck.Filters(filterOperands, new HashSet<>());
+    /** The mappers that have not run, whose comparisons may all be filters. */
+    private final Map<MapperInputs, FilterSearch> unprobedMappers = new IdentityHashMap<>();
 
     private boolean rejectsCombiner;
 
@@ -79,6 +94,8 @@ final class OffloadPlanner {
             MapperProbe probe,
             PlanningFiles files,
             JobExplanation.Builder explanation) {
+        this.jobId = jobId;
+        this.files = files;
         this.spec = spec;
         this.hasDelegates = hasDelegates;
         jsonTables = inputs.stream()
@@ -103,6 +120,12 @@ final class OffloadPlanner {
     void addFilters(MapperInputs selected, MapperAnalysis analysis) {
         var _ = FilterCheck.findFilter(
                 analysis, selected.wiring().configuration(), selected.listTables(), filterOperands);
+        if (spec.getPlacement() != Placement.PLACEMENT_TRUSTED) {
+            FilterSearch search =
+                    new FilterSearch(LibraryStandIns.replaceLibraries(code), analysis, selected, Set.of());
+            filters.testedTexts().addAll(search.listTestedTexts());
+            unprobedMappers.put(selected, search);
+        }
     }
 
     /** Runs the mapper with {@code index} on its first sanitized rows, and keeps it as a candidate if nothing objects. */
@@ -124,7 +147,7 @@ final class OffloadPlanner {
             sentTexts.clear();
             tables.forgetPaths();
             List<LabeledConstant> matches = new ArrayList<>();
-            sentTexts.addAll(codeCheck.listSentConstants(hierarchy, wiring, analysis, filterOperands, matches));
+            sentTexts.addAll(codeCheck.listSentConstants(hierarchy, wiring, analysis, filters, matches));
             sentTexts.addAll(new SettingsCheck(spec, wiring.configuration()).listSendableValues(analysis));
             SetupProbe.Replay replay = new SetupProbe(job, analysis, tables, sentTexts)
                     .probeSetup(explanation::addReasons)
@@ -169,7 +192,12 @@ final class OffloadPlanner {
                         job.mapperTraits()),
                 job.code(),
                 combiner != null);
-        if (mapFirstRows(selected, runtime, combiner, operands) instanceof FirstRows firstRows
+        FirstRows firstRows = mapFirstRows(selected, runtime, combiner, operands);
+        if (spec.getPlacement() != Placement.PLACEMENT_TRUSTED
+                && (hasDelegates || (firstRows != null && isUnfiltered))) {
+            searchFilters(selected, analysis, computedNames, configuration);
+        }
+        if (firstRows != null
                 && isUnfiltered
                 && spec.getPlacement() != Placement.PLACEMENT_TRUSTED
                 && passesCheck(check.findRefusalReason(
@@ -178,16 +206,52 @@ final class OffloadPlanner {
                     index,
                     selected,
                     new CodeCheck.Stage(
-                            wiring,
-                            analysis,
-                            check.getValues(),
-                            computedNames,
-                            settings,
-                            columns,
-                            filterOperands,
-                            List.of()),
+                            wiring, analysis, check.getValues(), computedNames, settings, columns, filters, List.of()),
                     firstRows));
         }
+    }
+
+    private void searchFilters(
+            MapperInputs selected, MapperAnalysis analysis, Set<String> computedNames, JobConf configuration)
+            throws IOException {
+        FilterSearch search =
+                new FilterSearch(LibraryStandIns.replaceLibraries(code), analysis, selected, computedNames);
+        if (!computedNames.isEmpty()) {
+            filters.testedTexts().addAll(search.listTestedTexts());
+        }
+        // With mutable statics, the run has a class loader of its own, and so covers the static initializers.
+        MapperTraits traits =
+                analysis.traits().toBuilder().setHasMutableStatics(true).build();
+        search.probeOperands(probe, () -> selectBlocks(selected), instrumented -> {
+                    LoadedJob job = new LoadedJob(instrumented, configuration, traits);
+                    return traits.getReadsFiles() ? SetupFiles.createReplay(job, tables.getTables()) : job;
+                })
+                .forEach(filterOperands::putIfAbsent);
+        unprobedMappers.remove(selected);
+    }
+
+    /** The rows that a report selects are often the newest. */
+    private List<Block> selectBlocks(MapperInputs selected) throws IOException {
+        FileEntry first = findFirstInput(selected);
+        if (first == null) {
+            return List.of();
+        }
+        SequencedSet<Block> blocks = new LinkedHashSet<>(List.of(first.getBlocks(0)));
+        List<FileEntry> inputs = selected.files();
+        for (int step = MAX_SAMPLED_FILES; step > 0; step--) {
+            FileEntry input = inputs.get((inputs.size() - 1) * step / MAX_SAMPLED_FILES);
+            if (input.getLength() > first.getBlocks(0).getLength() || !input.equals(first)) {
+                try {
+                    FileEntry stored = files.getFile(jobId, input.getPath());
+                    if (stored.getVersion() == input.getVersion() && stored.getBlocksCount() > 0) {
+                        blocks.add(stored.getBlocksList().getLast());
+                    }
+                } catch (FileNotFoundException _) {
+                    // An explanation pins no version, and fewer rows only keep more inside.
+                }
+            }
+        }
+        return List.copyOf(blocks);
     }
 
     boolean hasCandidates() {
@@ -203,6 +267,7 @@ final class OffloadPlanner {
             throws IOException {
         List<Candidate> accepted = new ArrayList<>();
         JobPlan sealed = JobPlan.getDefaultInstance();
+        unprobedMappers.values().forEach(search -> search.listOperands().forEach(filterOperands::putIfAbsent));
         JobExplanation earlierReasons = explanation.build();
         int operandCount;
         // The check of one mapper may find an operand that an earlier one holds.
@@ -246,13 +311,13 @@ final class OffloadPlanner {
     /** Seals the code of {@code candidate} alone. Returns null if that maps none of the first rows, or shows an operand. */
     private CodeCheck.@Nullable Result checkCandidate(
             Candidate candidate, List<DelegateMapper> delegates, @Nullable Decomposed combiner) throws IOException {
-        Map<String, PlacementReason> filters = candidate.firstRows().filters();
+        Map<String, PlacementReason> assumed = candidate.firstRows().filters();
         FileEntry input = findFirstInput(candidate.inputs());
         while (true) {
-            filters.forEach(filterOperands::putIfAbsent);
+            assumed.forEach(filterOperands::putIfAbsent);
             CodeCheck.Result result = sealCandidates(List.of(candidate), delegates, combiner);
             // An operand that is no constant and no setting was computed from some that would leave.
-            for (Map.Entry<String, PlacementReason> filter : filters.entrySet()) {
+            for (Map.Entry<String, PlacementReason> filter : assumed.entrySet()) {
                 if (result.matches().stream().noneMatch(match -> match.words().contains(filter.getKey()))) {
                     explanation.addReasons(filter.getValue());
                     return null;
@@ -275,21 +340,21 @@ final class OffloadPlanner {
                             input.getBlocks(0))
                     .orElse(null);
             // The code behind a filter may hold another one.
-            filters = FilterCheck.listAssumedFilters(
+            assumed = FilterCheck.listAssumedFilters(
                     outcome == null ? List.of() : outcome.assumptions(),
                     _ -> locateMapper(candidate.inputs()),
                     candidate.stage().wiring().configuration(),
                     input.getTable());
-            if (filterOperands.keySet().containsAll(filters.keySet())) {
+            if (filterOperands.keySet().containsAll(assumed.keySet())) {
                 if (outcome == null && result.matches().isEmpty()) {
                     passesCheck(Reasons.createAt(
                             locateMapper(candidate.inputs()),
                             "the mapper fails on its first rows with only the settings that may leave",
                             "read only the job's own settings, and use no variable in a default value"));
                 }
-                explanation.addAllReasons(filters.values());
+                explanation.addAllReasons(assumed.values());
                 describeMatches(candidate, result.matches(), outcome);
-                return outcome != null && filters.isEmpty() ? result : null;
+                return outcome != null && assumed.isEmpty() ? result : null;
             }
         }
     }
@@ -344,7 +409,7 @@ final class OffloadPlanner {
                         computedNames,
                         ownSettings,
                         first.columns(),
-                        filterOperands,
+                        filters,
                         sentTables),
                 combiner == null ? null : combiner.classFile(),
                 explanation);
@@ -381,12 +446,12 @@ final class OffloadPlanner {
         rejectsCombiner |= outcome.rejectsCombiner();
         UnaryOperator<PlacementReason> locate =
                 traced -> traced.getClassName().isEmpty() ? locateMapper(selected) : traced;
-        Map<String, PlacementReason> filters = FilterCheck.listAssumedFilters(
+        Map<String, PlacementReason> assumed = FilterCheck.listAssumedFilters(
                 outcome.assumptions(),
                 assumption -> locate.apply(outcome.trace().locateAssumption(assumption)),
                 job.getJob().configuration(),
                 input.getTable());
-        filters.forEach(filterOperands::putIfAbsent);
+        assumed.forEach(filterOperands::putIfAbsent);
         if (outcome.defersEveryRow()) {
             List<PlacementReason> causes = outcome.trace()
                     .listCauses(index -> input.getTable().getColumns(index).getName());
@@ -402,8 +467,8 @@ final class OffloadPlanner {
                     .ifPresent(explanation::addReasons);
             return null;
         }
-        filters.keySet().removeAll(operands.keySet());
-        return new FirstRows(outcome.deferredRowCount(), filters);
+        assumed.keySet().removeAll(operands.keySet());
+        return new FirstRows(outcome.deferredRowCount(), assumed);
     }
 
     private boolean passesCheck(Optional<PlacementReason> obstacle) {

@@ -147,7 +147,9 @@ final class SettingsCheck {
 
     /** A slash beside a word, or before all words, shows a path unless it is known to be something else. */
     private boolean namesPath(String value) {
-        return (PATH_SLASH.matcher(ORDINARY_SLASHES.matcher(value).replaceAll(" ")).find()
+        return (PATH_SLASH
+                                .matcher(ORDINARY_SLASHES.matcher(value).replaceAll(" "))
+                                .find()
                         && !ZoneId.getAvailableZoneIds().contains(value.trim()))
                 || (!spec.getOutputPath().isEmpty() && value.contains(spec.getOutputPath()))
                 || spec.getInputFilesList().stream()

@@ -7,7 +7,6 @@ import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.runtime.job.SanitizedJob;
 import dev.cordon.trusted.plan.SourceJob.Outcome;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -56,7 +55,7 @@ class SetupInputsTest {
     private SourceJob job;
 
     @BeforeEach
-    void createJob() throws IOException {
+    void createJob() throws Exception {
         job = new SourceJob(directory)
                 .addFile("/visits", PUBLIC_POLICY + "columns: {surname: sensitive}\n", VISITS)
                 .addFile("/tables/wards.csv", PUBLIC_POLICY, WARDS)
@@ -64,7 +63,7 @@ class SetupInputsTest {
     }
 
     @Test
-    void unplannedSettingDefersItsRowsEvenIfTheErrorIsCaught() throws IOException {
+    void unplannedSettingDefersItsRowsEvenIfTheErrorIsCaught() throws Exception {
         JobPlan plan = job.set("title", "Burns").addMapper("/visits", "", """
                         try {
                             count(context, fields[0].equals("BURN") ? settings.get("title", "unset") : "Emergency");
@@ -84,7 +83,7 @@ class SetupInputsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"\"${other}\"", "\"${env.PATH}\"", "\"${user.name}\"", "\"$\".concat(\"{other}\")"})
-    void variableInADefaultValueIsExpandedOnlyInsideAndPreventsReuse(String defaultValue) throws IOException {
+    void variableInADefaultValueIsExpandedOnlyInsideAndPreventsReuse(String defaultValue) throws Exception {
         JobPlan plan = job.set("other", "Burns")
                 .addMapper(
                         "/visits",
@@ -100,7 +99,7 @@ class SetupInputsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"ward + \".title\"", "String.format(\"%s.title\", ward)", "settings.get(\"name.\" + ward)"})
-    void settingThatIsReadByALiteralAndByAComputedNameLeavesUnderBoth(String name) throws IOException {
+    void settingThatIsReadByALiteralAndByAComputedNameLeavesUnderBoth(String name) throws Exception {
         JobPlan plan = job.set("wards", "ER,BURN")
                 .set("ER.title", "Emergency")
                 .set("BURN.title", "Burns")
@@ -129,10 +128,12 @@ class SetupInputsTest {
                 "ThreadLocal.withInitial(() -> settings.get(report + \".title\"))",
                 "new ThreadLocal<String>() { protected String initialValue() { return settings.get(report + \".title\"); } }"
             })
-    void nameThatAThreadLocalComputesPreventsOffloadingAndReuse(String threadLocal) throws IOException {
+    void nameThatAThreadLocalComputesPreventsOffloadingAndReuse(String threadLocal) throws Exception {
         JobPlan plan = job.set("report", "burns")
                 .set("burns.title", "Burns")
-                .addMapper("/visits", """
+                .addMapper(
+                        "/visits",
+                        """
                         ThreadLocal<String> title;
 
                         protected void setup(Context context) {
@@ -140,7 +141,8 @@ class SetupInputsTest {
                             String report = settings.get("report");
                             title = %s;
                         }
-                        """.formatted(threadLocal), "count(context, fields[0].equals(\"BURN\") ? title.get() : \"\");")
+                        """.formatted(threadLocal),
+                        "count(context, fields[0].equals(\"BURN\") ? title.get() : \"\");")
                 .plan();
 
         assertThat(plan.hasUntrustedCode()).isFalse();
@@ -149,18 +151,20 @@ class SetupInputsTest {
 
     @ParameterizedTest
     @ValueSource(classes = {RegexMapper.class, org.apache.hadoop.mapred.lib.RegexMapper.class})
-    void hadoopsOwnMapperNeverGetsAnAlias(Class<?> mapper) throws IOException {
+    void hadoopsOwnMapperNeverGetsAnAlias(Class<?> mapper) throws Exception {
         job.addLibraryMapper(mapper.getName(), "/tables/wards.csv")
                 .set("mapred.mapper.new-api", Boolean.toString(mapper == RegexMapper.class))
                 .set("mapred.mapper.class", mapper.getName())
                 .set(MRJobConfig.MAP_OUTPUT_VALUE_CLASS, "org.apache.hadoop.io.LongWritable");
 
-        assertThat(job.set(RegexMapper.PATTERN, "sepsis").plan().hasUntrustedCode()).isTrue();
-        assertThat(job.set(RegexMapper.PATTERN, "fall|sepsis").plan().hasUntrustedCode()).isFalse();
+        assertThat(job.set(RegexMapper.PATTERN, "sepsis").plan().hasUntrustedCode())
+                .isTrue();
+        assertThat(job.set(RegexMapper.PATTERN, "fall|sepsis").plan().hasUntrustedCode())
+                .isFalse();
     }
 
     @Test
-    void eachOfSeveralMappersFindsItsOwnCacheFile() throws IOException {
+    void eachOfSeveralMappersFindsItsOwnCacheFile() throws Exception {
         String members = """
                 Map<String, String> titles = new HashMap<>();
 
@@ -198,10 +202,12 @@ class SetupInputsTest {
                 "new BufferedReader(new InputStreamReader(org.apache.hadoop.fs.FileSystem.get(context.getConfiguration())"
                         + ".open(new org.apache.hadoop.fs.Path(context.getCacheFiles()[0])))).lines()"
             })
-    void tableIsReadFromMemoryOutside(String lines) throws IOException {
+    void tableIsReadFromMemoryOutside(String lines) throws Exception {
         String marker = "M" + directory.toString().hashCode() + ",x\n";
         JobPlan plan = job.addFile("/tables/wards.csv", PUBLIC_POLICY, WARDS + marker)
-                .addMapper("/visits", """
+                .addMapper(
+                        "/visits",
+                        """
                         Map<String, String> titles = new HashMap<>();
 
                         protected void setup(Context context) {
@@ -211,11 +217,13 @@ class SetupInputsTest {
                                 System.err.println("No titles");
                             }
                         }
-                        """.formatted(lines), "count(context, titles.getOrDefault(fields[0], \"unlisted\"));")
+                        """.formatted(lines),
+                        "count(context, titles.getOrDefault(fields[0], \"unlisted\"));")
                 .plan();
 
         assertThat(job.mapOutside(plan, 0)).isEqualTo(TITLES);
-        try (var tableDirectories = Files.newDirectoryStream(Path.of(System.getProperty("java.io.tmpdir")), "tables*")) {
+        try (var tableDirectories =
+                Files.newDirectoryStream(Path.of(System.getProperty("java.io.tmpdir")), "tables*")) {
             for (Path tables : tableDirectories) {
                 assertThat(tables.resolve("0"))
                         .satisfiesAnyOf(
@@ -226,7 +234,7 @@ class SetupInputsTest {
     }
 
     @Test
-    void tableWithAWithheldFieldStaysInside() throws IOException {
+    void tableWithAWithheldFieldStaysInside() throws Exception {
         job.addMapper("/visits", LOOKUP.formatted(""), "count(context, titles.get(fields[0]));");
         assertThat(job.mapOutside(job.plan(), 0)).isEqualTo(TITLES);
 
@@ -248,7 +256,7 @@ class SetupInputsTest {
                 "Pattern pattern;|pattern = Pattern.compile(\"er\", path.length() > 15 ? 2 : 0);|\"\" + pattern.matcher(fields[0]).matches()",
                 "Counter counter;|counter = context.getCounter(\"report\", path);|\"\"); counter.increment(1"
             })
-    void stateThatDependsOnAPathStaysInside(String parts) throws IOException {
+    void stateThatDependsOnAPathStaysInside(String parts) throws Exception {
         String[] source = parts.split("\\|", -1);
         JobPlan plan = job.addMapper(
                         "/visits", source[0] + LOOKUP.formatted(source[1]), "count(context, %s);".formatted(source[2]))
@@ -259,7 +267,7 @@ class SetupInputsTest {
     }
 
     @Test
-    void counterThatOnlySetupUsesIsNotReportedFromOutside() throws IOException {
+    void counterThatOnlySetupUsesIsNotReportedFromOutside() throws Exception {
         JobPlan plan = job.addMapper(
                         "/visits", LOOKUP.formatted("count(context, path);"), "count(context, titles.get(fields[0]));")
                 .plan();
@@ -274,9 +282,10 @@ class SetupInputsTest {
                 "UnaryOperator<String>|String::toLowerCase|String::trim|selected.apply(fields[0])",
                 "java.util.logging.Level|java.util.logging.Level.INFO|java.util.logging.Level.FINE|\"\" + selected"
             })
-    void objectThatADateSelectsIsPartOfTheKey(String parts) throws IOException {
+    void objectThatADateSelectsIsPartOfTheKey(String parts) throws Exception {
         String[] source = parts.split("\\|", -1);
-        job.addMapper("/visits", """
+        job.addMapper(
+                "/visits", """
                 %s selected;
 
                 protected void setup(Context context) {
@@ -287,19 +296,21 @@ class SetupInputsTest {
         assertThat(job.set("day", "2027-01-01").plan().getCacheKey())
                 .satisfiesAnyOf(
                         key -> assertThat(key).isEmpty(),
-                        key -> assertThat(key).isNotEqualTo(job.set("day", "2026-12-31").plan().getCacheKey()));
+                        key -> assertThat(key)
+                                .isNotEqualTo(
+                                        job.set("day", "2026-12-31").plan().getCacheKey()));
     }
 
-    /** The first class is the library's entry point, and the second is one that no analysis reads. */
+    /** The last class of each library is one that no analysis reads. */
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "org/apache/commons/csv/CSVFormat org/apache/commons/csv/Lexer",
+                "org/apache/commons/csv/CSVFormat org/apache/commons/csv/CSVParser org/apache/commons/csv/Lexer",
                 "com/opencsv/CSVParser com/opencsv/AbstractCSVParser",
                 "com/google/gson/Gson com/google/gson/stream/JsonReader",
                 "org/slf4j/Logger org/slf4j/helpers/MessageFormatter"
             })
-    void bundledLibraryThatTheAnalysisSkipsIsPartOfTheKey(String names) throws IOException {
+    void bundledLibraryThatTheAnalysisSkipsIsPartOfTheKey(String names) throws Exception {
         List<String> classNames = Arrays.asList(names.split(" ", -1));
         Map<String, byte[]> library = new HashMap<>();
         for (String name : classNames) {
@@ -321,10 +332,13 @@ class SetupInputsTest {
     }
 
     @Test
-    void trustedWorkersRepeatAnUntrustedRunWithExactlyTheSentCode() throws IOException {
-        JobPlan plan = job.addMapper("/visits", "", "count(context, fields[0]);").plan();
+    void trustedWorkersRepeatAnUntrustedRunWithExactlyTheSentCode() throws Exception {
+        JobPlan plan =
+                job.addMapper("/visits", "", "count(context, fields[0]);").plan();
 
-        assertThat(plan.getRedactedCode()).isNotEmpty().isEqualTo(plan.getUntrustedCode().getCode());
+        assertThat(plan.getRedactedCode())
+                .isNotEmpty()
+                .isEqualTo(plan.getUntrustedCode().getCode());
     }
 
     /** The members that give a callback its behavior, and the expression that passes it to the library. */
@@ -336,7 +350,7 @@ class SetupInputsTest {
                 "interface Base extends UnaryOperator<String> { default String apply(String text) { return text + VERSION; } } static class Rule implements Base {}|new Rule()",
                 "enum Rule { A; public String toString() { return \"v\" + VERSION; } }|text -> text + Rule.A"
             })
-    void parserHashCoversEveryCallback(String parts) throws IOException {
+    void parserHashCoversEveryCallback(String parts) throws Exception {
         String[] source = parts.split("\\|", -1);
         String members = """
                 static final int VERSION = %d;

@@ -133,7 +133,8 @@ final class SourceJob implements PlanningFiles {
                         List.of("-proc:none", "-nowarn", "-g", "-d", output.toString()),
                         null,
                         List.of(SimpleJavaFileObject.forSource(
-                                URI.create("memory:///" + name + ".java"), MAPPER_SOURCE.formatted(name, members, mapBody))))
+                                URI.create("memory:///" + name + ".java"),
+                                MAPPER_SOURCE.formatted(name, members, mapBody))))
                 .call();
         assertThat(succeeded).as("%s", messages).isTrue();
         try (Stream<Path> files = Files.list(output)) {
@@ -202,16 +203,18 @@ final class SourceJob implements PlanningFiles {
         return UntrustedCode.parseFrom(plan.getUntrustedCode().getCode());
     }
 
-    Outcome mapOutside(JobPlan plan, int mapperIndex) throws IOException {
+    Outcome mapOutside(JobPlan plan, int mapperIndex) throws Exception {
         return mapOutside(SanitizedJob.load(parseSentCode(plan)), plan, mapperIndex);
     }
 
     /** A failed block counts as one whose rows are all deferred. */
-    Outcome mapOutside(SanitizedJob job, JobPlan plan, int mapperIndex) throws IOException {
+    Outcome mapOutside(SanitizedJob job, JobPlan plan, int mapperIndex) throws Exception {
         BlockView block = inputs.get(mapperIndex).openBlock().getSanitizedView();
         SanitizedMapResult result = job.beginBlock(
                         block,
-                        UntrustedJobSlice.newBuilder().setMapperIndex(mapperIndex).build())
+                        UntrustedJobSlice.newBuilder()
+                                .setMapperIndex(mapperIndex)
+                                .build())
                 .finish();
         if (result.getFailed()) {
             return new Outcome(block.getRowCount(), Map.of());

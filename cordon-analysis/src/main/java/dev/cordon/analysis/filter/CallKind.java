@@ -1,0 +1,70 @@
+package dev.cordon.analysis.filter;
+
+import dev.cordon.bytecode.LibraryRules;
+import java.util.Set;
+
+/** What a library call does with its operands, as far as filters are concerned. Any unlisted call may compare them. */
+enum CallKind {
+    /** Logs, counts or emits. */
+    OUTPUT,
+    /** Gives a value that contains or is derived from all operands. */
+    COMBINATION,
+    /** Adds its arguments to its receiver. */
+    STORE,
+    /** Gives a part or another form of its receiver, which the arguments only select. */
+    SELECTION,
+    /** Finds an argument in its receiver, and gives what the receiver holds for it. */
+    LOOKUP,
+    /** Compares numbers or dates. */
+    ORDERING,
+    /** Replaces parts of a text. The untrusted pool can do that without the text, so a run does not show its column. */
+    REPLACEMENT,
+    COMPARISON;
+
+    private static final Set<String> OUTPUT_NAMES =
+            LibraryRules.split("write collect getCounter incrCounter increment setStatus");
+    private static final Set<String> COMBINATION_NAMES = LibraryRules.split(
+            "concat format formatted join joining valueOf of ofNullable asList entry copyOf orElse orElseGet"
+                    + " requireNonNullElse defaultString defaultIfBlank defaultIfEmpty hash min max abs round add subtract"
+                    + " multiply divide setScale");
+    private static final Set<String> STORE_NAMES = LibraryRules.split(
+            "append insert set add addAll addFirst addLast offer push put putAll putIfAbsent merge compute"
+                    + " computeIfAbsent update writeUTF writeString");
+    private static final Set<String> SELECTION_NAMES = LibraryRules.split(
+            "substring subSequence charAt toLowerCase toUpperCase getBytes group asText asInt asLong asDouble"
+                    + " requireNonNull leftPad rightPad");
+    private static final Set<String> LOOKUP_NAMES =
+            LibraryRules.split("get getOrDefault getProperty path has hasNonNull");
+
+    static CallKind classify(String owner, String name, String descriptor) {
+        boolean isNumeric = owner.matches("java/(math/.*|lang/(Integer|Long|Double|Float|Short|Math))");
+        if (LibraryRules.isLogging(owner)
+                || owner.matches(".*(Exception|Error|Throwable)")
+                || (owner.startsWith("org/apache/hadoop/mapred") && OUTPUT_NAMES.contains(name))) {
+            return OUTPUT;
+        }
+        if (owner.matches("java/(time/.*|text/.*Format|util/(Date|.*Calendar))")) {
+            return name.matches("equals|isEqual")
+                    ? COMPARISON
+                    : name.matches("is(Before|After)|before|after|compareTo") ? ORDERING : COMBINATION;
+        }
+        if (name.equals("<init>") || (STORE_NAMES.contains(name) && !isNumeric)) {
+            return STORE;
+        }
+        if (COMBINATION_NAMES.contains(name)) {
+            return owner.equals("java/lang/Enum") ? LOOKUP : COMBINATION;
+        }
+        if (SELECTION_NAMES.contains(name) || name.startsWith("parse") || name.startsWith("read")) {
+            return SELECTION;
+        }
+        if (LOOKUP_NAMES.contains(name)) {
+            return LOOKUP;
+        }
+        if (isNumeric && !name.equals("equals")) {
+            return ORDERING;
+        }
+        return name.matches("(replace|remove|strip).*") && descriptor.endsWith(")Ljava/lang/String;")
+                ? REPLACEMENT
+                : COMPARISON;
+    }
+}

@@ -1,0 +1,107 @@
+package dev.cordon.analysis.filter;
+
+import dev.cordon.bytecode.JobMethod;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
+import org.objectweb.asm.tree.analysis.Analyzer;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.Frame;
+import org.objectweb.asm.tree.analysis.SourceInterpreter;
+import org.objectweb.asm.tree.analysis.SourceValue;
+
+/** An instruction, and for each operand the instructions and parameters that may give it. */
+record Operation(JobMethod method, AbstractInsnNode instruction, List<Set<AbstractInsnNode>> operands) {
+    /** Stands for a parameter in {@code operands}. The receiver has the index 0. */
+    static final class Parameter extends LabelNode {
+        final int index;
+
+        Parameter(int index) {
+            this.index = index;
+        }
+    }
+
+    /** Lists the instructions of {@code method}, less those that only move a value between the stack and a variable. */
+    static List<Operation> listOperations(JobMethod method) throws AnalyzerException {
+        Collector collector = new Collector(method);
+        new Analyzer<>(collector).analyze(method.owner(), method.node());
+        return new ArrayList<>(collector.operations.values());
+    }
+
+    private static final class Collector extends SourceInterpreter {
+        private final JobMethod method;
+        /** The last visit of an instruction has all of its sources. */
+        private final Map<AbstractInsnNode, Operation> operations = new LinkedHashMap<>();
+
+        private int parameterCount;
+
+        Collector(JobMethod method) {
+            super(ASM9);
+            this.method = method;
+        }
+
+        @Override
+        public SourceValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
+            return new SourceValue(type.getSize(), new Parameter(parameterCount++));
+        }
+
+        @Override
+        public SourceValue newExceptionValue(TryCatchBlockNode block, Frame<SourceValue> frame, Type type) {
+            return new SourceValue(1);
+        }
+
+        @Override
+        public SourceValue copyOperation(AbstractInsnNode instruction, SourceValue value) {
+            return value;
+        }
+
+        @Override
+        public SourceValue newOperation(AbstractInsnNode instruction) {
+            addOperation(instruction, List.of());
+            return super.newOperation(instruction);
+        }
+
+        @Override
+        public SourceValue unaryOperation(AbstractInsnNode instruction, SourceValue value) {
+            if (instruction.getOpcode() == CHECKCAST) {
+                return value;
+            }
+            addOperation(instruction, List.of(value));
+            return super.unaryOperation(instruction, value);
+        }
+
+        @Override
+        public SourceValue binaryOperation(AbstractInsnNode instruction, SourceValue first, SourceValue second) {
+            addOperation(instruction, List.of(first, second));
+            return super.binaryOperation(instruction, first, second);
+        }
+
+        @Override
+        public SourceValue ternaryOperation(
+                AbstractInsnNode instruction, SourceValue array, SourceValue index, SourceValue element) {
+            addOperation(instruction, List.of(array, index, element));
+            return super.ternaryOperation(instruction, array, index, element);
+        }
+
+        @Override
+        public SourceValue naryOperation(AbstractInsnNode instruction, List<? extends SourceValue> operands) {
+            addOperation(instruction, operands);
+            return super.naryOperation(instruction, operands);
+        }
+
+        private void addOperation(AbstractInsnNode instruction, List<? extends SourceValue> operands) {
+            operations.put(
+                    instruction,
+                    new Operation(
+                            method,
+                            instruction,
+                            operands.stream().map(operand -> operand.insns).toList()));
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package dev.cordon.analysis.filter;
+
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.tree.AbstractInsnNode;
+
+/** What a value is, or is derived from. */
+public sealed interface Origin {
+    enum Marker implements Origin {
+        /** The record, or its whole text. */
+        LINE,
+        /** Only as the content of an array: the record's fields, in order. */
+        FIELDS,
+        /** A part of the record that is not known to be a column that may leave. */
+        UNRESOLVED,
+        /** The value may differ from each constant and setting among its origins. */
+        COMPUTED
+    }
+
+    /** A string or a number in the code. */
+    record Constant(Object value) implements Origin {}
+
+    /** The value of a setting. {@code name} is null if the code computes it. */
+    record Setting(@Nullable String name, boolean isNumber) implements Origin {}
+
+    /** The names of the settings that start with {@code prefix}. */
+    record SettingNames(String prefix) implements Origin {}
+
+    /** An object that {@code instruction} creates or returns. */
+    record Allocation(AbstractInsnNode instruction) implements Origin {}
+
+    /** {@code origin}, after it has passed an instruction that the probe did not run. */
+    record Unprobed(Origin origin) implements Origin {}
+}

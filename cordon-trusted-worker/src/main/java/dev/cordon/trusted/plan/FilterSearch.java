@@ -1,0 +1,320 @@
+package dev.cordon.trusted.plan;
+
+import dev.cordon.analysis.JobCode;
+import dev.cordon.analysis.filter.CoverageProbes;
+import dev.cordon.analysis.filter.InputFlow;
+import dev.cordon.analysis.filter.Origin;
+import dev.cordon.analysis.mapper.MapperAnalysis;
+import dev.cordon.bytecode.MemberUse;
+import dev.cordon.format.BlockView;
+import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.files.ColumnClass;
+import dev.cordon.protocol.files.Table;
+import dev.cordon.protocol.files.TableColumn;
+import dev.cordon.protocol.job.PlacementReason;
+import dev.cordon.protocol.residue.Assumption;
+import dev.cordon.runtime.hadoop.LoadedJob;
+import dev.cordon.runtime.map.Coverage;
+import dev.cordon.runtime.symbolic.Assumptions;
+import dev.cordon.runtime.symbolic.DeferralTrace;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.hadoop.mapred.JobConf;
+import org.apache.hadoop.util.functional.CallableRaisingIOE;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+
+/**
+ * Finds the operands of one mapper's comparisons whose column {@link FilterCheck} cannot name. Each counts as a filter on a
+ * sensitive column, unless a run on sanitized rows makes the comparison without needing such a column, or those rows show
+ * the operand anyway.
+ */
+final class FilterSearch implements InputFlow.Schema {
+    /** The parts of a regular expression or a format that spell no value. */
+    private static final Pattern SYNTAX = Pattern.compile(
+            "\\\\[pP]\\{\\w+}|\\\\u\\p{XDigit}{4}|\\\\.|\\{[\\d,]+}|\\(\\?(<\\w+>|[a-zA-Z-]+[:)])|[aA]-[zZfF]|0-9|%[\\d.,$-]*[sdfn]");
+
+    private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}]+");
+    private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
+    /** A shorter word is the start of too many others. */
+    private static final int MIN_PREFIX_LENGTH = 4;
+
+    private final JobCode code;
+    private final MapperAnalysis mapper;
+    private final JobConf configuration;
+    private final List<Table> tables;
+    private final Set<String> computedNames;
+    private final Set<String> columnWords = new HashSet<>();
+    /** The operands that the probed rows show. */
+    private final Set<String> visibleTexts = new HashSet<>();
+    /** The texts that a run has compared with a sensitive column, and those that it has searched for in one. */
+    private final Set<String> comparedTexts = new HashSet<>();
+
+    private final Set<String> searchedTexts = new HashSet<>();
+    /** A probed row has needed a sensitive field itself, so a run says nothing of what the mapper compares that with. */
+    private boolean needsSensitiveField;
+
+    /**
+     * @param code has the hierarchy of {@code mapper}
+     * @param computedNames the settings that a setup which computes names has read
+     */
+    FilterSearch(JobCode code, MapperAnalysis mapper, MapperInputs inputs, Set<String> computedNames) {
+        this.code = code;
+        this.mapper = mapper;
+        this.computedNames = computedNames;
+        configuration = inputs.wiring().configuration();
+        tables = inputs.listTables();
+        tables.stream()
+                .flatMap(table -> table.getColumnsList().stream())
+                .forEach(column -> columnWords.addAll(listWords(column.getName())));
+    }
+
+    /** Returns the constants and values of settings that the mapper parses, or compares with anything. */
+    Set<String> listTestedTexts() {
+        Set<String> texts = new HashSet<>();
+        analyzeFlow(_ -> false).testedOrigins().forEach(origin -> texts.addAll(listTexts(origin)));
+        return texts;
+    }
+
+    /** Returns the operands of a mapper that cannot be run. */
+    Map<String, PlacementReason> listOperands() {
+        return selectOperands(analyzeFlow(_ -> false));
+    }
+
+    /** Probes blocks until no operand is left, and returns those that are. */
+    Map<String, PlacementReason> probeOperands(
+            MapperProbe probe, CallableRaisingIOE<List<Block>> sampledBlocks, Function<JobCode, LoadedJob> loader)
+            throws IOException {
+        Map<String, PlacementReason> candidates = listOperands();
+        if (candidates.isEmpty()) {
+            return candidates;
+        }
+        // A run shows only the columns of its own table.
+        needsSensitiveField = tables.stream()
+                        .map(FilterSearch::listSensitiveColumns)
+                        .distinct()
+                        .count()
+                > 1;
+        CoverageProbes probes = new CoverageProbes(code, mapper.reachedMethods());
+        LoadedJob job = loader.apply(probes.instrumentCode());
+        BitSet reachedBlocks = new BitSet();
+        Map<String, PlacementReason> operands = candidates;
+        for (Block block : sampledBlocks.apply()) {
+            Coverage.takeBlocks();
+            MapperProbe.Sample sample = probe.sampleBlock(job, block);
+            BitSet blocks = Coverage.takeBlocks();
+            if (sample.trace() instanceof DeferralTrace trace) {
+                reachedBlocks.or(blocks);
+                addTrace(trace, candidates.keySet());
+            }
+            InputFlow.Result flow =
+                    analyzeFlow(reachedBlocks.isEmpty() ? _ -> false : probes.selectInstructions(reachedBlocks));
+            findVisibleTexts(selectOperands(flow).keySet(), sample);
+            operands = selectOperands(flow);
+            if (comparedTexts.containsAll(operands.keySet())) {
+                break;
+            }
+        }
+        return operands;
+    }
+
+    @Override
+    public boolean isPublicColumn(String selector) {
+        return tables.stream().allMatch(table -> {
+            List<Integer> indexes = IntStream.range(0, table.getColumnsCount())
+                    .filter(index -> FilterCheck.selectsColumn(selector, table, index))
+                    .boxed()
+                    .toList();
+            return !indexes.isEmpty() && indexes.stream().noneMatch(listSensitiveColumns(table)::get);
+        });
+    }
+
+    @Override
+    public boolean isDelimiter(String regex) {
+        return tables.stream()
+                .map(Table::getDelimiter)
+                .allMatch(delimiter -> !delimiter.isEmpty()
+                        && regex.replace("\\t", "\t")
+                                .matches("(?s)(\\\\s\\*)?\\\\?" + Pattern.quote(delimiter) + "(\\\\s\\*|\\(\\?=.*)?"));
+    }
+
+    @Override
+    public @Nullable String findSetting(String name) {
+        return configuration.get(name);
+    }
+
+    private InputFlow.Result analyzeFlow(Predicate<AbstractInsnNode> isProbed) {
+        try {
+            return InputFlow.analyzeMethods(code.getHierarchy(), mapper.reachedMethods(), this, isProbed);
+        } catch (AnalyzerException e) {
+            throw new IllegalStateException("The mapper's analysis has interpreted the same methods", e);
+        }
+    }
+
+    private static BitSet listSensitiveColumns(Table table) {
+        BitSet indexes = new BitSet();
+        for (int index = 0; index < table.getColumnsCount(); index++) {
+            TableColumn column = table.getColumns(index);
+            indexes.set(
+                    index, column.getColumnClass() == ColumnClass.COLUMN_CLASS_SENSITIVE && !column.getHoldsLabels());
+        }
+        return indexes;
+    }
+
+    private void addTrace(DeferralTrace trace, Set<String> candidates) {
+        BitSet sensitive = listSensitiveColumns(tables.getFirst());
+        needsSensitiveField |= trace.needsContent(sensitive::get);
+        for (Assumption assumption : trace.listAssumptions()) {
+            String text = assumption.getText();
+            if (sensitive.get(assumption.getColumnIndex()) && maySpellValue(text)) {
+                (Assumptions.comparesField(assumption) ? comparedTexts : searchedTexts).add(text);
+                // The mapper has computed this operand from others.
+                needsSensitiveField |= !candidates.contains(text);
+            }
+        }
+    }
+
+    private Map<String, PlacementReason> selectOperands(InputFlow.Result flow) {
+        Map<String, PlacementReason> operands = new TreeMap<>();
+        if (tables.stream().allMatch(table -> listSensitiveColumns(table).isEmpty())) {
+            return operands;
+        }
+        for (InputFlow.Operand operand : flow.operands()) {
+            boolean isNumeric = operand.isNumeric()
+                    || operand.origin() instanceof Origin.Constant(Number _)
+                    || (operand.origin() instanceof Origin.Setting setting && setting.isNumber());
+            for (String text : listTexts(operand.origin())) {
+                boolean isUnproven = needsSensitiveField
+                        || searchedTexts.contains(text)
+                        || !(operand.isProbed() || operand.isOrdering());
+                if ((comparedTexts.contains(text) || (isUnproven && !visibleTexts.contains(text)))
+                        && (isNumeric ? mayBeCode(text) : maySpellValue(text))) {
+                    operands.merge(
+                            text,
+                            describeOperand(operand),
+                            (first, second) -> first.toString().compareTo(second.toString()) < 0 ? first : second);
+                }
+            }
+        }
+        return operands;
+    }
+
+    private static PlacementReason describeOperand(InputFlow.Operand operand) {
+        return Reasons.createAt(
+                        PlacementReason.newBuilder()
+                                .setClassName(operand.method().owner().replace('/', '.'))
+                                .setMethodName(operand.method().node().name)
+                                .setLine(MemberUse.getLine(operand.instruction()))
+                                .build(),
+                        "the mapper may filter on a sensitive column here, and such a filter and its operands stay inside",
+                        "take a public field from the line's split, a CSVRecord or a Row, with a constant or configured index")
+                .orElseThrow();
+    }
+
+    private List<String> listTexts(Origin origin) {
+        return switch (origin) {
+            case Origin.Constant(Object value) -> List.of(value.toString());
+            case Origin.Setting(String name, boolean _) ->
+                listSettingNames().stream()
+                        .filter(read -> name == null
+                                ? computedNames.contains(read)
+                                        || !mapper.settingNames().containsKey(read)
+                                : read.matches(Pattern.quote(name).replace("\u0001", "\\E.*\\Q")))
+                        .map(configuration::get)
+                        .filter(Objects::nonNull)
+                        .toList();
+            case Origin.SettingNames(String prefix) ->
+                listSettingNames().stream()
+                        .filter(name -> !prefix.isEmpty() && name.startsWith(prefix))
+                        .toList();
+            default -> List.of();
+        };
+    }
+
+    private Set<String> listSettingNames() {
+        Set<String> names = new TreeSet<>(mapper.settingNames().keySet());
+        for (String prefix : mapper.settingPrefixes().keySet()) {
+            if (!prefix.equals(MapperAnalysis.ANY_VARIABLE)) {
+                configuration.getPropsWithPrefix(prefix).keySet().forEach(suffix -> names.add(prefix + suffix));
+            }
+        }
+        return names;
+    }
+
+    /** Small and round numbers, and the codes of punctuation, are in most programs. */
+    private boolean mayBeCode(String text) {
+        if (!NUMBER.matcher(text.trim()).matches()) {
+            return text.contains(",") && listWords(text).stream().anyMatch(this::mayBeCode);
+        }
+        BigDecimal number = new BigDecimal(text.trim()).abs().stripTrailingZeros();
+        return needsSensitiveField
+                ? number.intValue() >= 128 || Character.isLetterOrDigit(number.intValue()) || number.precision() > 2
+                : number.precision() > 3;
+    }
+
+    /** False for the names of columns, punctuation, a short number, and what only marks a missing or Boolean value. */
+    private boolean maySpellValue(String text) {
+        List<String> words = listWords(text);
+        return !words.stream().allMatch(word -> columnWords.contains(word) || CodeCheck.isLiteral(word))
+                && !String.join("", words).matches("\\d{1,2}")
+                && tables.stream()
+                        .noneMatch(table -> IntStream.range(0, table.getColumnsCount())
+                                .anyMatch(index -> FilterCheck.isIncidental(text, table, index)));
+    }
+
+    private static List<String> listWords(String text) {
+        return WORD.matcher(SYNTAX.matcher(text).replaceAll(" ").toLowerCase(Locale.ROOT))
+                .results()
+                .map(MatchResult::group)
+                .toList();
+    }
+
+    /** An operand is visible if it is a whole field, or if each of its words is one or is the start of a long word. */
+    private void findVisibleTexts(Set<String> texts, MapperProbe.Sample sample) {
+        List<String> pending = new ArrayList<>(texts);
+        pending.removeIf(
+                text -> comparedTexts.contains(text) || NUMBER.matcher(text).matches());
+        if (pending.isEmpty()) {
+            return;
+        }
+        Set<String> fields = new HashSet<>(columnWords);
+        TreeSet<String> words = new TreeSet<>();
+        BlockView block = sample.block();
+        for (int column = 0; column < block.getColumnCount(); column++) {
+            if (!block.getFacts(column).alwaysWithheld()) {
+                BitSet rows = (BitSet) sample.rows().clone();
+                IntStream.of(block.getWithheldRows(column)).forEach(rows::clear);
+                for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+                    List<String> fieldWords = listWords(block.getColumn(column).getString(row));
+                    fields.add(String.join(" ", fieldWords));
+                    words.addAll(fieldWords);
+                }
+            }
+        }
+        Predicate<String> isVisible = word -> word.chars().anyMatch(Character::isLetter)
+                && (fields.contains(word)
+                        || (word.length() >= MIN_PREFIX_LENGTH
+                                && words.ceiling(word) instanceof String next
+                                && next.startsWith(word)));
+        pending.stream()
+                .filter(text -> fields.contains(String.join(" ", listWords(text)))
+                        || listWords(text).stream().allMatch(isVisible))
+                .forEach(visibleTexts::add);
+    }
+}
