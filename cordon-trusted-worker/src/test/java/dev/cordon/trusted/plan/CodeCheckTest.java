@@ -501,7 +501,7 @@ class CodeCheckTest {
         JobPlan plan = planJob(AliasMappers.ComputedOperandMapper.class, "Qz", DIAGNOSES);
 
         assertThat(plan.hasUntrustedCode()).isFalse();
-        assertThat(plan.getExplanation().toString()).contains("filters on the sensitive column patient");
+        assertThat(plan.getExplanation().toString()).contains("may filter on a sensitive column here");
     }
 
     @Test
