@@ -50,7 +50,7 @@ final class CordonProtocol extends TasklessProtocol {
     public Counters getJobCounters(JobID jobId) throws IOException {
         // waitForCompletion(true) fetches the counters only to log them.
         if (!Callers.include("monitorAndPrintJob")) {
-            session.recordDataRead();
+            session.getKnowledge().recordDataRead();
         }
         Counters counters = new Counters();
         for (CounterValue counter : session.getLastReport(jobId).getCountersList()) {

@@ -144,6 +144,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
             return true;
         }
         recordWrite(path);
+        session.getKnowledge().recordDeletion(getAbsolutePath(path));
         return isExplaining() || call(() -> getCluster().delete(makeQualified(path), recursive));
     }
 
@@ -170,6 +171,9 @@ public final class DriverFileSystem extends ClusterFileSystem {
         if (getAbsolutePath(path).equals(StagingArea.ROOT)) {
             return new FileStatus[0];
         }
+        if (!DriverSession.isSubmitting()) {
+            session.getKnowledge().recordListing();
+        }
         FileStatus[] statuses = lookUp(path, () -> session.listStatus(makeQualified(path)));
         session.recordListing(getAbsolutePath(path), statuses);
         return statuses;
@@ -179,6 +183,9 @@ public final class DriverFileSystem extends ClusterFileSystem {
     public FileStatus getFileStatus(Path path) throws IOException {
         if (isStaged(path)) {
             return session.getStaging().getStatus(makeQualified(path));
+        }
+        if (!DriverSession.isSubmitting()) {
+            session.getKnowledge().recordLookup(getAbsolutePath(path), path.toString());
         }
         FileStatus status = lookUp(path, () -> getCluster().getFileStatus(makeQualified(path)));
         session.getInputs().recordStatuses(getAbsolutePath(path), PathDepth.PATH_DEPTH_STATUS, status);

@@ -64,6 +64,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     private final Driver driver;
     private final CordonFileSystem files;
     private final DriverInputs inputs;
+    private final DriverKnowledge knowledge;
     private final ReadSet readSet;
     private final StagingArea staging = new StagingArea();
     private final Map<String, Long> versionsByPath = new ConcurrentHashMap<>();
@@ -85,14 +86,13 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     private volatile boolean hasChangedFiles;
     private volatile Path workingDirectory;
     private volatile @Nullable ClusterUnavailableException unavailability;
-    private boolean hasReadData;
-    private Map<String, String> settingsBeforeRead = Map.of();
 
     private record Submission(JobSpec spec, InputManifest manifest) {}
 
     DriverSession(ClusterRunner runner, Driver driver) throws IOException {
         this.runner = runner;
         this.driver = driver;
+        knowledge = new DriverKnowledge(driver.arguments());
         files = CordonFileSystem.create(runner.getStorage(), this);
         readSet = new ReadSet(runner.getStorage().catalog());
         inputs = new DriverInputs(runner.getStorage().catalog(), versionsByPath);
@@ -308,7 +308,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         }
         listingsByJob.values().forEach(listing -> listing.recordFile(file));
         inputs.recordFile(file);
-        recordDataRead();
+        knowledge.recordDataRead();
     }
 
     /** Returns the version of the file that the driver saw last, or else the current one. */
@@ -319,8 +319,13 @@ final class DriverSession implements DriverEnvironment, AccessListener {
                 : runner.getStorage().catalog().getFile(path).getVersion();
     }
 
-    synchronized void recordDataRead() {
-        hasReadData = true;
+    DriverKnowledge getKnowledge() {
+        return knowledge;
+    }
+
+    /** What Hadoop looks up for a submission reaches no setting that a mapper may take outside. */
+    static boolean isSubmitting() {
+        return isComputingSplits() || Callers.include("submitJobInternal");
     }
 
     /** Remembers an outage, because a driver may catch the exception and exit with a status of its own. */
@@ -345,7 +350,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
                             ? staged.loadCachedSplits(listing)
                             : staged.readSplits(jobId, listing, attempt > 1);
                     JobSpec spec = staged.createSpec(jobId, manifest, outputRule);
-                    return submitSpec(jobId, withholdSettings(spec), manifest, driverConfiguration);
+                    return submitSpec(jobId, knowledge.withholdSettings(spec), manifest, driverConfiguration);
                 } catch (VersionConflictException e) {
                     if (attempt == MAX_SUBMISSION_ATTEMPTS) {
                         throw new IOException(
@@ -483,6 +488,9 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     }
 
     private JobReport recordReport(JobID jobId, JobReport report) {
+        if (report.getState() == JobState.JOB_STATE_FAILED) {
+            knowledge.recordDataRead();
+        }
         reports.put(jobId, report);
         if (report.getState() != JobState.JOB_STATE_RUNNING) {
             // The job's tasks may have written any path.
@@ -490,19 +498,5 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         }
         runner.getListener().onReport(driver, report);
         return report;
-    }
-
-    /** After a read, only a value that an earlier submission already had is known to be independent of the data. */
-    private synchronized JobSpec withholdSettings(JobSpec spec) {
-        if (!hasReadData) {
-            settingsBeforeRead = spec.getSettingsMap();
-            return spec;
-        }
-        List<String> withheld = spec.getSettingsMap().entrySet().stream()
-                .filter(setting -> !setting.getValue().equals(settingsBeforeRead.get(setting.getKey())))
-                .map(Map.Entry::getKey)
-                .sorted()
-                .toList();
-        return spec.toBuilder().addAllWithheldSettings(withheld).build();
     }
 }

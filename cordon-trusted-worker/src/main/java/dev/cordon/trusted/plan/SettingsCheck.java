@@ -39,7 +39,7 @@ final class SettingsCheck {
             + "|[\\p{L}\\p{N}]{1,5}(/([dmu\u00b5]?l|[km]?g|m?mol|mm3|min|hr?|d|day|(1\\.73)?m2))+(?![\\p{L}\\p{N}/]))");
 
     private static final Pattern PATH_SLASH =
-            Pattern.compile("(?s)(?<!\\\\)[\\p{L}\\p{N}]/|/[\\p{L}\\p{N}]|(^\\s*|:)/.*[\\p{L}\\p{N}]");
+            Pattern.compile("(?s)(?<!\\\\)[\\p{L}\\p{N}]/|(?<!\\))/[\\p{L}\\p{N}]|(^\\s*|:)/.*[\\p{L}\\p{N}]");
 
     private final JobSpec spec;
     private final JobConf configuration;
@@ -167,7 +167,7 @@ final class SettingsCheck {
     private static Optional<PlacementReason> describeWithheld(PlacementReason position, String name) {
         return Reasons.createAt(
                 position,
-                "the driver set " + name + " after it had read cluster data or counters, so it may hold a cohort",
+                "the driver set " + name + " after it had read cluster data, names or counters, so it may hold a cohort",
                 "configure the job before the driver reads any data");
     }
 }
