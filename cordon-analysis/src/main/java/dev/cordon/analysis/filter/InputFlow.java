@@ -42,8 +42,8 @@ import org.objectweb.asm.tree.analysis.AnalyzerException;
 public final class InputFlow implements Opcodes {
     /** The job's tables and settings. */
     public interface Schema {
-        /** Whether {@code selector}, an index or a name, gives a column that is sensitive in no table. */
-        boolean isPublicColumn(String selector);
+        /** Returns the markers of the column with the index or name {@code selector}: none if it is sensitive in no table. */
+        Set<Marker> classifyColumn(String selector);
 
         /** Whether splitting a line at {@code regex} gives its fields. */
         boolean isDelimiter(String regex);
@@ -56,7 +56,7 @@ public final class InputFlow implements Opcodes {
      * A constant or a setting that meets a part of the record that may be sensitive.
      *
      * @param isNumeric whether they are compared as numbers
-     * @param isOrdering whether only their order is tested
+     * @param isOrdering whether only their order is tested, and the part is not known to be sensitive
      * @param isProbed whether a run has shown the field that this operand meets here
      */
     public record Operand(
@@ -223,13 +223,21 @@ public final class InputFlow implements Opcodes {
     }
 
     private Set<Origin> selectColumn(Set<Origin> selectors) {
-        boolean isPublic = selectors.stream().map(InputFlow::unwrap).allMatch(selector -> switch (selector) {
-            case Constant(Object value) -> schema.isPublicColumn(value.toString());
-            case Setting(String name, boolean _)
-            when name != null -> !(schema.findSetting(name) instanceof String value) || schema.isPublicColumn(value);
-            default -> false;
-        });
-        return isPublic ? Set.of(Marker.COMPUTED) : Set.of(Marker.COMPUTED, Marker.UNRESOLVED);
+        Set<Origin> column = new HashSet<>(Set.of(Marker.COMPUTED));
+        for (Origin selector : selectors) {
+            switch (unwrap(selector)) {
+                case Constant(Object value) -> column.addAll(schema.classifyColumn(value.toString()));
+                case Setting(String name, boolean _)
+                when name != null -> {
+                    // The default value is another selector.
+                    if (schema.findSetting(name) instanceof String value) {
+                        column.addAll(schema.classifyColumn(value));
+                    }
+                }
+                default -> column.add(Marker.UNRESOLVED);
+            }
+        }
+        return column;
     }
 
     private Set<Origin> callDynamic(Operation operation, InvokeDynamicInsnNode dynamic, List<Set<Origin>> values) {
@@ -501,14 +509,15 @@ public final class InputFlow implements Opcodes {
                             || (isProbed.test(instruction)
                                     && !(origin instanceof Unprobed)
                                     && kind != CallKind.REPLACEMENT);
-                    operands.putIfAbsent(
+                    operands.put(
                             List.of(instruction, unwrap(origin), isShown),
                             new Operand(
                                     unwrap(origin),
                                     operation.method(),
                                     instruction,
                                     isNumeric,
-                                    kind == CallKind.ORDERING,
+                                    kind == CallKind.ORDERING
+                                            && others.stream().noneMatch(value -> value.contains(Marker.SENSITIVE)),
                                     isShown));
                 }
             }
@@ -538,6 +547,9 @@ public final class InputFlow implements Opcodes {
     }
 
     private static Set<Origin> selectInput(Set<Origin> value) {
+        if (value.contains(Marker.SENSITIVE)) {
+            return Set.of(Marker.UNRESOLVED, Marker.SENSITIVE);
+        }
         return value.contains(Marker.LINE) || value.contains(Marker.UNRESOLVED) ? Set.of(Marker.UNRESOLVED) : Set.of();
     }
 

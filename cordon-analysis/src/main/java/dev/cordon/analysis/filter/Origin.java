@@ -12,6 +12,8 @@ public sealed interface Origin {
         FIELDS,
         /** A part of the record that is not known to be a column that may leave. */
         UNRESOLVED,
+        /** Beside {@link #UNRESOLVED}: the part may be a column that is known to be sensitive. */
+        SENSITIVE,
         /** The value may differ from each constant and setting among its origins. */
         COMPUTED
     }

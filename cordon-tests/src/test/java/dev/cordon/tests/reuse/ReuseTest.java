@@ -98,8 +98,8 @@ class ReuseTest {
             ingest("/other", writeRows("q"));
             ingestRates();
             Files.writeString(
-                    directory.resolve("wards.yaml"), "{format: csv, columns: {ward: public, manager: sensitive}}");
-            Files.writeString(directory.resolve("wards.csv"), "ward,manager\nW1,QX901\nW2,QX902\n");
+                    directory.resolve("wards.yaml"), "{format: csv, columns: {ward: public, manager: public}}");
+            Files.writeString(directory.resolve("wards.csv"), "ward,manager\nW1,North\nW2,South\n");
             cordon.run("ingest", "--wait", "--policy=wards.yaml", "wards.csv", "/promotions")
                     .assertSuccess();
             Map<String, JobReport> reports = runNight("untrusted");

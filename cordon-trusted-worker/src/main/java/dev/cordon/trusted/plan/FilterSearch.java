@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -135,14 +136,19 @@ final class FilterSearch implements InputFlow.Schema {
     }
 
     @Override
-    public boolean isPublicColumn(String selector) {
-        return tables.stream().allMatch(table -> {
-            List<Integer> indexes = IntStream.range(0, table.getColumnsCount())
+    public Set<Origin.Marker> classifyColumn(String selector) {
+        Set<Origin.Marker> markers = EnumSet.noneOf(Origin.Marker.class);
+        for (Table table : tables) {
+            int[] indexes = IntStream.range(0, table.getColumnsCount())
                     .filter(index -> FilterCheck.selectsColumn(selector, table, index))
-                    .boxed()
-                    .toList();
-            return !indexes.isEmpty() && indexes.stream().noneMatch(listSensitiveColumns(table)::get);
-        });
+                    .toArray();
+            if (IntStream.of(indexes).anyMatch(listSensitiveColumns(table)::get)) {
+                markers.addAll(List.of(Origin.Marker.UNRESOLVED, Origin.Marker.SENSITIVE));
+            } else if (indexes.length == 0) {
+                markers.add(Origin.Marker.UNRESOLVED);
+            }
+        }
+        return markers;
     }
 
     @Override

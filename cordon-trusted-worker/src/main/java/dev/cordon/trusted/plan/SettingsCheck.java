@@ -167,7 +167,8 @@ final class SettingsCheck {
     private static Optional<PlacementReason> describeWithheld(PlacementReason position, String name) {
         return Reasons.createAt(
                 position,
-                "the driver set " + name + " after it had read cluster data, names or counters, so it may hold a cohort",
+                "the driver set " + name
+                        + " after it had read cluster data, names or counters, so it may hold a cohort",
                 "configure the job before the driver reads any data");
     }
 }

@@ -44,7 +44,7 @@ class SentTextsTest {
         job = new SourceJob(directory).addFile("/visits", POLICY, VISITS);
     }
 
-    /** The rows of ICU are among the first, and no row has the ward BURN. */
+    /** The rows of ICU are among the first, and no row has the ward BURN. The bytes of the number spell the operand. */
     static Stream<Arguments> listFilters() {
         return Stream.of(
                         "fields[settings.getInt(\"column\", 0)].matches(\"OPRQ7.*\")",
@@ -67,6 +67,7 @@ class SentTextsTest {
                         "fields[0].split(\"OPRQ7\").length > 1",
                         "fields[0].lastIndexOf(\"OPRQ7\") > 0",
                         "Long.parseLong(fields[4]) == 0x4F50525137L",
+                        "Long.parseLong(fields[4]) > 0x4F50525137L",
                         "settings.getBoolean(\"cohort.\" + fields[4], false)")
                 .flatMap(filter -> Stream.of("ICU", "BURN").map(ward -> Arguments.of(filter, ward)));
     }
