@@ -1,6 +1,7 @@
 package dev.cordon.analysis;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.jvm.ConstantPool;
 import dev.cordon.jvm.HadoopClassPath;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
@@ -41,11 +43,17 @@ public final class JobCode {
 
     private final Map<String, byte[]> classFiles;
     private final List<Path> jars;
+    private final Set<String> untestedPackages;
     private final ClassHierarchy hierarchy;
     private final Supplier<Set<String>> strings = Suppliers.memoize(this::collectStrings);
     private final Map<Object, JobCode> variants = new ConcurrentHashMap<>();
 
     public JobCode(Map<String, byte[]> classFiles, List<Path> jars) {
+        this(classFiles, jars, Set.of());
+    }
+
+    private JobCode(Map<String, byte[]> classFiles, List<Path> jars, Set<String> untestedPackages) {
+        this.untestedPackages = untestedPackages;
         this.classFiles = Map.copyOf(classFiles);
         this.jars = List.copyOf(jars);
         hierarchy = new ClassHierarchy(this.classFiles);
@@ -70,7 +78,7 @@ public final class JobCode {
         classFiles.keySet().removeIf(name -> HadoopClassPath.takesPrecedence(name, prefersJobClasses));
         removeIdenticalLibraries(classFiles);
         addProvidedLibraries(classFiles);
-        return new JobCode(classFiles, jars).convertRunOverrides();
+        return new JobCode(classFiles, jars, LibraryVersions.listUntestedPackages(classFiles)).convertRunOverrides();
     }
 
     /** Returns code that behaves the same, in which the mappers that {@link RunOverrides} accepts can also map by record. */
@@ -93,7 +101,17 @@ public final class JobCode {
     public JobCode replaceClasses(Map<String, byte[]> replacements) {
         Map<String, byte[]> replaced = new HashMap<>(classFiles);
         replaced.putAll(replacements);
-        return new JobCode(replaced, jars);
+        return new JobCode(replaced, jars, untestedPackages);
+    }
+
+    /** Returns a copy without the classes whose internal names {@code isRemoved} accepts. */
+    public JobCode removeClasses(Predicate<String> isRemoved) {
+        return new JobCode(Maps.filterKeys(classFiles, name -> !isRemoved.test(name)), jars, untestedPackages);
+    }
+
+    /** Whether the class is in the job's own version of a parser library, for which no stand-in or model is tested. */
+    public boolean isUntestedLibrary(String internalName) {
+        return untestedPackages.stream().anyMatch(internalName::startsWith);
     }
 
     /** As {@link #replaceClasses}, but returns one instance for each {@code key}, so that jobs share its class loaders. */

@@ -12,8 +12,8 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.FieldInsnNode;
 
 /**
- * The kinds of library classes, and the effect of each method. A mapper can obtain library objects only from allowed
- * constructors and factories, so rules for interfaces need to hold only for the allowed classes.
+ * The kinds of library classes, and the effect of each method. A mapper can obtain library objects only from listed
+ * constructors and factories, so rules for interfaces need to hold only for the listed classes.
  */
 public final class LibraryRules {
 
@@ -29,13 +29,13 @@ public final class LibraryRules {
         UNKNOWN
     }
 
-    static final String HADOOP_IO = "org/apache/hadoop/io/";
+    private static final String HADOOP_IO = "org/apache/hadoop/io/";
 
     private static final String JACKSON = "com/fasterxml/jackson/databind/";
     /** It counts as immutable, which holds only in code that sets no option on it. */
     public static final String OBJECT_MAPPER = JACKSON + "ObjectMapper";
 
-    static final String COMMONS_CSV = "org/apache/commons/csv/";
+    private static final String COMMONS_CSV = "org/apache/commons/csv/";
 
     /** The runtime's methods that the stand-ins of opencsv call. */
     public static final String OPENCSV_MODELS = "dev/cordon/runtime/symbolic/OpenCsvModels";
@@ -64,7 +64,7 @@ public final class LibraryRules {
             prefix(JACKSON, "ObjectMapper JsonNode node/JsonNodeType"),
             prefix(COMMONS_CSV, "CSVFormat CSVFormat$Predefined QuoteMode DuplicateHeaderMode"));
 
-    static final Set<String> BOXED_WRITABLES = prefix(
+    private static final Set<String> BOXED_WRITABLES = prefix(
             HADOOP_IO,
             "IntWritable LongWritable DoubleWritable FloatWritable BooleanWritable ByteWritable ShortWritable"
                     + " VIntWritable VLongWritable");
@@ -86,55 +86,27 @@ public final class LibraryRules {
             prefix("java/util/", "HashMap HashSet Hashtable Properties concurrent/ConcurrentHashMap"),
             prefix(HADOOP_IO, "MapWritable"));
 
-    static final Set<String> COLLECTIONS = union(
+    private static final Set<String> COLLECTIONS = union(
             HASH_COLLECTIONS,
             prefix("java/util/", "ArrayList LinkedList ArrayDeque Vector Stack PriorityQueue TreeMap TreeSet"),
             prefix("java/util/", "LinkedHashMap LinkedHashSet EnumMap EnumSet Collection List Set Map Queue Deque"),
             prefix("java/util/", "SortedMap SortedSet NavigableMap NavigableSet SequencedCollection SequencedSet"),
             prefix("java/util/", "SequencedMap AbstractList AbstractSet AbstractMap concurrent/ConcurrentMap"));
 
-    static final Set<String> FORMATS = prefix("java/text/", "Format NumberFormat DecimalFormat MessageFormat Collator");
-    static final Set<String> DATE_FORMATS = prefix("java/text/", "DateFormat SimpleDateFormat");
-    static final Set<String> CALENDARS = prefix("java/util/", "Calendar GregorianCalendar");
+    private static final Set<String> DATE_FORMATS = prefix("java/text/", "DateFormat SimpleDateFormat");
+    private static final Set<String> CALENDARS = prefix("java/util/", "Calendar GregorianCalendar");
 
     static final Set<String> FUNCTIONS = union(
             prefix("org/apache/commons/", "lang/StringUtils lang3/StringUtils"),
             prefix("java/lang/", "Math StrictMath CharSequence"));
 
-    /** Classes none of whose methods changes the receiver. */
-    static final Set<String> STATELESS = union(
-            prefix("java/lang/", "Object Enum Record Number Comparable Iterable Runnable"),
-            prefix("java/util/", "Objects Arrays Collections Comparator Optional Base64 regex/MatchResult"),
-            prefix("java/", "text/Normalizer nio/charset/StandardCharsets net/URLDecoder net/URLEncoder"),
-            FUNCTIONS,
-            Set.of(
-                    COMMONS_CSV + "CSVRecord",
-                    OPENCSV_MODELS,
-                    "dev/cordon/runtime/symbolic/GsonModels",
-                    "dev/cordon/runtime/symbolic/BindingModels"),
-            prefix("org/apache/commons/codec/", "digest/DigestUtils binary/Hex"),
-            prefix("com/google/common/base/", "Splitter Joiner Strings Preconditions CharMatcher"),
-            prefix("com/google/common/collect/", "ImmutableList ImmutableSet ImmutableMap"));
+    /** Other classes whose static fields hold only immutable values. */
+    private static final Set<String> CONSTANT_OWNERS = union(
+            prefix("java/", "lang/Math lang/StrictMath util/Collections nio/charset/StandardCharsets io/File"),
+            prefix("com/google/", "common/base/CharMatcher gson/JsonNull"),
+            Set.of("org/apache/hadoop/mapreduce/lib/map/RegexMapper"));
 
-    /** Gson's entry points. They return new trees, and use reflection only on the job's own objects. */
-    private static final Set<String> JSON_MAPPERS = prefix("com/google/gson/", "Gson GsonBuilder JsonParser");
-
-    /** Mutable classes of which nothing is known but that their methods touch only their operands. */
-    private static final Pattern SELF_CONTAINED = Pattern.compile(String.join(
-            "|",
-            "java/(text|math|nio/charset|time|util/(regex|stream|function|concurrent/atomic))/.*",
-            "java/util/(?!Timer|ResourceBundle|PropertyResourceBundle|ServiceLoader|IdentityHashMap|WeakHashMap)[^/]*",
-            "java/util/concurrent/(Concurrent(SkipList|Linked|Navigable).*|CopyOnWrite.*|Callable)",
-            "java/lang/(Appendable|AutoCloseable|Character\\$.*)|java/.*(Exception|Error|Throwable)|java/nio/\\w*Buffer",
-            "java/io/(Data(In|Out)put|Closeable|Flushable|StreamTokenizer)",
-            "java/io/(|Buffered|ByteArray|CharArray|Data|Pushback|LineNumber|InputStream|OutputStream|Print)(Reader|Writer|(In|Out)putStream)",
-            "javax/crypto/spec/SecretKeySpec|\\[.*",
-            COMMONS_CSV + "(CSVParser|CSVPrinter|CSVFormat\\$Builder)",
-            "com/fasterxml/jackson/.*Exception|com/google/gson/Json[A-Z]\\w*",
-            HADOOP_IO + "(Writable|WritableComparable|ArrayWritable|BytesWritable|Data(In|Out)putBuffer)",
-            "org/apache/hadoop/util/(hash/.*Hash|LineReader)|org/apache/hadoop/conf/Configuration\\$IntegerRanges"));
-
-    /** The first rule that matches {@code owner.name descriptor} gives the effect; the classes above have none. */
+    /** The first rule that matches {@code owner.name descriptor} gives the effect, and otherwise {@link LibraryMethods}. */
     private static final List<Map.Entry<Pattern, Effect>> METHOD_RULES = List.of(
             createRule(
                     Effect.VOLATILE,
@@ -162,37 +134,7 @@ public final class LibraryRules {
                     "java/lang/Class(Loader)?\\.(getResourceAsStream|getClassLoader) .*",
                     "org/apache/hadoop/fs/(Local)?FileSystem\\.(listStatus|globStatus|getFileStatus|isDirectory|isFile) .*",
                     "org/apache/hadoop/fs/FileStatus\\.(getPath|getLen|isFile|isDirectory) .*",
-                    "org/apache/hadoop/.*(Context|DistributedCache)\\.get(Local)?CacheArchives .*"),
-            createRule(
-                    Effect.UNKNOWN,
-                    ".*\\.(wait|notify|notifyAll|setDefault|capacity|getStackTrace|parallel\\w*|mapConcurrent|getBuffer) .*",
-                    // These compare by identity, which the strings that rows share do not keep.
-                    "java/util/concurrent/atomic/Atomic\\w*Reference\\w*\\.(compareAnd|weakCompareAnd|attempt)\\w+ .*",
-                    // A stack trace in a job's own buffer would show the frames of rewritten code.
-                    ".*\\.printStackTrace \\(Ljava/io/PrintWriter;\\)V",
-                    ".*\\.([gs]et(Calendar|NumberFormat)|get2DigitYearStart|newUpdater|findAndRegisterModules) .*",
-                    "java/util/LinkedHashMap\\.<init> \\(IFZ\\)V|java/nio/ByteOrder\\.nativeOrder .*",
-                    "java/(io/PrintWriter|util/Formatter)\\.<init> \\(Ljava/(lang/String|io/File);.*",
-                    // Without their other methods, these classes are immutable and use no reflection.
-                    JACKSON
-                            + "(JsonNode\\.with|ObjectMapper\\.(?!<init> \\(\\)V|readTree \\((Ljava/lang/String;|\\[B(II)?)\\))).*",
-                    "java/util/Properties\\.(store\\w*|save|\\w+XML) .*",
-                    ".* \\(.*Ljava/(io/File|nio/file/Path|net/URL);.*\\).*",
-                    HADOOP_IO
-                            + "((Array|Map)Writable\\.readFields|ArrayWritable\\.toArray|BinaryComparable\\.getBytes) .*",
-                    HADOOP_IO
-                            + "(BytesWritable\\.((get|getBytes|getCapacity|setSize) |<init> \\(\\[BI)|Data\\w+Buffer\\.getData ).*"),
-            createRule(
-                    Effect.NONE,
-                    "java/lang/(System\\.(arraycopy|lineSeparator|gc)|IO\\.print(ln)?|reflect/Array\\.getLength) .*",
-                    "java/lang/Class\\.(get(Simple|Canonical|Type)?Name|desiredAssertionStatus|isInstance|cast|getEnumConstants|is(Array|Primitive|Enum|AssignableFrom)|getComponentType) .*",
-                    "java/lang/ThreadLocal\\.(<init>|withInitial|get) .*",
-                    "org/apache/hadoop/util/StringUtils\\.(split|join|get(Trimmed)?String\\w*|to\\w+Case|arrayToString|\\w*[hH]exString\\w*|formatPercent|format|(un)?[eE]scapeString|equalsIgnoreCase) .*",
-                    HADOOP_IO
-                            + "(WritableUtils\\.((write|read)(V\\w+|String\\w*|Enum)|getVIntSize)|IOUtils\\.closeStream) .*",
-                    HADOOP_IO + "WritableComparator\\.(read\\w+|compareBytes|hashBytes) .*",
-                    TRAPS + "\\..*"),
-            createRule(Effect.UNKNOWN, "java/lang/Class\\..*"));
+                    "org/apache/hadoop/.*(Context|DistributedCache)\\.get(Local)?CacheArchives .*"));
 
     private static final Map<String, Effect> EFFECTS = new ConcurrentHashMap<>();
 
@@ -275,11 +217,9 @@ public final class LibraryRules {
             return !field.name.equals("in");
         }
         return isLogging(field.owner)
-                || field.owner.matches("java/text/.*|java/io/File|com/google/gson/JsonNull")
-                || STATELESS.contains(field.owner)
+                || CONSTANT_OWNERS.contains(field.owner)
                 || IMMUTABLE.contains(field.owner)
-                || field.owner.startsWith("java/time/")
-                || field.owner.equals("org/apache/hadoop/mapreduce/lib/map/RegexMapper");
+                || field.owner.startsWith("java/time/");
     }
 
     /** Whether the method is deterministic, and touches only its operands and the log. */
@@ -288,28 +228,16 @@ public final class LibraryRules {
     }
 
     public static Effect getEffect(String owner, String name, String descriptor) {
-        return EFFECTS.computeIfAbsent(owner + "." + name + " " + descriptor, method -> {
-            if (isLogging(owner)) {
-                return name.matches("<init>|checkError") || owner.contains("Configurator")
-                        ? Effect.UNKNOWN
-                        : Effect.NONE;
-            }
-            boolean isKnown = isStateless(owner)
-                    || isLeaf(owner)
-                    || isCollection(owner)
-                    || isJsonMapper(owner)
-                    || SELF_CONTAINED.matcher(owner).matches();
-            return METHOD_RULES.stream()
-                    .filter(rule -> rule.getKey().matcher(method).matches())
-                    .map(Map.Entry::getValue)
-                    .findFirst()
-                    .orElse(isKnown ? Effect.NONE : Effect.UNKNOWN);
-        });
-    }
-
-    /** Such a class uses reflection on any of the job's objects and classes that it is given. */
-    public static boolean isJsonMapper(String type) {
-        return JSON_MAPPERS.contains(type);
+        return EFFECTS.computeIfAbsent(
+                owner + "." + name + " " + descriptor,
+                method -> METHOD_RULES.stream()
+                        .filter(rule -> rule.getKey().matcher(method).matches())
+                        .map(Map.Entry::getValue)
+                        .findFirst()
+                        .orElse(
+                                LibraryMethods.findEntry(owner, name, descriptor) == null
+                                        ? Effect.UNKNOWN
+                                        : Effect.NONE));
     }
 
     /** As {@link #isImmutable}, but also for the abstract types that only a job's own class could make mutable. */
@@ -318,10 +246,6 @@ public final class LibraryRules {
                 || type.equals("java/lang/Number")
                 || type.equals("java/lang/Enum")
                 || (type.startsWith("java/time/") && !type.endsWith("Builder"));
-    }
-
-    static boolean isStateless(String owner) {
-        return STATELESS.contains(owner) || isValue(owner) || owner.startsWith("java/util/function/");
     }
 
     /** Whether a method with this name may call {@code hashCode} on its operands for its result. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What rewritten job code calls where each virtual machine would make its own choice. An immutable set or map iterates
- * in the order of its source, and an enum constant has the hash code of its name.
+ * in the order of its source, an enum constant has the hash code of its name, and a logger has Hadoop's default level.
  */
 public final class PinnedBehavior {
     private static final sun.misc.Unsafe UNSAFE = loadUnsafe();
@@ -33,6 +33,12 @@ public final class PinnedBehavior {
     public static void pinHashCode(Enum<?> constant) {
         int hashCode = constant.name().hashCode();
         UNSAFE.compareAndSwapInt(constant, ENUM_HASH_OFFSET, 0, hashCode == 0 ? 1 : hashCode);
+    }
+
+    /** Whether a logger at the level INFO logs a message of {@code levelName}. */
+    public static boolean isLevelEnabled(Object logger, String levelName) {
+        Objects.requireNonNull(logger);
+        return !levelName.equals("DEBUG") && !levelName.equals("TRACE");
     }
 
     /** Collects the arguments of a call from the top of the stack. */

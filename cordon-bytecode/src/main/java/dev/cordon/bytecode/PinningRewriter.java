@@ -5,6 +5,7 @@ import java.time.DayOfWeek;
 import java.time.Month;
 import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -65,18 +66,35 @@ public final class PinningRewriter extends ClassVisitor implements Opcodes {
     @Override
     public void visitEnd() {
         bridges.forEach((name, target) -> {
-            MethodVisitor bridge =
-                    visitMethod(ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC, name, target.getDesc(), null, null);
-            int parameterCount = Type.getArgumentCount(target.getDesc());
+            String descriptor = getBridgeDescriptor(target);
+            MethodVisitor bridge = visitMethod(ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC, name, descriptor, null, null);
+            int parameterCount = Type.getArgumentCount(descriptor);
             bridge.visitCode();
             IntStream.range(0, parameterCount).forEach(index -> bridge.visitVarInsn(ALOAD, index));
             bridge.visitMethodInsn(
-                    INVOKESTATIC, target.getOwner(), target.getName(), target.getDesc(), target.isInterface());
-            bridge.visitInsn(ARETURN);
+                    target.getTag() == H_INVOKESTATIC ? INVOKESTATIC : INVOKEINTERFACE,
+                    target.getOwner(),
+                    target.getName(),
+                    target.getDesc(),
+                    target.isInterface());
+            bridge.visitInsn(Type.getReturnType(descriptor).getOpcode(IRETURN));
             bridge.visitMaxs(parameterCount, parameterCount);
             bridge.visitEnd();
         });
         super.visitEnd();
+    }
+
+    private static String getBridgeDescriptor(Handle target) {
+        return target.getTag() == H_INVOKESTATIC
+                ? target.getDesc()
+                : "(L" + target.getOwner() + ";" + target.getDesc().substring(1);
+    }
+
+    /** Whether the method tests the level of a logger that each process configures for itself. */
+    private static boolean testsLogLevel(String owner, String name, String descriptor) {
+        return (owner.equals("org/slf4j/Logger") || owner.equals("org/apache/commons/logging/Log"))
+                && descriptor.endsWith(")Z")
+                && name.matches("is\\w+Enabled|isEnabledForLevel");
     }
 
     /** Whether the result iterates in an order that each virtual machine randomizes. */
@@ -95,7 +113,16 @@ public final class PinningRewriter extends ClassVisitor implements Opcodes {
 
         @Override
         public void visitMethodInsn(int opcode, String owner, String name, String descriptor, boolean isInterface) {
-            if (!returnsUnordered(owner, name)) {
+            if (testsLogLevel(owner, name, descriptor)) {
+                if (name.equals("isEnabledForLevel")) {
+                    super.visitMethodInsn(INVOKEVIRTUAL, "java/lang/Enum", "name", "()Ljava/lang/String;", false);
+                } else {
+                    // The operand is a marker, which Hadoop's loggers ignore.
+                    super.visitInsn(descriptor.equals("()Z") ? NOP : POP);
+                    super.visitLdcInsn(name.replaceAll("^is|Enabled$", "").toUpperCase(Locale.ROOT));
+                }
+                callPinned("isLevelEnabled", "(Ljava/lang/Object;Ljava/lang/String;)Z");
+            } else if (!returnsUnordered(owner, name)) {
                 super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
                 if (owner.equals("java/lang/Enum") && name.equals("<init>")) {
                     super.visitVarInsn(ALOAD, 0);
@@ -119,10 +146,12 @@ public final class PinningRewriter extends ClassVisitor implements Opcodes {
             Object[] replaced = arguments.clone();
             for (int index = 0; index < arguments.length; index++) {
                 if (arguments[index] instanceof Handle handle
-                        && returnsUnordered(handle.getOwner(), handle.getName())) {
+                        && (returnsUnordered(handle.getOwner(), handle.getName())
+                                || testsLogLevel(handle.getOwner(), handle.getName(), handle.getDesc()))) {
                     String bridge = "cordon$pinned" + bridges.size();
                     bridges.put(bridge, handle);
-                    replaced[index] = new Handle(H_INVOKESTATIC, className, bridge, handle.getDesc(), isInterface);
+                    replaced[index] =
+                            new Handle(H_INVOKESTATIC, className, bridge, getBridgeDescriptor(handle), isInterface);
                 }
             }
             super.visitInvokeDynamicInsn(name, descriptor, bootstrap, replaced);

@@ -1,6 +1,7 @@
 package dev.cordon.text;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.function.Consumer;
@@ -348,7 +349,7 @@ public final class FilteredMatcher implements MatchResult {
     }
 
     public String replaceAll(Function<MatchResult, String> replacer) {
-        return restore().replaceAll(replacer);
+        return restore().replaceAll(passThis(replacer));
     }
 
     public String replaceFirst(String replacement) {
@@ -356,7 +357,14 @@ public final class FilteredMatcher implements MatchResult {
     }
 
     public String replaceFirst(Function<MatchResult, String> replacer) {
-        return restore().replaceFirst(replacer);
+        return restore().replaceFirst(passThis(replacer));
+    }
+
+    /** The JDK passes the matcher itself to {@code replacer}, and detects its changes of that matcher. */
+    private Function<MatchResult, String> passThis(Function<MatchResult, String> replacer) {
+        Objects.requireNonNull(replacer);
+        isReconfigured = true;
+        return _ -> replacer.apply(this);
     }
 
     public FilteredMatcher region(int start, int end) {

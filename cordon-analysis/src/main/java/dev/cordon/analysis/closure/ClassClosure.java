@@ -3,13 +3,17 @@ package dev.cordon.analysis.closure;
 import com.google.protobuf.ByteString;
 import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.bytecode.JobMethod;
+import dev.cordon.bytecode.LibraryRules;
 import dev.cordon.protocol.untrusted.ClassFile;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.MethodVisitor;
@@ -30,9 +34,9 @@ import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
- * Writes class files that hold only the reached methods and what linking them needs. A method that is named but never
- * reached keeps its declaration and loses its body. Annotations, signatures, source names and local variable names are
- * left out. {@link CodeRedactor} removes the line numbers.
+ * Writes class files that hold only the reached methods and what linking them needs. A method that is never reached
+ * becomes a trap if code names it, if it may override one that code or a library calls, or if it initializes a class.
+ * Annotations, signatures, source names and local variable names are left out. {@link CodeRedactor} removes the line numbers.
  */
 public final class ClassClosure {
     private final ClassHierarchy hierarchy;
@@ -54,6 +58,7 @@ public final class ClassClosure {
         synchronized (hierarchy) {
             rootClassNames.forEach(name -> closure.addClass(name.replace('.', '/')));
             reachedMethods.forEach(closure::addBody);
+            closure.addImplicitMethods();
             List<ClassFile> classFiles = new ArrayList<>();
             for (String name : closure.classNames) {
                 ClassNode node = hierarchy.findAnalyzedClass(name);
@@ -84,11 +89,48 @@ public final class ClassClosure {
         if (node.nestHostClass != null) {
             addClass(node.nestHostClass);
         }
+        if (node.outerClass != null) {
+            addClass(node.outerClass);
+        }
         for (InnerClassNode inner : node.innerClasses) {
             if (inner.name.equals(name) && inner.outerName != null) {
                 addClass(inner.outerName);
             }
         }
+    }
+
+    /** Declares the methods that the JVM may select or run although no instruction names them. */
+    private void addImplicitMethods() {
+        for (int previousCount = -1; previousCount < declaredMethods.size(); ) {
+            previousCount = declaredMethods.size();
+            Set<String> calledSignatures = listCalledSignatures();
+            for (String name : List.copyOf(classNames)) {
+                for (MethodNode method : Objects.requireNonNull(hierarchy.findClass(name)).methods) {
+                    if (method.name.equals("<clinit>")
+                            || (isVirtual(method) && calledSignatures.contains(method.name + method.desc))) {
+                        addMethod(name, method.name, method.desc);
+                    }
+                }
+            }
+        }
+    }
+
+    /** The names and descriptors of the virtual methods that are declared so far, or by a library supertype. */
+    private Set<String> listCalledSignatures() {
+        Stream<MethodNode> inherited = classNames.stream()
+                .flatMap(name -> hierarchy.getSupertypes(name).stream())
+                .filter(type -> !hierarchy.isJobClass(type))
+                .distinct()
+                .flatMap(type -> Stream.ofNullable(hierarchy.findClass(type)))
+                .flatMap(node -> node.methods.stream());
+        return Stream.concat(inherited, declaredMethods.stream().map(JobMethod::node))
+                .filter(method -> isVirtual(method) && !method.name.equals("finalize"))
+                .map(method -> method.name + method.desc)
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean isVirtual(MethodNode method) {
+        return (method.access & (Opcodes.ACC_STATIC | Opcodes.ACC_PRIVATE)) == 0 && !method.name.equals("<init>");
     }
 
     private void addType(Type type) {
@@ -172,6 +214,10 @@ public final class ClassClosure {
         if (node.nestHostClass != null) {
             writer.visitNestHost(node.nestHostClass);
         }
+        // Without this attribute, a local or anonymous class has the names of a top-level one.
+        if (node.outerClass != null) {
+            writer.visitOuterClass(node.outerClass, null, null);
+        }
         if (node.nestMembers != null) {
             node.nestMembers.stream().filter(classNames::contains).forEach(writer::visitNestMember);
         }
@@ -213,7 +259,8 @@ public final class ClassClosure {
                 instruction.accept(output);
             }
         } else {
-            output.visitInsn(Opcodes.ACONST_NULL);
+            output.visitMethodInsn(
+                    Opcodes.INVOKESTATIC, LibraryRules.TRAPS, "abandonRun", "()Ljava/lang/Error;", false);
             output.visitInsn(Opcodes.ATHROW);
         }
         output.visitMaxs(

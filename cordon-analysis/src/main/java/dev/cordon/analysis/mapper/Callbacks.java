@@ -1,6 +1,7 @@
 package dev.cordon.analysis.mapper;
 
 import dev.cordon.analysis.mapper.PointsToAnalysis.Call;
+import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.bytecode.JobMethod;
 import dev.cordon.bytecode.LibraryRules;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
@@ -20,6 +22,8 @@ import org.objectweb.asm.tree.MethodNode;
 /** The job code that library code may call: lambdas, and methods that override a library method. */
 final class Callbacks {
     private static final String WRITE_DESCRIPTOR = "(Ljava/io/DataOutput;)V";
+
+    private static final Type CLASS = Type.getType(Class.class);
 
     private record ActiveLambda(Site site, HeapObject lambda) {}
 
@@ -123,6 +127,31 @@ final class Callbacks {
             }
         }
         return constants;
+    }
+
+    /**
+     * Returns the constants that {@code call} may obtain from an enum's class without its literal. Code that has such a
+     * class has initialized it or has loaded its literal.
+     */
+    List<HeapObject> getUnnamedEnumConstants(Call call) {
+        List<Type> types = new ArrayList<>(List.of(Type.getArgumentTypes(call.descriptor())));
+        if (call.hasReceiver()) {
+            // Only this method of Class gives constants.
+            types.addFirst(call.name().equals("getEnumConstants") ? CLASS : Type.VOID_TYPE);
+        }
+        ValueSet classes = IntStream.range(0, types.size())
+                .filter(index -> types.get(index).equals(CLASS))
+                .mapToObj(call.arguments()::get)
+                .reduce(ValueSet.EMPTY, ValueSet::union);
+        boolean hasOnlyLiterals = classes.referents().stream()
+                .allMatch(referent -> referent instanceof Referent.Constant(Type type)
+                        && !type.getInternalName().equals(ClassHierarchy.OBJECT));
+        boolean completesSet =
+                call.owner().equals("java/util/EnumSet") && call.name().matches("complementOf|range");
+        return getEnumConstants(
+                (hasOnlyLiterals && !completesSet) || LibraryRules.isLogging(call.owner())
+                        ? classes
+                        : analysis.getEnumClasses());
     }
 
     /** Allowed library code calls methods of the platform's types and of an object's library superclass only. */

@@ -25,6 +25,9 @@ final class Findings {
     final Map<Site, Boolean> observingSites = new HashMap<>();
     /** Each creates a ThreadLocal, and stands for the call that gives its initial value. */
     final Set<Site> threadLocalSites = new HashSet<>();
+    /** The calls of {@code String.intern}, whose result's identity depends on earlier calls. */
+    final Set<Site> internSites = new LinkedHashSet<>();
+
     /** The calls by which setup reads files. */
     final Map<Site, Effect> fileSites = new LinkedHashMap<>();
     /** State between records that is held outside the analyzed heap. */
@@ -51,7 +54,7 @@ final class Findings {
     boolean hasMutableStatics;
     boolean reusesFailedParser;
 
-    /** Some code compares two immutable values by identity, which shows whether one of them came from a cache. */
+    /** Some code compares two immutable values by identity, which shows whether they share one object. */
     boolean comparesValueIdentity;
 
     private final Set<Invocation.Root> staticObjectMapperCreators = new HashSet<>();

@@ -31,6 +31,9 @@ final class HeapObject implements Referent {
         HASHES_ELEMENTS,
         /** A date format whose pattern may hold a time zone, which parsing then stores in the format. */
         PARSES_TIME_ZONE,
+        /** A date format whose pattern may hold a two-digit year, which parsing completes from the clock. */
+        PARSES_SHORT_YEAR,
+        CONSUMED_BY_ITERATION,
         STARTS_EMPTY,
         /** The initial value of a ThreadLocal. */
         THREAD_CONFINED,

@@ -2,6 +2,7 @@ package dev.cordon.analysis.mapper;
 
 import dev.cordon.analysis.mapper.Referent.Opaque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,22 +28,24 @@ import org.objectweb.asm.tree.analysis.Frame;
 
 /**
  * Finds blocks such as {@code if (table == null) { ... }} that compute the same state whichever record runs them. Such a
- * block sees nothing of its record, emits nothing, and is the only code that changes what it writes and allocates.
+ * block sees nothing of its record or of the clock, emits nothing, and is the only code that changes what it writes and allocates.
  * {@link StateFlow} still checks its reads, and that other reads come after it.
  */
 final class LazyInitializers implements Opcodes {
     private final Set<Site> allSites;
 
+    private final Findings findings;
     private final Set<Location> recordWrites;
 
-    private LazyInitializers(Set<Site> allSites, Set<Location> recordWrites) {
+    private LazyInitializers(Set<Site> allSites, Findings findings) {
         this.allSites = allSites;
-        this.recordWrites = recordWrites;
+        this.findings = findings;
+        recordWrites = findings.recordWrites;
     }
 
     /** Returns the locations that each block writes, by the field read that guards the block. */
     static Map<Site, Set<Location>> findBlocks(PointsToAnalysis analysis, Set<Site> allSites) {
-        LazyInitializers finder = new LazyInitializers(allSites, analysis.findings.recordWrites);
+        LazyInitializers finder = new LazyInitializers(allSites, analysis.findings);
         Map<Site, Set<Location>> blocks = new HashMap<>();
         for (Site site : finder.allSites) {
             if (site.getPhase() == Phase.RECORD
@@ -60,13 +63,26 @@ final class LazyInitializers implements Opcodes {
         return blocks;
     }
 
+    /** Whether only the block's last instruction changes its guard, so that a block that a deferral ended runs again. */
+    static boolean setsGuardLast(Site guard) {
+        AbstractInsnNode end = ((JumpInsnNode) guard.instruction.getNext()).label;
+        for (AbstractInsnNode node = guard.instruction; node.getNext() != end; node = node.getNext()) {
+            if (guard.invocation.sites.get(node) instanceof Site site
+                    && Site.collectSites(List.of(site)).stream()
+                            .anyMatch(inner -> !Collections.disjoint(inner.writes, guard.reads))) {
+                return false;
+            }
+        }
+        return end.getPrevious() instanceof FieldInsnNode;
+    }
+
     private @Nullable Set<Location> findWrites(Site guard, JumpInsnNode jump) {
         Invocation invocation = guard.invocation;
         InsnList instructions = invocation.method.node().instructions;
         int start = instructions.indexOf(jump);
         int end = instructions.indexOf(jump.label);
         // A block that fails halfway would treat its own record differently from the later ones.
-        if (end < start || guard.mayResumeAfter(_ -> true) || !isSelfContained(invocation, start, end, Set.of())) {
+        if (end < start || guard.mayResumeAfter(_ -> true) || !isSelfContained(invocation, start, end)) {
             return null;
         }
         Set<Site> inside = new HashSet<>();
@@ -95,13 +111,16 @@ final class LazyInitializers implements Opcodes {
                         && !usesRecord
                         && writes.containsAll(guard.reads)
                         && guard.reads.iterator().next().isSingleton()
-                        && inside.stream().noneMatch(site -> site.emits || site.invocation.recursive)
+                        && inside.stream()
+                                .noneMatch(site -> site.emits
+                                        || site.invocation.recursive
+                                        || findings.observingSites.containsKey(site))
                 ? writes
                 : null;
     }
 
-    /** Whether control stays within the range, which uses only its own locals, {@code sharedLocals}, the mapper and its context. */
-    static boolean isSelfContained(Invocation invocation, int start, int end, Set<Integer> sharedLocals) {
+    /** Whether control stays within the range, which uses only its own locals, the mapper and its context. */
+    private static boolean isSelfContained(Invocation invocation, int start, int end) {
         Frame<BasicValue> frame;
         try {
             frame = new Analyzer<>(new BasicInterpreter())
@@ -111,7 +130,7 @@ final class LazyInitializers implements Opcodes {
         }
         InsnList instructions = invocation.method.node().instructions;
         Set<Integer> invariantLocals = findInvariantParameters(invocation);
-        invariantLocals.addAll(sharedLocals);
+
         for (int index = start + 1; index < end; index++) {
             boolean isAllowed = switch (instructions.get(index)) {
                 case VarInsnNode variable ->
@@ -157,7 +176,7 @@ final class LazyInitializers implements Opcodes {
         return locals;
     }
 
-    static boolean isInvariant(Referent referent) {
+    private static boolean isInvariant(Referent referent) {
         return referent instanceof HeapObject object
                 ? object.site.getPhase().outlivesRecord()
                         && !object.site.invocation.root.createsInput()

@@ -33,7 +33,11 @@ final class LibraryCalls {
             "javax/crypto/Mac.getInstance",
             "org/apache/hadoop/io/NullWritable.get");
 
+    private static final Set<String> STATELESS_SUPERCLASSES =
+            Set.of(ClassHierarchy.OBJECT, "java/lang/Record", "java/lang/Enum");
+
     private static final String THREAD_VALUE = "<value>";
+    private static final String CSV_PARSER = "org/apache/commons/csv/CSVParser";
 
     private final PointsToAnalysis analysis;
     private final FrameworkCalls framework;
@@ -49,10 +53,7 @@ final class LibraryCalls {
 
     ValueSet call(Site site, Call call, boolean isCallback) {
         site.callsLibrary = true;
-        site.hasImmutableKey &= isCallback
-                || call.getParameters().stream()
-                        .limit(1)
-                        .allMatch(key -> key.getObjects().isEmpty());
+
         if (analysis.allowsTask && TaskCalls.call(analysis, site, call) instanceof ValueSet result) {
             return result;
         }
@@ -79,7 +80,11 @@ final class LibraryCalls {
                     .forEach(object -> analysis.recordChange(object.traits.add(Trait.SUMMARY)));
             return call.arguments().getFirst();
         }
-        if (call.name().equals("<init>") && call.descriptor().equals("()V") && !isContainer(call.owner())) {
+        // The constructor of an exception calls fillInStackTrace.
+        if (call.name().equals("<init>")
+                && call.descriptor().equals("()V")
+                && !isContainer(call.owner())
+                && !isThrowable(call.owner())) {
             hazards.checkClock(site, call);
             return ValueSet.EMPTY;
         }
@@ -101,6 +106,7 @@ final class LibraryCalls {
         Set<HeapObject> reached = readDeeply(site, operands);
         ValueSet elements = collectElements(call, reached);
         hazards.check(site, call, reached);
+        consumeParsers(site, operands);
         ValueOrigins.recordComparison(analysis.findings, site, call);
 
         Type returnType = Type.getReturnType(call.descriptor());
@@ -185,6 +191,18 @@ final class LibraryCalls {
         return holder;
     }
 
+    private boolean isThrowable(String type) {
+        return analysis.hierarchy.isSubtype(type, "java/lang/Throwable");
+    }
+
+    /** A CSVParser is an Iterable that each iteration consumes, whatever type the call declares for it. */
+    private void consumeParsers(Site site, List<ValueSet> operands) {
+        operands.stream()
+                .flatMap(operand -> operand.getObjects().stream())
+                .filter(object -> object.traits.contains(Trait.CONSUMED_BY_ITERATION) || CSV_PARSER.equals(object.type))
+                .forEach(parser -> analysis.write(site, parser.getLocation(HeapObject.CONTENT)));
+    }
+
     private static boolean isContainer(String owner) {
         return LibraryRules.isCollection(owner) || LibraryRules.isLeaf(owner) || LibraryRules.isDateFormat(owner);
     }
@@ -220,11 +238,13 @@ final class LibraryCalls {
 
     /** Emitting serializes the key and the value at once, so it reads them and keeps nothing. */
     void serialize(Site site, List<ValueSet> operands) {
-        callbacks.callWrite(site, readDeeply(site, operands));
+        Set<HeapObject> reached = readDeeply(site, operands);
+        hazards.checkIterations(site, reached);
+        callbacks.callWrite(site, reached);
     }
 
     /** Reads the library state of the operands and of all that they hold, and returns those objects. */
-    private Set<HeapObject> readDeeply(Site site, List<ValueSet> operands) {
+    Set<HeapObject> readDeeply(Site site, List<ValueSet> operands) {
         Set<HeapObject> reached = new LinkedHashSet<>();
         List<HeapObject> pending = new ArrayList<>();
         operands.forEach(operand -> pending.addAll(operand.getObjects()));
@@ -260,6 +280,11 @@ final class LibraryCalls {
             }
             elements.addAll(callbacks.getEnumConstants(parameter));
         }
+        elements.addAll(callbacks.getUnnamedEnumConstants(call));
+        if (isThrowable(Type.getReturnType(call.descriptor()).getInternalName())) {
+            // Library code may have wrapped any of the job's exceptions.
+            elements.addAll(analysis.getThrown().getObjects());
+        }
         return new ValueSet(1, elements);
     }
 
@@ -290,7 +315,10 @@ final class LibraryCalls {
                 case OVERWRITE, CLEAR, DRAIN -> {
                     overwrite(site, call, receiver, elements);
                 }
-                case CONFIGURE -> analysis.write(site, receiver.getLocation(HeapObject.OPTIONS));
+                case CONFIGURE -> {
+                    analysis.write(site, receiver.getLocation(HeapObject.OPTIONS));
+                    storeElements(receiver, elements);
+                }
                 case SCRATCH -> {
                     if (!receiver.traits.contains(Trait.THREAD_CONFINED)) {
                         analysis.touch(site, content);
@@ -338,11 +366,8 @@ final class LibraryCalls {
     }
 
     private void writeParameters(Site site, Call call, ValueSet elements) {
-        Type[] types = Type.getArgumentTypes(call.descriptor());
-        for (int i = 0; i < types.length; i++) {
-            boolean fillsDigest = call.name().equals("digest") && types.length > 1;
-            if (!isArrayFill(call)
-                    && (fillsDigest || LibraryAccess.writesParameter(call.owner(), call.name(), i, types[i]))) {
+        for (int i = 0; i < call.getParameters().size(); i++) {
+            if (!isArrayFill(call) && LibraryAccess.writesParameter(call.owner(), call.name(), call.descriptor(), i)) {
                 writeContent(site, call.getParameters().get(i).getObjects(), elements);
             }
         }
@@ -368,6 +393,9 @@ final class LibraryCalls {
         }
         if (method.matches("(java/security/MessageDigest|javax/crypto/Mac).getInstance")) {
             result.traits.add(Trait.STARTS_EMPTY);
+        }
+        if (returnType.getInternalName().equals(CSV_PARSER)) {
+            result.traits.add(Trait.CONSUMED_BY_ITERATION);
         }
         if (ValueOrigins.splitsLine(call)) {
             analysis.recordChange(result.traits.add(Trait.INPUT_FIELDS));
@@ -435,7 +463,7 @@ final class LibraryCalls {
     void writeContent(Site site, List<HeapObject> objects, ValueSet stored) {
         ValueSet elements = selectElements(stored);
         for (HeapObject object : withBacking(objects)) {
-            if (object.isEmptyArray()) {
+            if (object.isEmptyArray() || !hasContent(object)) {
                 continue;
             }
             Location content = object.getLocation(HeapObject.CONTENT);
@@ -446,6 +474,13 @@ final class LibraryCalls {
                 analysis.write(site, object.getLocation(HeapObject.CAPACITY));
             }
         }
+    }
+
+    /** Library code changes a lambda, or a job object without a library superclass, only by calling it. */
+    private boolean hasContent(HeapObject object) {
+        return !callbacks.isJobCode(object)
+                || (object.type != null
+                        && !STATELESS_SUPERCLASSES.contains(analysis.hierarchy.getLibrarySuperclass(object.type)));
     }
 
     /** Returns the part of {@code stored} that a container keeps. */

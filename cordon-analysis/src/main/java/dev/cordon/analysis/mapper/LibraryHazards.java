@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -35,8 +35,12 @@ final class LibraryHazards {
         }
         checkIdentity(site, call, reached);
         checkOrder(site, call, reached);
-        if (LibraryRules.isJsonMapper(call.owner()) && mayReflect(call, reached)) {
-            analysis.findings.rejectOperation(site, "reflection in " + call.describe());
+        if (call.owner().equals("java/util/stream/StreamSupport")
+                && !call.arguments().getLast().referents().equals(Set.of(new Referent.Constant(0)))) {
+            analysis.findings.rejectOperation(site, "a parallel stream");
+        }
+        if (call.describe().equals("java.lang.String.intern")) {
+            analysis.findings.internSites.add(site);
         }
         if (call.owner().equals("org/apache/hadoop/io/Text") && call.name().equals("getBytes") && !isBounded(site)) {
             analysis.findings.hiddenState.add(site.createReason(
@@ -46,22 +50,25 @@ final class LibraryHazards {
         if (call.owner().equals(LibraryRules.OPENCSV_MODELS) && call.name().equals("splitRecord")) {
             checkParserFailure(site);
         }
-        boolean setsPattern = call.name().equals("<init>") || call.name().startsWith("apply");
-        if (LibraryRules.isDateFormat(call.owner()) && setsPattern && mayHoldTimeZone(call)) {
-            addTrait(call.arguments().getFirst().getObjects(), Trait.PARSES_TIME_ZONE);
+        if (LibraryRules.isDateFormat(call.owner()) && call.hasReceiver()) {
+            checkDateFormat(site, call);
         }
     }
 
-    /** Whether a JSON library gets a job's object, or any class but a constant one of its own or of the JDK. */
-    private boolean mayReflect(Call call, Set<HeapObject> reached) {
-        Type[] types = Type.getArgumentTypes(call.descriptor());
-        return reached.stream().anyMatch(object -> object.lambda != null || analysis.hierarchy.isAnalyzed(object.type))
-                || IntStream.range(0, types.length)
-                        .filter(index -> types[index].getInternalName().matches("java/lang/(Class|reflect/Type)"))
-                        .mapToObj(index -> call.getParameters().get(index).referents())
-                        .anyMatch(classes -> !classes.stream()
-                                .allMatch(referent -> referent instanceof Referent.Constant(Type type)
-                                        && type.getInternalName().matches("java/util/\\w+|com/google/gson/.*")));
+    private void checkDateFormat(Site site, Call call) {
+        List<HeapObject> formats = call.arguments().getFirst().getObjects();
+        if (call.name().equals("<init>") || call.name().equals("applyPattern")) {
+            if (mayHavePattern(call, DatePatterns::hasTimeZone, analysis.datePatterns.hasTimeZone())) {
+                addTrait(formats, Trait.PARSES_TIME_ZONE);
+            }
+            if (mayHavePattern(call, DatePatterns::hasShortYear, analysis.datePatterns.hasShortYear())) {
+                addTrait(formats, Trait.PARSES_SHORT_YEAR);
+            }
+        } else if (call.name().startsWith("parse")
+                && formats.stream().anyMatch(format -> format.traits.contains(Trait.PARSES_SHORT_YEAR))) {
+            analysis.findings.rejectObservation(
+                    site, call.describe() + " with a pattern that may have a two-digit year");
+        }
     }
 
     /** After a line with an unclosed quote, opencsv's CSVParser misreads a next line that starts with two quotes. */
@@ -82,21 +89,18 @@ final class LibraryHazards {
                         && !(call.getPrevious() instanceof IntInsnNode quote && quote.operand == '"'));
     }
 
-    private boolean mayHoldTimeZone(Call call) {
-        if (call.getParameters().isEmpty()) {
-            return true;
-        }
-        boolean mayHoldTimeZone = false;
+    /** Whether the pattern that {@code call} sets may satisfy {@code test}, as a setting does if {@code holdsForSettings}. */
+    private boolean mayHavePattern(Call call, Predicate<String> test, boolean holdsForSettings) {
+        boolean mayHold = false;
         for (Referent referent : call.getParameters().getFirst().referents()) {
             if (referent instanceof Referent.Setting(String name, Integer _)) {
                 analysis.findings.datePatternSettings.add(name);
-                mayHoldTimeZone |= analysis.settingsMayHoldTimeZones;
+                mayHold |= holdsForSettings;
             } else {
-                mayHoldTimeZone |= !(referent instanceof Referent.Constant(String pattern))
-                        || pattern.replaceAll("'[^']*'", "").matches("(?s).*[zZ].*");
+                mayHold |= !(referent instanceof Referent.Constant(String pattern)) || test.test(pattern);
             }
         }
-        return mayHoldTimeZone;
+        return mayHold;
     }
 
     static boolean storesTimeZone(Call call, HeapObject format) {
@@ -173,25 +177,22 @@ final class LibraryHazards {
             return;
         }
         boolean copies = COPYING_NAMES.contains(call.name());
-        List<HeapObject> iterated = new ArrayList<>();
-        (copies ? call.getParameters() : call.arguments()).forEach(argument -> iterated.addAll(argument.getObjects()));
-        boolean exposesElements =
-                LibraryRules.printsOperands(call.name()) || call.name().equals("write");
-        boolean sorts = copies
-                && !receivers.isEmpty()
-                && receivers.stream()
-                        .allMatch(object -> object.type != null && object.type.startsWith("java/util/Tree"));
-        for (HeapObject object : exposesElements ? reached : LibraryCalls.withBacking(iterated)) {
-            if (sorts) {
-                continue;
-            }
-            analysis.read(site, object.getLocation(HeapObject.CAPACITY));
-            if (!object.traits.contains(Trait.UNORDERED)) {
-                continue;
-            }
-            if (copies && !receivers.isEmpty() && receivers.stream().allMatch(this::isHashCollection)) {
+        Set<HeapObject> iterated = copies ? analysis.library.readDeeply(site, call.getParameters()) : reached;
+        if (copies && !receivers.isEmpty() && receivers.stream().allMatch(this::isHashCollection)) {
+            iterated.forEach(object -> analysis.read(site, object.getLocation(HeapObject.CAPACITY)));
+            if (iterated.stream().anyMatch(object -> object.traits.contains(Trait.UNORDERED))) {
                 addTrait(receivers, Trait.UNORDERED);
-            } else {
+            }
+        } else {
+            checkIterations(site, iterated);
+        }
+    }
+
+    /** Records that the result of {@code site} may depend on the iteration order of each of {@code objects}. */
+    void checkIterations(Site site, Set<HeapObject> objects) {
+        for (HeapObject object : objects) {
+            analysis.read(site, object.getLocation(HeapObject.CAPACITY));
+            if (object.traits.contains(Trait.UNORDERED)) {
                 analysis.findings.rejectIdentity(
                         site, "the iteration order of the collection created at line " + object.site.getLine());
             }
@@ -211,6 +212,13 @@ final class LibraryHazards {
 
     /** A collector may hash any of the stream's {@code elements}. */
     void markResult(Call call, HeapObject result, ValueSet elements) {
+        // A factory's pattern depends on the locale, and a copy has that of its original.
+        if (call.name().equals("clone")
+                ? call.arguments().getFirst().getObjects().stream()
+                        .anyMatch(original -> original.traits.contains(Trait.PARSES_SHORT_YEAR))
+                : LibraryRules.isDateFormat(call.owner()) && call.name().endsWith("Instance")) {
+            addTrait(List.of(result), Trait.PARSES_SHORT_YEAR);
+        }
         if (call.name().equals("toSet")
                 || (call.name().matches("toCollection|groupingBy.*|to\\w*Map") && !returnsPlainKeys(call))) {
             addTrait(List.of(result), Trait.HASHES_ELEMENTS);

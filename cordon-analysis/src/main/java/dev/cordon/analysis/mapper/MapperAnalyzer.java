@@ -9,7 +9,6 @@ import dev.cordon.bytecode.Reachability;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -32,9 +31,8 @@ public final class MapperAnalyzer {
 
     private final JobCode code;
     private final ClassHierarchy hierarchy;
-    private final Map<Map<Subject, Boolean>, StateSlicer.Result> slicedMappers = new HashMap<>();
-    private final Map<Subject, MapperAnalysis> analyses = new HashMap<>();
-    private final Map<Subject, MapperAnalysis> analysesWithoutTimeZones = new HashMap<>();
+    private final Map<Map<Subject, DatePatterns>, StateSlicer.Result> slicedMappers = new HashMap<>();
+    private final Map<Map.Entry<Subject, DatePatterns>, MapperAnalysis> analyses = new HashMap<>();
     private final Map<Subject, MapperAnalysis> reducerAnalyses = new HashMap<>();
     private final Map<Subject, MapperAnalysis> partitionerAnalyses = new HashMap<>();
     private final Map<Subject, MapperAnalysis> deserializationAnalyses = new HashMap<>();
@@ -52,26 +50,28 @@ public final class MapperAnalyzer {
 
     /** Never fails: what cannot be proven is a negative trait with a reason. */
     public synchronized MapperAnalysis analyzeMapper(Subject mapper) {
-        return analyses.computeIfAbsent(
-                mapper, _ -> new SubjectAnalyzer(hierarchy, mapper, true).analyze(EntryPoints::callMapper));
+        return analyzeMapper(mapper, DatePatterns.UNKNOWN);
     }
 
     /** As {@link #analyzeMapper(Subject)}, for a job with the given values of settings, which are null when absent. */
     public synchronized MapperAnalysis analyzeMapper(Subject mapper, Function<String, @Nullable String> settings) {
-        return mayParseTimeZones(mapper, settings)
-                ? analyzeMapper(mapper)
-                : analysesWithoutTimeZones.computeIfAbsent(
-                        mapper, _ -> new SubjectAnalyzer(hierarchy, mapper, false).analyze(EntryPoints::callMapper));
+        return analyzeMapper(mapper, describeDatePatterns(mapper, settings));
+    }
+
+    private MapperAnalysis analyzeMapper(Subject mapper, DatePatterns patterns) {
+        return analyses.computeIfAbsent(
+                Map.entry(mapper, patterns),
+                _ -> new SubjectAnalyzer(hierarchy, mapper, patterns).analyze(EntryPoints::callMapper));
     }
 
     /** Separates the mappers of one job into stateless prefixes and what the trusted pool replays. */
     public synchronized StateSlicer.Result sliceMappers(
             List<Subject> mappers, Function<String, @Nullable String> settings) {
-        Map<Subject, Boolean> variants = new LinkedHashMap<>();
-        mappers.forEach(mapper -> variants.put(mapper, mayParseTimeZones(mapper, settings)));
+        Map<Subject, DatePatterns> variants = new LinkedHashMap<>();
+        mappers.forEach(mapper -> variants.put(mapper, describeDatePatterns(mapper, settings)));
         return slicedMappers.computeIfAbsent(variants, _ -> {
             StateSlicer slicer = new StateSlicer(code);
-            for (Map.Entry<Subject, Boolean> variant : variants.entrySet()) {
+            for (Map.Entry<Subject, DatePatterns> variant : variants.entrySet()) {
                 SubjectAnalyzer analyzer = new SubjectAnalyzer(hierarchy, variant.getKey(), variant.getValue());
                 analyzer.analysis.allowsTask = true;
                 MapperAnalysis mapper = analyzer.analyze(EntryPoints::callMapper);
@@ -94,20 +94,20 @@ public final class MapperAnalyzer {
         });
     }
 
-    private boolean mayParseTimeZones(Subject mapper, Function<String, @Nullable String> settings) {
+    private DatePatterns describeDatePatterns(Subject mapper, Function<String, @Nullable String> settings) {
         Set<String> names = analyzeMapper(mapper).datePatternSettings();
         return names.isEmpty()
-                || names.stream()
-                        .map(settings)
-                        .anyMatch(pattern -> pattern != null
-                                && pattern.toLowerCase(Locale.ROOT).contains("z"));
+                ? DatePatterns.UNKNOWN
+                : DatePatterns.describeSettings(
+                        names.stream().map(settings).filter(Objects::nonNull).toList());
     }
 
     /** As {@link #analyzeMapper}, where each call of {@code getPartition} is a record. */
     public synchronized MapperAnalysis analyzePartitioner(Subject partitioner) {
         return partitionerAnalyses.computeIfAbsent(
                 partitioner,
-                _ -> new SubjectAnalyzer(hierarchy, partitioner, true).analyze(EntryPoints::callPartitioner));
+                _ -> new SubjectAnalyzer(hierarchy, partitioner, DatePatterns.UNKNOWN)
+                        .analyze(EntryPoints::callPartitioner));
     }
 
     /**
@@ -116,13 +116,17 @@ public final class MapperAnalyzer {
      */
     public synchronized MapperAnalysis analyzeComparator(Subject comparator) {
         return comparatorAnalyses.computeIfAbsent(
-                comparator, _ -> new SubjectAnalyzer(hierarchy, comparator, true).analyze(EntryPoints::callComparator));
+                comparator,
+                _ -> new SubjectAnalyzer(hierarchy, comparator, DatePatterns.UNKNOWN)
+                        .analyze(EntryPoints::callComparator));
     }
 
     /** As {@link #analyzeMapper}, where each call of a Writable's {@code readFields} on one object is a record. */
     public synchronized MapperAnalysis analyzeDeserialization(Subject writable) {
         return deserializationAnalyses.computeIfAbsent(
-                writable, _ -> new SubjectAnalyzer(hierarchy, writable, true).analyze(EntryPoints::callReadFields));
+                writable,
+                _ -> new SubjectAnalyzer(hierarchy, writable, DatePatterns.UNKNOWN)
+                        .analyze(EntryPoints::callReadFields));
     }
 
     /**
@@ -135,11 +139,12 @@ public final class MapperAnalyzer {
                 _ -> Stream.of(reducer.keyClassName(), reducer.valueClassName())
                         .filter(name ->
                                 !LibraryRules.isLeaf(EntryPoints.toInternalName(name)) && !name.equals(NULL_WRITABLE))
-                        .map(name -> new SubjectAnalyzer(hierarchy, new Subject(name, name, name, true), true)
+                        .map(name -> new SubjectAnalyzer(
+                                        hierarchy, new Subject(name, name, name, true), DatePatterns.UNKNOWN)
                                 .analyze(EntryPoints::callReplacingReadFields))
                         .filter(deserialization -> !deserialization.traits().getIndependent())
                         .findFirst()
-                        .orElseGet(() -> new SubjectAnalyzer(hierarchy, reducer, true)
+                        .orElseGet(() -> new SubjectAnalyzer(hierarchy, reducer, DatePatterns.UNKNOWN)
                                 .analyze(entryPoints -> entryPoints.callReducer(reducer))));
     }
 

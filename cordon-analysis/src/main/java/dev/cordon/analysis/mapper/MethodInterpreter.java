@@ -98,6 +98,11 @@ final class MethodInterpreter extends Interpreter<ValueSet> implements Opcodes {
             case LdcInsnNode ldc
             when ldc.cst instanceof Handle || ldc.cst instanceof ConstantDynamic ->
                 throw new GiveUpException("it loads a method handle or a dynamic constant");
+            case LdcInsnNode ldc
+            when ldc.cst instanceof Type type -> {
+                analysis.addClass(type.getInternalName());
+                yield createConstant(type);
+            }
             case LdcInsnNode ldc ->
                 createConstant(ldc.cst).withSize(SIZES.newOperation(ldc).getSize());
             case FieldInsnNode field -> readField(field, null);

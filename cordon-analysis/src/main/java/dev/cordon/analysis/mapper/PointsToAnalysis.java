@@ -65,7 +65,7 @@ final class PointsToAnalysis {
     final ClassHierarchy hierarchy;
     final TypeFilter types;
     final boolean printsOutput;
-    final boolean settingsMayHoldTimeZones;
+    final DatePatterns datePatterns;
     /** Whether the code will be replayed, and so may use its task. */
     boolean allowsTask;
 
@@ -78,13 +78,14 @@ final class PointsToAnalysis {
     private final Map<String, Integer> initializedRounds = new HashMap<>();
     private final Map<List<Object>, Invocation> sharedInvocations = new HashMap<>();
     private ValueSet thrown = ValueSet.UNKNOWN;
+    private ValueSet enumClasses = ValueSet.EMPTY;
     private int round;
     private int stepCount;
     private int callDepth;
     private boolean changed;
 
-    PointsToAnalysis(ClassHierarchy hierarchy, boolean printsOutput, boolean settingsMayHoldTimeZones) {
-        this.settingsMayHoldTimeZones = settingsMayHoldTimeZones;
+    PointsToAnalysis(ClassHierarchy hierarchy, boolean printsOutput, DatePatterns datePatterns) {
+        this.datePatterns = datePatterns;
         this.printsOutput = printsOutput;
         this.hierarchy = hierarchy;
         types = new TypeFilter(hierarchy);
@@ -168,6 +169,20 @@ final class PointsToAnalysis {
         thrown = merged;
     }
 
+    /** The literals of the job's enums whose class the code may have. */
+    ValueSet getEnumClasses() {
+        return enumClasses;
+    }
+
+    /** Records that the code may have the class {@code name}. */
+    void addClass(String name) {
+        if (hierarchy.isAnalyzed(name) && hierarchy.isSubtype(name, "java/lang/Enum")) {
+            ValueSet merged = enumClasses.union(ValueSet.of(new Referent.Constant(Type.getObjectType(name))));
+            changed |= merged != enumClasses;
+            enumClasses = merged;
+        }
+    }
+
     Location getStaticField(String owner, String name) {
         initializeClass(owner);
         return getStaticLocation(owner, name);
@@ -183,6 +198,7 @@ final class PointsToAnalysis {
         if (node == null || Integer.valueOf(round).equals(initializedRounds.put(name, round))) {
             return;
         }
+        addClass(name);
         initializeClass(node.superName);
         node.interfaces.forEach(this::initializeClass);
         for (FieldNode field : node.fields) {
@@ -291,9 +307,15 @@ final class PointsToAnalysis {
 
     ValueSet createObject(Site site, String type) {
         initializeClass(type);
-        return LibraryRules.isImmutable(Type.getObjectType(type))
-                ? ValueSet.UNKNOWN
-                : ValueSet.of(allocate(site, type, type));
+        if (LibraryRules.isImmutable(Type.getObjectType(type))) {
+            return ValueSet.UNKNOWN;
+        }
+        ValueSet object = ValueSet.of(allocate(site, type, type));
+        // Library code may throw an exception that the job only creates.
+        if (hierarchy.isSubtype(type, "java/lang/Throwable")) {
+            addThrown(object);
+        }
+        return object;
     }
 
     private void enterCall() {

@@ -35,9 +35,6 @@ final class Site {
     final Map<String, HeapObject> allocations = new HashMap<>();
     boolean callsLibrary;
 
-    /** The first parameter of each library call here is an immutable value. */
-    boolean hasImmutableKey = true;
-
     /** The instruction writes output or uses a counter. */
     boolean emits;
 

@@ -34,9 +34,9 @@ final class SubjectAnalyzer {
 
     private final MapperTraits.Builder stateTraits = MapperTraits.newBuilder();
 
-    SubjectAnalyzer(ClassHierarchy hierarchy, Subject subject, boolean settingsMayHoldTimeZones) {
+    SubjectAnalyzer(ClassHierarchy hierarchy, Subject subject, DatePatterns datePatterns) {
         this.hierarchy = hierarchy;
-        analysis = new PointsToAnalysis(hierarchy, subject.printsOutput(), settingsMayHoldTimeZones);
+        analysis = new PointsToAnalysis(hierarchy, subject.printsOutput(), datePatterns);
         entryPoints = new EntryPoints(analysis, hierarchy, subject);
     }
 
@@ -144,6 +144,10 @@ final class SubjectAnalyzer {
                             && ((site.getPhase() == Phase.RECORD && TrapRewriter.isDeferred(site.instruction))
                                     || logged.isOnlyLogged(site)));
         }
+        if (findings.comparesValueIdentity) {
+            findings.internSites.forEach(
+                    site -> findings.rejectOperation(site, "String.intern, and compares strings with =="));
+        }
         for (Site creation : findings.threadLocalSites) {
             Set<Site> inside = Site.collectSites(List.of(creation));
             Predicate<Location> isOwn = location -> location.object != null && inside.contains(location.object.site);
@@ -186,10 +190,9 @@ final class SubjectAnalyzer {
 
     /** Finds each value that flows between records, and returns whether no record relies on a reset. */
     private boolean findState(Set<Site> sites) {
-        if (entryPoints.mapperObject != null && !analysis.findings.comparesValueIdentity) {
-            stateTraits.setHasCache(Caches.removeCaches(sites, analysis.findings.recordWrites));
-        }
-        StateFlow flow = new StateFlow(analysis, LazyInitializers.findBlocks(analysis, sites));
+
+        Map<Site, Set<Location>> lazyBlocks = LazyInitializers.findBlocks(analysis, sites);
+        StateFlow flow = new StateFlow(analysis, lazyBlocks);
         Set<Location> emptyBetweenRecords = flow.followEntry(entryPoints.record);
         flow.followEntry(entryPoints.cleanup);
         if (entryPoints.mapperObject != null) {
@@ -209,7 +212,7 @@ final class SubjectAnalyzer {
                 otherState.add(describeState(location, site));
             }
         });
-        return flow.getStaleReads().isEmpty();
+        return flow.getStaleReads().isEmpty() && lazyBlocks.keySet().stream().allMatch(LazyInitializers::setsGuardLast);
     }
 
     /** Adds a reason for each part of a reducer's key or value that may outlive its group. */

@@ -241,7 +241,7 @@ final class MethodFlow extends Interpreter<FlowValue> implements Opcodes {
                         : Types.mayBeSymbolic(type));
         return FlowValue.createUntracked(
                 type.getSize(),
-                symbolic || mayComeFromContainer,
+                symbolic || mayComeFromContainer || Types.isClass(type, Types.JSON_NODE),
                 Types.mayHoldString(type) || Types.mayBeJsonValue(type));
     }
 

@@ -180,6 +180,12 @@ final class MethodRewriter implements Opcodes {
             applyModel(call, 0);
             return;
         }
+        // A compiler may name the receiver's declared type as the owner.
+        if (call.getOpcode() != INVOKESTATIC && (call.name + call.desc).equals("getClass()Ljava/lang/Class;")) {
+            call.setOpcode(INVOKEVIRTUAL);
+            call.owner = Types.OBJECT.getInternalName();
+            call.itf = false;
+        }
         FlowValue first = flow.getOperand(call, types.size() - 1);
         boolean mayHideLength = containers != null
                 ? Comparisons.isLengthCall(call) || Comparisons.isBuilderLengthCall(call)
@@ -210,7 +216,7 @@ final class MethodRewriter implements Opcodes {
         if (call.name.equals("<init>") && !getInstantiatedClass(call.owner).equals(call.owner)) {
             call.owner = getInstantiatedClass(call.owner);
         } else if (MethodFlow.isLoggingCall(call, first)) {
-            guardOperands(call, types.subList(1, types.size()), "materializeForLog");
+            guardLoggingCall(call, types);
         } else if (call.owner.equals(Types.STRING_BUILDER) && !Collections.disjoint(first.origins(), lazyBuilders)) {
             rewriteLazyBuilderCall(call, types);
         } else if (!hierarchy.isJobMethod(call.owner, call.name, call.desc)
@@ -222,9 +228,25 @@ final class MethodRewriter implements Opcodes {
             boolean skipsReceiver = call.getOpcode() == INVOKESPECIAL
                     || (call.getOpcode() == INVOKEVIRTUAL
                             && (call.owner.equals(Types.LONG_WRITABLE)
+                                    || call.owner.equals(Types.JSON_NODE)
                                     || (call.owner.equals("java/lang/Object") && call.name.equals("clone"))));
             guardOperands(call, types.subList(skipsReceiver ? 1 : 0, types.size()), "materialize");
         }
+    }
+
+    /** A format decides whether the call throws, so it must be the real string. */
+    private void guardLoggingCall(MethodInsnNode call, List<Type> types) {
+        int formatIndex = call.name.matches("printf|format") ? types.indexOf(Types.STRING) : -1;
+        if (formatIndex > 0) {
+            MethodInsnNode guard =
+                    runtime.createGuardCall("materialize", Bridges.getDescriptor(String.class, String.class));
+            OperandGuards.insertGuards(
+                    method,
+                    call,
+                    types,
+                    index -> index == formatIndex ? OperandGuards.createGuard(guard, Types.STRING) : new InsnList());
+        }
+        guardOperands(call, types.subList(1, types.size()), "materializeForLog");
     }
 
     private boolean applyModel(MethodInsnNode call, int operandCount) {
@@ -336,7 +358,10 @@ final class MethodRewriter implements Opcodes {
         MethodInsnNode call = Bridges.createCall(handle);
         return hierarchy.isJobMethod(call.owner, call.name, call.desc)
                 ? runtime.needsGuard(Type.getReturnType(call.desc))
-                : containers != null || Types.getOperandTypes(call).stream().anyMatch(Types::needsGuard);
+                : containers != null
+                        || runtime.findModel(call) != null
+                        || call.name.equals("getClass")
+                        || Types.getOperandTypes(call).stream().anyMatch(Types::needsGuard);
     }
 
     /** Passes the symbolic ones among the topmost stack entries, which have {@code types}, through a guard. */

@@ -39,6 +39,10 @@ public final class RewriteCheck {
     /** Each pattern matches the owner and name of a library method. */
     private static final List<Obstacle> CALL_OBSTACLES = List.of(
             new Obstacle(
+                    "org/apache/hadoop/io/Text\\.charAt",
+                    "Text.charAt reads the bytes of an earlier record at the end of the text",
+                    "Use toString().charAt"),
+            new Obstacle(
                     "org/apache/hadoop/mapred.*\\.(getProgress|nextKeyValue"
                             + "|getCurrentKey|getCurrentValue|getOutputCommitter)",
                     "The mapper reads its own records, its progress or its committer",
@@ -116,8 +120,9 @@ public final class RewriteCheck {
         }
         for (MemberUse use : Reachability.listUses(hierarchy, List.of(mapperName), isConverted)) {
             boolean isProven = provenMethods != null
-                    && (!provenMethods.contains(use.method()) || use.owner().startsWith("com/google/gson/"));
-            if (use.isCall() && !isProven && checkCall(hierarchy, use) instanceof Obstacle obstacle) {
+                    && (!provenMethods.contains(use.method())
+                            || (use.owner().startsWith("com/google/gson/") && !code.isUntestedLibrary(use.owner())));
+            if (use.isCall() && !isProven && checkCall(code, use) instanceof Obstacle obstacle) {
                 return Optional.of(obstacle.describe(
                         use.method().owner(), use.method().node().name, MemberUse.getLine(use.instruction())));
             }
@@ -125,10 +130,12 @@ public final class RewriteCheck {
         return Optional.empty();
     }
 
-    private static @Nullable Obstacle checkCall(ClassHierarchy hierarchy, MemberUse call) {
-        if (hierarchy.isJobClass(call.owner())
-                && HadoopClassPath.isEngineLibrary(call.owner())
-                && !LibraryRules.hasStandIns(call.owner())) {
+    private static @Nullable Obstacle checkCall(JobCode code, MemberUse call) {
+        ClassHierarchy hierarchy = code.getHierarchy();
+        if (code.isUntestedLibrary(call.owner())
+                || (hierarchy.isJobClass(call.owner())
+                        && HadoopClassPath.isEngineLibrary(call.owner())
+                        && !LibraryRules.hasStandIns(call.owner()))) {
             return OWN_LIBRARY;
         }
         String target = call.owner() + "." + call.name();

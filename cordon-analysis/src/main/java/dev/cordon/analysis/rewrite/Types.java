@@ -16,6 +16,8 @@ final class Types {
     static final String TEXT = "org/apache/hadoop/io/Text";
     static final String LONG_WRITABLE = "org/apache/hadoop/io/LongWritable";
 
+    static final String JSON_NODE = "com/fasterxml/jackson/databind/JsonNode";
+
     private static final Set<String> STRING_SUPERTYPES = Set.of(
             "java/lang/String",
             "java/lang/Object",
@@ -48,7 +50,7 @@ final class Types {
     /** Whether a value of {@code type} must be materialized before library code sees it. */
     static boolean needsGuard(Type type) {
         // LongWritable reads the private field of its argument, which the offset key sets only on demand.
-        return mayHoldString(type) || isClass(type, LONG_WRITABLE);
+        return mayHoldString(type) || isClass(type, LONG_WRITABLE) || isClass(type, JSON_NODE);
     }
 
     /** Whether a value of {@code type} may be what a JSON parser returns for a member. */

@@ -176,7 +176,7 @@ class MapperAnalyzerTest {
         }
         return "independent" + (traits.getSurvivesDeferral() ? "" : " reset")
                 + (traits.getHasSplitEffects() ? " effects" : "") + (traits.getHasMutableStatics() ? " statics" : "")
-                + (traits.getHasCache() ? " cache" : "") + (traits.getFirstRecordFlagsCount() > 0 ? " flag" : "");
+                + (traits.getFirstRecordFlagsCount() > 0 ? " flag" : "");
     }
 
     private static void linkClasses(List<ClassFile> classes) throws ClassNotFoundException {

@@ -247,9 +247,7 @@ final class ColumnarMapper implements BlockMapper {
             }
             R result = execute(RowRun::finish);
             closeScope();
-            if (traits.getHasCache()) {
-                discardReadyMappers();
-            }
+
             return result;
         }
 

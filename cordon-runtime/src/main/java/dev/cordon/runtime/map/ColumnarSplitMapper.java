@@ -69,12 +69,18 @@ public final class ColumnarSplitMapper {
         for (int index = 0; index < output.getSize(); index++) {
             output.getPositions()[index] = emissionCount++;
         }
-        counters.getCounter(TaskCounter.MAP_OUTPUT_RECORDS).setValue(emissionCount);
     }
 
     /** The totals of the blocks so far. */
     public TaskCounters getCounters() {
         return counters;
+    }
+
+    /** Makes a read of the line abandon the run, by giving it a placeholder that is known to be stale. */
+    private void expireLine(RowScope scope) {
+        scope.beginRow(0);
+        line.setLine(scope);
+        scope.leaveRow();
     }
 
     private void runMapper(RowScope scope, BlockContext context, boolean isLast, EmissionBatch output)
@@ -87,10 +93,8 @@ public final class ColumnarSplitMapper {
             mappers.setReadyMapper(mapper);
         }
         if (line.getPending() != null) {
-            // The previous block's scope may now serve another thread. A placeholder of this one is known to be stale.
-            scope.beginRow(0);
-            line.setLine(scope);
-            scope.leaveRow();
+            // The previous block's scope may now serve another thread.
+            expireLine(scope);
         }
         counters.addAll(new OriginalRun(scope, context, mappers, false, output)
                 .mapSplitLines(key, line)
@@ -98,8 +102,14 @@ public final class ColumnarSplitMapper {
         key.expire();
         if (isLast) {
             mapper.setEmitter(new Emitter(mapper, scope, output, null));
+            // The record reader's last call changes the key and the line, which the mapper may have kept.
+            expireLine(scope);
+            key.setRow(scope, 0);
+            key.expire();
+            int recordEmissionCount = output.getSize();
             mapper.cleanUp();
             mapper.drainCounters(counters);
+            counters.getCounter(TaskCounter.MAP_OUTPUT_RECORDS).increment(output.getSize() - recordEmissionCount);
         }
         if (scope.isAbandoned()) {
             throw RowScope.abandonRun();

@@ -60,7 +60,8 @@ public final class LibraryStandIns {
     public static JobCode replaceLibraries(JobCode code) {
         Map<String, String> names = new HashMap<>();
         STAND_INS_BY_PACKAGE.forEach((prefix, standIns) -> {
-            if (standIns.stream().anyMatch(type -> code.getStrings().contains(prefix + type.getSimpleName()))) {
+            if (!code.isUntestedLibrary(prefix)
+                    && standIns.stream().anyMatch(type -> code.getStrings().contains(prefix + type.getSimpleName()))) {
                 standIns.forEach(type -> names.put(Type.getInternalName(type), prefix + type.getSimpleName()));
             }
         });
@@ -73,20 +74,13 @@ public final class LibraryStandIns {
     }
 
     /**
-     * The engine's Commons CSV stands in for the job's own version, from 1.3 on. They read a well-formed row alike, and
+     * The engine's Commons CSV stands in for a tested version that the job bundles. They read a well-formed row alike, and
      * no other text is parsed in a row of a sanitized block. They do not print alike.
      */
     static JobCode removeCommonsCsv(JobCode code) {
         ClassHierarchy hierarchy = code.getHierarchy();
-        if (!hierarchy.isJobClass(COMMONS_CSV + "CSVFormat")
-                || hierarchy.findMethod(COMMONS_CSV + "CSVFormat", "getTrim", "()Z") == null) {
+        if (!hierarchy.isJobClass(COMMONS_CSV + "CSVFormat") || code.isUntestedLibrary(COMMONS_CSV)) {
             return code;
-        }
-        Map<String, byte[]> classFiles = new HashMap<>();
-        for (String name : code.getClassNames()) {
-            if (!name.matches(COMMONS_CSV + "(?!CSVPrinter$).*")) {
-                classFiles.put(name, Objects.requireNonNull(code.findClassFile(name)));
-            }
         }
         boolean printsWithFormat = hierarchy.listClassesWith(COMMONS_CSV + "CSVFormat").stream()
                 .filter(node -> !node.name.startsWith(COMMONS_CSV))
@@ -94,7 +88,7 @@ public final class LibraryStandIns {
                         .flatMap(method -> MemberUse.listUses(new JobMethod(node.name, method)).stream()))
                 .anyMatch(use -> use.owner().equals(COMMONS_CSV + "CSVFormat")
                         && use.name().matches("format|print.*"));
-        return printsWithFormat ? code : new JobCode(classFiles, code.getJars());
+        return printsWithFormat ? code : code.removeClasses(name -> name.matches(COMMONS_CSV + "(?!CSVPrinter$).*"));
     }
 
     /** Returns {@code code} with its own copies of the classes that link against its Commons CSV. */

@@ -18,6 +18,11 @@ public final class Traps {
         return RowScope.deferCurrentRow();
     }
 
+    /** The body of a method that was not sent. Returns an error to throw; the run fails even if job code catches it. */
+    public static Error abandonRun() {
+        return RowScope.abandonRun();
+    }
+
     /** Has no effect on an original block. */
     public static void deferRow() {
         if (RowScope.findCurrent() instanceof RowScope scope && scope.isSanitized()) {

@@ -83,7 +83,7 @@ public final class BlockShape {
         long[] bits = withheldBits[columnIndex];
         if (bits == null) {
             bits = new long[(rowCount + 63) >> 6];
-            for (int rowIndex : view.getWithheldRows(columnIndex)) {
+            for (int rowIndex : RowScope.readBlock(() -> view.getWithheldRows(columnIndex))) {
                 bits[rowIndex >> 6] |= 1L << rowIndex;
             }
             withheldBits[columnIndex] = bits;
@@ -108,20 +108,20 @@ public final class BlockShape {
     /** Whether the row has a line break, or a withheld field in a column that has some. */
     public boolean mayHaveLineBreak(BlockView view, int rowIndex) {
         if (!checkedRows.get(rowIndex)) {
-            checkedRows.set(rowIndex);
             for (int columnIndex : lineBreakColumns) {
                 if ((getWithheldBits(view, columnIndex)[rowIndex >> 6] & 1L << rowIndex) != 0
                         || hasLineBreak(view, columnIndex, rowIndex)) {
                     multiLineRows.set(rowIndex);
                 }
             }
+            checkedRows.set(rowIndex);
         }
         return multiLineRows.get(rowIndex);
     }
 
     private static boolean hasLineBreak(BlockView view, int columnIndex, int rowIndex) {
         FieldBytes field = new FieldBytes();
-        view.getColumn(columnIndex).readField(rowIndex, field);
+        RowScope.readBlock(() -> view.getColumn(columnIndex)).readField(rowIndex, field);
         for (int index = field.offset; index < field.offset + field.length; index++) {
             if (field.array[index] == '\n' || field.array[index] == '\r') {
                 return true;

@@ -146,12 +146,15 @@ public final class CommonsModels {
                 : null;
     }
 
-    /** Returns the parity of a line's quotes, which is even for every row. See {@link Use#PARTIAL_PARITY}. */
+    /** Returns the parity of a line's quotes, which is even for every row of a table with a delimiter. See {@link Use#PARTIAL_PARITY}. */
     @Model(
             owners = {LANG3, SHADED},
             use = Use.PARTIAL_PARITY)
     public static @Nullable Integer countMatches(@Nullable CharSequence text, char character) {
-        return character == '"' && CurrentLine.find(text) instanceof CurrentLine line && !line.scope().shape.isJson
+        return character == '"'
+                        && CurrentLine.find(text) instanceof CurrentLine line
+                        && !line.scope().shape.isJson
+                        && line.scope().shape.columnCount > 1
                 ? 0
                 : null;
     }

@@ -77,7 +77,7 @@ public final class Containers {
         } else if (object instanceof OffsetKey key) {
             key.materialize();
         }
-        return object;
+        return JacksonModels.materializeNode(object);
     }
 
     public static void storeElement(@Nullable Object[] array, int index, @Nullable Object element) {

@@ -61,7 +61,7 @@ public final class Guards {
             key.materialize();
         }
         Containers.requireVisible(object);
-        return object;
+        return JacksonModels.materializeNode(object);
     }
 
     public static StringBuilder materialize(StringBuilder builder) {
@@ -95,6 +95,7 @@ public final class Guards {
         boolean isWithheld = object instanceof OffsetKey key
                 ? key.isWithheld()
                 : (findTerm(object) instanceof Term term && term.isWithheld())
+                        || JacksonModels.isWithheldNode(object)
                         || ((object instanceof Collection || object instanceof Map)
                                 && Containers.mayHoldPlaceholder(object));
         return isWithheld ? WITHHELD_IN_LOG : materialize(object);
@@ -103,6 +104,13 @@ public final class Guards {
     /** Stands where the code check has removed a constant. */
     public static void deferRow() {
         throw RowScope.deferCurrentRow();
+    }
+
+    /** Starts each exception handler. After an exception that the rewrite may have caused, the row's result is dropped. */
+    public static void inspectCaught(Throwable caught, boolean isRead) {
+        if (RowScope.findCurrent() instanceof RowScope scope) {
+            CaughtExceptions.inspectException(scope, caught, isRead);
+        }
     }
 
     /** Guards a test of the class of {@code object}. */

@@ -59,6 +59,15 @@ public final class JacksonModels {
         return node.equals(Guards.materialize(Guards.unwrapResult(other)));
     }
 
+    static boolean isWithheldNode(@Nullable Object object) {
+        return object instanceof WithheldNode;
+    }
+
+    /** A {@code TextNode} is unequal to any other class, so library code must not be given the node of a withheld string. */
+    static @Nullable Object materializeNode(@Nullable Object object) {
+        return object instanceof WithheldNode withheld ? withheld.materialize() : object;
+    }
+
     static boolean isPlain(ObjectMapper mapper) {
         return mapper.getClass() == ObjectMapper.class
                 && mapper.getFactory().getClass() == MappingJsonFactory.class

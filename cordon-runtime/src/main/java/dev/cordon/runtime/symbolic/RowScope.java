@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The block and row that one thread's placeholders stand for. Scopes are pooled, since placeholders are never freed. */
@@ -310,6 +311,18 @@ public final class RowScope implements AutoCloseable {
             return getView().getColumn(index);
         } catch (RuntimeException e) {
             throw recordReadFailure(e);
+        }
+    }
+
+    /** Runs {@code read}, and records its failure in the calling thread's scope, since job code may catch it. */
+    static <T> T readBlock(Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (RuntimeException e) {
+            if (CURRENT.get() instanceof RowScope scope) {
+                throw scope.recordReadFailure(e);
+            }
+            throw e;
         }
     }
 

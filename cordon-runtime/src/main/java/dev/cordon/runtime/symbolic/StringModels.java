@@ -6,12 +6,17 @@ import dev.cordon.runtime.symbolic.Transform.Kind;
 import dev.cordon.text.SharedCalls;
 import dev.cordon.text.Substitutions;
 import dev.cordon.text.TextCalls;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Models of the tests and transforms of strings. */
 public final class StringModels {
+    /** The packages of the classes that take the place of library classes in rewritten code. */
+    private static final List<String> RUNTIME_PACKAGES =
+            List.of("dev.cordon.runtime.symbolic.", "dev.cordon.runtime.map.", "dev.cordon.text.");
+
     private StringModels() {}
 
     @Model
@@ -231,6 +236,9 @@ public final class StringModels {
                 || type == SymbolicTokenizer.class
                 || type == JacksonModels.LineNode.class
                 || Substitutions.isSubstitute(type);
+        if (!isSubstitute && RUNTIME_PACKAGES.stream().anyMatch(type.getName()::startsWith)) {
+            throw RowScope.deferCurrentRow("the mapper asks for the class of an object that Cordon has replaced");
+        }
         return isSubstitute ? type.getSuperclass() : type;
     }
 

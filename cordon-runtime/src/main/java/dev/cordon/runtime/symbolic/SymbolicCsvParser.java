@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * stored, it gives one {@link SymbolicCsvRecord} and parses nothing. Otherwise it forwards to a real parser.
  *
  * <p>A job that bundles its own version gets a copy of {@link #CLASSES} in its loader. They therefore use only public
- * members of other classes, and of the library only what version 1.3 has or the job itself calls.
+ * members of other classes, and of the library only what version 1.10 has or the job itself calls.
  */
 public final class SymbolicCsvParser implements Iterable<SymbolicCsvRecord>, Closeable {
     public static final List<Class<?>> CLASSES =

@@ -50,7 +50,7 @@ final class CacheKeys {
                     "untrusted_code aliased_texts explanation has_own_committer splits_reduce keeps_reduce_key",
                     "mapper_indexes trapped_classes trap_reasons redacted_code column_settings date_dependence columnar_mappers",
                     "deterministic independent survives_deferral has_split_effects has_mutable_statics",
-                    "first_record_flags has_cache delegates reuses_failed_parser parsers reads_files")
+                    "first_record_flags delegates reuses_failed_parser parsers reads_files")
             .split(" "));
 
     private final Hasher hasher = Hashing.sha256().newHasher().putInt(KEY_VERSION);

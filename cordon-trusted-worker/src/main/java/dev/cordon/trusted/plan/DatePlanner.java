@@ -99,7 +99,7 @@ final class DatePlanner {
         }
         TrappedCode recording = traps.replaceClasses(
                 DateRewriter.rewriteClasses(hierarchy, merged.reachedMethods(), merged.laterMethods(), fieldNames));
-        // The traits differ if a use is in a lazy initializer or a cached function, which later records skip.
+        // The traits differ if a use is in a lazy initializer, which later records skip.
         return haveSameTraits(analyses, analyze.apply(code.getVariant(recording.classes())))
                 ? Optional.of(new Result(recording, dependence.build()))
                 : Optional.empty();

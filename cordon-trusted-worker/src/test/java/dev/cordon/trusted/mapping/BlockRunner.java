@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.cordon.analysis.JobCode;
+import dev.cordon.analysis.closure.ClassClosure;
 import dev.cordon.analysis.closure.CodeRedactor;
+import dev.cordon.analysis.mapper.MapperAnalysis;
+import dev.cordon.analysis.mapper.MapperAnalyzer;
 import dev.cordon.analysis.parser.ParserMethods;
 import dev.cordon.api.RowInputFormat;
 import dev.cordon.bytecode.ClassHierarchy;
@@ -41,6 +44,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.stream.Collectors;
@@ -104,9 +108,31 @@ final class BlockRunner {
         BlockMapperFactory factory =
                 new BlockMapperFactory(new LoadedJob(convertCode(code), job.configuration(), job.mapperTraits()));
         trusted = factory.createMapper();
-        untrusted = mapper.has("aliased") ? createRedactedMapper(code, mapper, plainSettings) : factory.createMapper();
+        untrusted = mapper.has("aliased")
+                ? createRedactedMapper(code, mapper, plainSettings)
+                : mapper.has("extracted") ? createExtractedMapper(mapper, settings) : factory.createMapper();
         keyKind = EmissionCodec.forKeys(job.configuration()).getKind();
         valueKind = EmissionCodec.forValues(job.configuration()).getKind();
+    }
+
+    /** Returns the mapper with only the methods that the analysis reaches, less the one in its option {@code omitted}. */
+    private BlockMapper createExtractedMapper(MapperCase mapper, Map<String, String> settings) {
+        MapperAnalyzer analyzer = new MapperAnalyzer(job.code());
+        MapperAnalysis analysis = analyzer.analyzeMapper(new MapperAnalyzer.Subject(
+                mapper.name(), mapper.getOutputClassName("key"), mapper.getOutputClassName("value"), false));
+        assertThat(analysis.reasons()).isEmpty();
+        Set<JobMethod> methods = analysis.reachedMethods().stream()
+                .filter(method -> !(method.owner() + "." + method.node().name)
+                        .equals(mapper.options().get("omitted")))
+                .collect(Collectors.toSet());
+        JobCode extracted = new JobCode(
+                JobCode.toMap(ClassClosure.extractClasses(analyzer.getHierarchy(), methods, List.of(mapper.name()))),
+                List.of());
+        return new BlockMapperFactory(new LoadedJob(
+                        extracted,
+                        JobConfigurations.create(settings, JobClassLoaders.getSharedLoader(extracted)),
+                        job.mapperTraits()))
+                .createMapper();
     }
 
     /** Names each column by its entry in {@code aliases}, if it has one. */

@@ -94,7 +94,7 @@ record MapperCase(String name, Map<String, String> options, String body, String 
     }
 
     MapperTraits getTraits() {
-        MapperTraits.Builder traits = MapperTraits.newBuilder().setHasCache(has("cache"));
+        MapperTraits.Builder traits = MapperTraits.newBuilder();
         if (has("flag")) {
             traits.addFirstRecordFlagsBuilder()
                     .setClassName(name)

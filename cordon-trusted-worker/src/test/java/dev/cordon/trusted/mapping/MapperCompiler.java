@@ -32,6 +32,10 @@ final class MapperCompiler {
     private MapperCompiler() {}
 
     static JobCode compile(List<MapperCase> cases, int release) {
+        return new JobCode(compileClasses(cases, release), List.of()).replaceClasses(OPENCSV_CLASSES);
+    }
+
+    static Map<String, byte[]> compileClasses(List<MapperCase> cases, int release) {
         JavaCompiler compiler = ToolProvider.getSystemJavaCompiler();
         Map<String, byte[]> classFiles = new HashMap<>();
         List<JavaFileObject> sources = cases.stream()
@@ -54,7 +58,7 @@ final class MapperCompiler {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return new JobCode(classFiles, List.of()).replaceClasses(OPENCSV_CLASSES);
+        return classFiles;
     }
 
     /** Returns {@code code} as a job has it that bundles a version of Commons CSV other than the engine's. */

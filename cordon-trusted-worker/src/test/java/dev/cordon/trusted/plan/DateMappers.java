@@ -14,7 +14,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.Date;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -283,20 +282,6 @@ final class DateMappers {
         @Override
         String classifyDate(LocalDate date) {
             return "" + date.isBefore(start);
-        }
-    }
-
-    public static class Cached extends LocalBase {
-        final Map<String, String> classes = new HashMap<>();
-
-        @Override
-        String classifyDate(String text) {
-            return classes.computeIfAbsent(text, key -> classifyDate(LocalDate.parse(key)));
-        }
-
-        @Override
-        String classifyDate(LocalDate date) {
-            return date.isBefore(today) ? "old" : "new";
         }
     }
 

@@ -117,7 +117,6 @@ class DatePlannerTest {
     @ValueSource(
             strings = {
                 "Lazy",
-                "Cached",
                 "Captured",
                 "Supplied",
                 "StaticList",

@@ -1,0 +1,56 @@
+package dev.cordon.runtime.symbolic;
+
+import com.fasterxml.jackson.core.JacksonException;
+import dev.cordon.format.CorruptBlockException;
+import dev.cordon.runtime.hadoop.JobClassLoader;
+import java.util.Set;
+
+/** Decides whether an exception that rewritten code has caught is one that the job's unmodified classes catch too. */
+final class CaughtExceptions {
+    /** What job code throws, and what listed library methods and their models throw for malformed input. */
+    private static final Set<String> INPUT_ERRORS = Set.of(
+            "java.lang.Exception",
+            "java.lang.RuntimeException",
+            "java.lang.ArithmeticException",
+            "java.lang.ArrayIndexOutOfBoundsException",
+            "java.lang.IllegalArgumentException",
+            "java.lang.IllegalStateException",
+            "java.lang.IndexOutOfBoundsException",
+            "java.lang.NumberFormatException",
+            "java.lang.StringIndexOutOfBoundsException",
+            "java.io.EOFException",
+            "java.io.IOException",
+            "java.io.UncheckedIOException",
+            "java.net.URISyntaxException",
+            "java.text.ParseException",
+            "java.time.DateTimeException",
+            "java.time.format.DateTimeParseException",
+            "java.util.InputMismatchException",
+            "java.util.NoSuchElementException",
+            "java.util.regex.PatternSyntaxException",
+            "com.google.gson.JsonParseException",
+            "com.google.gson.JsonSyntaxException",
+            "com.google.gson.stream.MalformedJsonException",
+            "org.apache.commons.csv.CSVException");
+
+    private CaughtExceptions() {}
+
+    /** {@code isRead} says that the handler may use the exception's message. It never throws, since a handler may cover itself. */
+    static void inspectException(RowScope scope, Throwable caught, boolean isRead) {
+        if (caught instanceof CorruptBlockException corruption) {
+            var _ = scope.recordReadFailure(corruption);
+        } else if (!isExpected(caught, isRead)) {
+            var _ = RowScope.deferCurrentRow(
+                    "the mapper catches an exception that may differ in its rewritten classes");
+        }
+    }
+
+    private static boolean isExpected(Throwable caught, boolean isRead) {
+        Class<?> type = caught.getClass();
+        // The message of a NullPointerException describes the instruction that failed, which a rewrite changes.
+        return type.getClassLoader() instanceof JobClassLoader
+                || INPUT_ERRORS.contains(type.getName())
+                || caught instanceof JacksonException
+                || (type == NullPointerException.class && !isRead);
+    }
+}
