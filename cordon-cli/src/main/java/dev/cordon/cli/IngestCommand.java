@@ -11,6 +11,7 @@ import dev.cordon.loader.Source;
 import dev.cordon.loader.SourceList;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.transport.Transport;
+import dev.cordon.storage.CatalogClient;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -98,16 +99,22 @@ final class IngestCommand implements Callable<Integer> {
         Policy givenPolicy = policyFile == null ? null : PolicyParser.read(policyFile);
         if (dryRun) {
             checkUsage(givenPolicy != null, "--dry-run needs --policy");
-            printSummaries(listSources(Objects.requireNonNull(givenPolicy), directory));
+            printSummaries(
+                    listSources(Objects.requireNonNull(givenPolicy), directory).getSources());
             return 0;
         }
         try (Transport transport = cluster.openTransport();
                 ProgressBar bar = new ProgressBar();
                 Ingester ingester = options.createIngester(transport, bar)) {
             Policy policy = givenPolicy == null ? ingester.findInheritedPolicy(directory) : givenPolicy;
+            SourceList sources =
+                    hasUris ? listExternalSources(transport, policy, directory) : listSources(policy, directory);
+            List<String> prunedPaths = prune
+                    ? sources.listPrunedPaths(new CatalogClient(transport.getCoordinator()).listFilePaths(directory))
+                    : List.of();
             Ingester.Result result = ingester.ingestFiles(
-                    hasUris ? listExternalSources(transport, policy, directory) : listSources(policy, directory),
-                    new Ingester.Options(hold, replace, prune ? directory : ""));
+                    sources.getSources(), new Ingester.Options(hold, replace, prune ? directory : ""));
+            prunedPaths.forEach(path -> bar.printLine("Deleted " + path + ": no source has it"));
             for (FileEntry file : result.skipped()) {
                 boolean samePolicy = file.getTable().getPolicyHash().equals(policy.computeHash());
                 bar.printLine("Skipped " + file.getPath() + ": it exists with the same content"
@@ -143,7 +150,7 @@ final class IngestCommand implements Callable<Integer> {
         System.out.println("Nothing was ingested. The labeled values of other datasets may withhold more.");
     }
 
-    private List<Source> listSources(Policy policy, String directory) throws IOException {
+    private SourceList listSources(Policy policy, String directory) throws IOException {
         SourceList sources = new SourceList(policy, directory);
         for (String argument : arguments.subList(0, arguments.size() - 1)) {
             Path path = Path.of(argument);
@@ -155,10 +162,10 @@ final class IngestCommand implements Callable<Integer> {
                 sources.addFile(path, argument, String.valueOf(path.getFileName()));
             }
         }
-        return sources.getSources();
+        return sources;
     }
 
-    private List<Source> listExternalSources(Transport transport, Policy policy, String directory) throws IOException {
+    private SourceList listExternalSources(Transport transport, Policy policy, String directory) throws IOException {
         SourceList sources = new SourceList(policy, directory);
         ExternalFileClient external = new ExternalFileClient(transport);
         for (String uri : arguments.subList(0, arguments.size() - 1)) {
@@ -168,7 +175,7 @@ final class IngestCommand implements Callable<Integer> {
                 external.addSharedFiles(uri, sources);
             }
         }
-        return sources.getSources();
+        return sources;
     }
 
     /** An ingest reads its sources more than once. Only the owner can read the temporary file. */

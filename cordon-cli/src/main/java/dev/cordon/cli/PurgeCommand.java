@@ -15,7 +15,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.apache.hadoop.fs.Path;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,7 +35,10 @@ final class PurgeCommand implements Callable<Integer> {
     Target target = new Target();
 
     static final class Target {
-        @Parameters(paramLabel = "PATH", description = "An absolute path. It may have been deleted already.")
+        @Parameters(
+                paramLabel = "PATH",
+                converter = IngestOptions.ClusterPathConverter.class,
+                description = "An absolute path in the cluster. It may have been deleted already.")
         String path = "";
 
         @Option(
@@ -52,7 +54,7 @@ final class PurgeCommand implements Callable<Integer> {
             ObjectNode json = Json.createObject();
             List<String> lines = new ArrayList<>();
             if (!target.isStatus) {
-                String path = new Path(target.path).toUri().getPath();
+                String path = target.path;
                 ChangeResult result = new CatalogClient(transport.getCoordinator()).purgePath(path);
                 if (result.equals(ChangeResult.getDefaultInstance())) {
                     throw new FileNotFoundException(path + " has no file and no old version");

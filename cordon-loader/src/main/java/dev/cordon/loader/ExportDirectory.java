@@ -2,32 +2,47 @@ package dev.cordon.loader;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.MapDifference;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.cordon.loader.ExternalFileSystems.Access;
 import dev.cordon.protocol.load.ExportStep;
 import dev.cordon.protocol.load.SourceLocation;
-import dev.cordon.storage.StorageClient;
 import java.io.Closeable;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.LongConsumer;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.StreamCapabilities;
+import org.apache.hadoop.util.functional.CallableRaisingIOE;
 
 /**
  * One export's hidden directory beside its target, on a trusted worker. A file is written below {@code incomplete/} and
- * renamed into {@code files/}, which finally becomes the target.
+ * renamed into {@code files/}, which finally becomes the target. Where that rename is not atomic, the file {@code
+ * committing} marks the target as this export's, and the success markers wait in {@code markers/} for all other files.
  */
 final class ExportDirectory implements Closeable {
+    private static final Set<String> ATOMIC_RENAME_SCHEMES = Set.of("file", "hdfs", "webhdfs", "swebhdfs");
     private static final int BUFFER_BYTES = 1 << 20;
 
     private final ExternalFileSystems configured;
     private final Path target;
     private final Path directory;
     private final FileSystem fileSystem;
+    private final Path commitMarker;
+    private final boolean renamesAtomically;
+    private final Map<String, Long> expectedLengths;
 
     ExportDirectory(ExternalFileSystems configured, ExportStep step) throws IOException {
         this.configured = configured;
@@ -38,20 +53,27 @@ final class ExportDirectory implements Closeable {
                 ExternalSources.resolveName(target.getParent(), "_" + target.getName() + "." + step.getContentDigest());
         configured.checkAccess(target, Access.WRITE);
         fileSystem = configured.openFileSystem(directory, Access.WRITE);
+        commitMarker = new Path(directory, "committing");
+        renamesAtomically = ATOMIC_RENAME_SCHEMES.contains(target.toUri().getScheme());
+        expectedLengths = step.getLengthsByPathMap();
     }
 
-    void copyFile(StorageClient storage, SourceLocation file, LongConsumer meter) throws IOException {
-        if (fileSystem.exists(target)) {
+    /** Does nothing if an earlier attempt has copied {@code file}. */
+    void copyFile(CallableRaisingIOE<InputStream> opener, SourceLocation file, LongConsumer meter) throws IOException {
+        boolean targetExists = fileSystem.exists(target);
+        if (targetExists && !fileSystem.exists(commitMarker)) {
             throw new FileAlreadyExistsException(target + " already exists");
         }
-        Path complete = ExternalSources.resolveName(directory, "files/" + file.getRelativePath());
+        long length = file.getStored().getLength();
+        Path complete = getStagedPath(file.getRelativePath());
         configured.checkAccess(complete, Access.WRITE);
-        if (fileSystem.exists(complete)) {
-            meter.accept(file.getStored().getLength());
+        if (hasLength(complete, length)
+                || (targetExists && hasLength(ExternalSources.resolveName(target, file.getRelativePath()), length))) {
+            meter.accept(length);
             return;
         }
         Path incomplete = new Path(directory, "incomplete/" + UUID.randomUUID());
-        try (InputStream input = storage.openFile(file.getStored());
+        try (InputStream input = opener.apply();
                 FSDataOutputStream output = fileSystem.create(incomplete)) {
             for (byte[] bytes; (bytes = input.readNBytes(BUFFER_BYTES)).length > 0; ) {
                 output.write(bytes);
@@ -61,23 +83,110 @@ final class ExportDirectory implements Closeable {
                 output.hsync();
             }
         }
-        fileSystem.mkdirs(complete.getParent());
-        if (!fileSystem.rename(incomplete, complete) && !fileSystem.exists(complete)) {
-            throw new IOException("Cannot rename " + incomplete + " to " + complete);
+        if (fileSystem.exists(complete) && !hasLength(complete, length)) {
+            fileSystem.delete(complete, false);
+        }
+        moveFile(incomplete, complete, length);
+    }
+
+    /** Completes an interrupted commit, and succeeds again after a success whose answer was lost. */
+    void commit() throws IOException {
+        Path files = new Path(directory, "files");
+        Map<String, Long> stagedLengths = listLengths(files);
+        stagedLengths.putAll(listLengths(new Path(directory, "markers")));
+        if (!fileSystem.exists(target)) {
+            checkLengths(directory, stagedLengths);
+            if (!renamesAtomically) {
+                fileSystem.create(commitMarker).close();
+            }
+            if (fileSystem.exists(files) && !fileSystem.rename(files, target)) {
+                throw new IOException("Cannot rename " + files + " to " + target);
+            }
+        } else if (!stagedLengths.isEmpty() && !fileSystem.exists(commitMarker)) {
+            throw new FileAlreadyExistsException(target + " already exists");
+        }
+        if (fileSystem.exists(commitMarker)) {
+            moveRemainingFiles(stagedLengths);
+        }
+        checkLengths(target, listLengths(target));
+        fileSystem.delete(directory, true);
+    }
+
+    private void moveRemainingFiles(Map<String, Long> stagedLengths) throws IOException {
+        Map<String, Long> movedLengths = listLengths(target);
+        Map<String, Long> presentLengths = new TreeMap<>(stagedLengths);
+        presentLengths.putAll(movedLengths);
+        checkLengths(target, presentLengths);
+        for (String path : Sets.difference(expectedLengths.keySet(), movedLengths.keySet()).stream()
+                .sorted(Comparator.comparing(ExportDirectory::isSuccessMarker))
+                .toList()) {
+            moveFile(
+                    getStagedPath(path),
+                    ExternalSources.resolveName(target, path),
+                    Objects.requireNonNull(expectedLengths.get(path)));
         }
     }
 
-    /** Succeeds again after a success whose answer was lost. */
-    void commit() throws IOException {
-        Path files = new Path(directory, "files");
-        boolean targetExists = fileSystem.exists(target);
-        if (targetExists && fileSystem.exists(files)) {
-            throw new FileAlreadyExistsException(target + " already exists");
+    /** Also succeeds if a concurrent attempt has supplied {@code destination}. */
+    private void moveFile(Path source, Path destination, long length) throws IOException {
+        fileSystem.mkdirs(destination.getParent());
+        if (!hasLength(destination, length)
+                && !fileSystem.rename(source, destination)
+                && !hasLength(destination, length)) {
+            throw new IOException("Cannot rename " + source + " to " + destination);
         }
-        if (!targetExists && !fileSystem.rename(files, target)) {
-            throw new IOException("Cannot rename " + files + " to " + target);
+    }
+
+    private Path getStagedPath(String relativePath) {
+        return ExternalSources.resolveName(
+                directory,
+                (!renamesAtomically && isSuccessMarker(relativePath) ? "markers/" : "files/") + relativePath);
+    }
+
+    private static boolean isSuccessMarker(String relativePath) {
+        return ("/" + relativePath).endsWith("/_SUCCESS");
+    }
+
+    private boolean hasLength(Path file, long length) throws IOException {
+        try {
+            return fileSystem.getFileStatus(file).getLen() == length;
+        } catch (FileNotFoundException e) {
+            return false;
         }
-        fileSystem.delete(directory, true);
+    }
+
+    /** The files below {@code root} by their relative paths; empty if it does not exist. */
+    private Map<String, Long> listLengths(Path root) throws IOException {
+        Map<String, Long> lengths = new TreeMap<>();
+        for (FileStatus child : fileSystem.exists(root) ? fileSystem.listStatus(root) : new FileStatus[0]) {
+            String name = child.getPath().getName();
+            if (child.isDirectory()) {
+                listLengths(child.getPath()).forEach((path, length) -> lengths.put(name + "/" + path, length));
+            } else {
+                lengths.put(name, child.getLen());
+            }
+        }
+        return lengths;
+    }
+
+    private void checkLengths(Path root, Map<String, Long> lengths) throws IOException {
+        MapDifference<String, Long> difference = Maps.difference(expectedLengths, lengths);
+        if (!difference.entriesOnlyOnRight().isEmpty()) {
+            throw new FileAlreadyExistsException(root + " holds "
+                    + difference.entriesOnlyOnRight().keySet().iterator().next() + ", which is no file of this export");
+        }
+        Set<String> missingPaths = Sets.difference(
+                expectedLengths.keySet(), difference.entriesInCommon().keySet());
+        if (!missingPaths.isEmpty()) {
+            throw new FileNotFoundException(
+                    ("%s lacks %,d of %,d exported file(s), or has them with another length, such"
+                                    + " as %s. Every trusted worker must see the same file system there; then repeat the command")
+                            .formatted(
+                                    root,
+                                    missingPaths.size(),
+                                    expectedLengths.size(),
+                                    missingPaths.iterator().next()));
+        }
     }
 
     @Override

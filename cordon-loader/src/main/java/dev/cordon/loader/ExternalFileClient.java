@@ -1,12 +1,13 @@
 package dev.cordon.loader;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.loader.FileTaskDispatcher.Task;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.load.ExportStep;
+import dev.cordon.protocol.load.ExternalFiles;
 import dev.cordon.protocol.load.FileTask;
 import dev.cordon.protocol.load.ListExternalFilesRequest;
 import dev.cordon.protocol.load.LoadServiceGrpc;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /** Has trusted workers list the files of an external file system, and export files to one. */
@@ -45,38 +47,24 @@ public final class ExternalFileClient {
     public void addSharedFiles(String uri, SourceList sources) throws IOException {
         ListExternalFilesRequest request =
                 ListExternalFilesRequest.newBuilder().setUri(uri).build();
-        addFiles(
-                uri,
-                Lists.transform(
-                        workers.callLoadService(stub -> stub.listExternalFiles(request))
-                                .getFilesList(),
-                        file -> new Source.Remote(file, "")),
-                sources);
+        addListings(uri, Map.of("", workers.callLoadService(stub -> stub.listExternalFiles(request))), sources);
     }
 
     /** Adds the files that each worker has of its own at {@code uri}. All workers must answer. */
     public void addShardedFiles(String uri, SourceList sources) throws IOException {
         List<String> workerIds = FileTaskDispatcher.listWorkerIds(transport);
         try (TaskPool pool = new TaskPool(workerIds.size())) {
-            addFiles(
-                    uri,
-                    pool.mapItems(workerIds, workerId -> listShard(uri, workerId)).stream()
-                            .flatMap(List::stream)
-                            .toList(),
-                    sources);
+            List<ExternalFiles> shards = pool.mapItems(workerIds, workerId -> listShard(uri, workerId));
+            addListings(uri, Maps.toMap(workerIds, workerId -> shards.get(workerIds.indexOf(workerId))), sources);
         }
     }
 
-    private List<Source.Remote> listShard(String uri, String workerId) throws IOException {
+    private ExternalFiles listShard(String uri, String workerId) throws IOException {
         try {
-            return Lists.transform(
-                    LoadServiceGrpc.newBlockingV2Stub(transport.getChannel(workerId))
-                            .withDeadlineAfter(LISTING_TIMEOUT)
-                            .listExternalFiles(ListExternalFilesRequest.newBuilder()
-                                    .setUri(uri)
-                                    .build())
-                            .getFilesList(),
-                    file -> new Source.Remote(file, workerId));
+            return LoadServiceGrpc.newBlockingV2Stub(transport.getChannel(workerId))
+                    .withDeadlineAfter(LISTING_TIMEOUT)
+                    .listExternalFiles(
+                            ListExternalFilesRequest.newBuilder().setUri(uri).build());
         } catch (StatusException e) {
             String message = "Worker " + workerId + " cannot list its shard: " + IngestWorkers.describeFailure(e);
             throw Failures.isUnreachable(e.getStatus())
@@ -85,13 +73,24 @@ public final class ExternalFileClient {
         }
     }
 
-    private static void addFiles(String uri, List<Source.Remote> files, SourceList sources)
+    /** @param listings by worker ID, which is empty for the files that every worker sees */
+    static void addListings(String uri, Map<String, ExternalFiles> listings, SourceList sources)
             throws InvalidInputException {
-        if (files.isEmpty()) {
+        if (listings.values().stream().allMatch(listing -> listing.getFilesCount() == 0)) {
             throw new InvalidInputException(uri + ": the directory has no file to ingest");
         }
-        for (Source.Remote file : files) {
-            sources.addRemoteFile(file);
+        for (Map.Entry<String, ExternalFiles> entry : listings.entrySet()) {
+            ExternalFiles listing = entry.getValue();
+            String location = entry.getKey().isEmpty() ? "" : " on " + entry.getKey();
+            if (listing.getFilesCount() == 0 && listing.getEmptyDirectoriesCount() > 0) {
+                throw new InvalidInputException(uri + location + ": the shard has no file to ingest. Mount its"
+                        + " volume, or create the file " + SourceList.EMPTY_MARKER + " in each empty directory");
+            }
+            for (SourceLocation file : listing.getFilesList()) {
+                sources.addRemoteFile(new Source.Remote(file, entry.getKey()));
+            }
+            listing.getEmptyDirectoriesList()
+                    .forEach(path -> sources.addEmptyDirectory(uri + "/" + path + location, path));
         }
     }
 
@@ -131,7 +130,12 @@ public final class ExternalFileClient {
                     progress.startPass(
                             "exporting",
                             files.stream().mapToLong(FileEntry::getLength).sum()));
-            workers.callLoadService(stub -> stub.commitExport(step));
+            ExportStep.Builder commit = step.toBuilder();
+            remotes.forEach(file -> commit.putLengthsByPath(
+                    file.location().getRelativePath(),
+                    file.location().getStored().getLength()));
+            // An object store's rename copies every file, so no deadline suits it. The transport notices a dead worker.
+            workers.callLoadService(stub -> stub.withDeadline(null).commitExport(commit.build()));
             return files;
         }
     }

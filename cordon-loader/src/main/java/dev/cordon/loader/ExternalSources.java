@@ -1,8 +1,10 @@
 package dev.cordon.loader;
 
+import com.google.common.io.MoreFiles;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.loader.ExternalFileSystems.Access;
+import dev.cordon.protocol.load.ExternalFiles;
 import dev.cordon.protocol.load.SourceLocation;
 import dev.hardwood.InputFile;
 import java.io.Closeable;
@@ -10,12 +12,11 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.TreeMap;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -32,32 +33,59 @@ final class ExternalSources implements Closeable {
     }
 
     /** The file, or the files below the directory that are not {@link SourceList#isIgnored}, in order. */
-    List<SourceLocation> listFiles(Path root) throws IOException {
-        List<SourceLocation> files = new ArrayList<>();
+    ExternalFiles listFiles(Path root) throws IOException {
+        ExternalFiles.Builder listing = ExternalFiles.newBuilder();
         FileStatus status = getFileSystem(root).getFileStatus(root);
-        addFiles(root, status, status.isDirectory() ? "" : root.getName(), files);
-        return files;
+        addFiles(root, status, status.isDirectory() ? "" : root.getName(), listing);
+        return listing.build();
     }
 
-    private void addFiles(Path path, FileStatus status, String relativePath, List<SourceLocation> files)
+    private void addFiles(Path path, FileStatus status, String relativePath, ExternalFiles.Builder listing)
             throws IOException {
         if (!status.isDirectory()) {
-            files.add(SourceLocation.newBuilder()
+            listing.addFilesBuilder()
                     .setUri(path.toUri().toString())
                     .setRelativePath(relativePath)
-                    .setLength(status.getLen())
-                    .build());
+                    .setLength(status.getLen());
             return;
         }
-        for (FileStatus child :
-                Stream.of(getFileSystem(path).listStatus(path)).sorted().toList()) {
-            String name = child.getPath().getName();
+        FileSystem fileSystem = getFileSystem(path);
+        Map<String, FileStatus> children = new TreeMap<>();
+        for (FileStatus child : fileSystem.listStatus(path)) {
+            children.put(child.getPath().getName(), child);
+        }
+        URI resolved = fileSystem.resolvePath(path).toUri();
+        if ("file".equals(resolved.getScheme())) {
+            checkListing(java.nio.file.Path.of(resolved.getPath()), children.keySet());
+        }
+        if (SourceList.mayBeUnmounted(children.keySet())) {
+            listing.addEmptyDirectories(relativePath);
+        }
+        for (Map.Entry<String, FileStatus> child : children.entrySet()) {
+            String name = child.getKey();
             if (!SourceList.isIgnored(name)) {
                 addFiles(
                         resolveName(path, name),
-                        child,
+                        child.getValue(),
                         relativePath.isEmpty() ? name : relativePath + "/" + name,
-                        files);
+                        listing);
+            }
+        }
+    }
+
+    /** Hadoop's local listing silently omits each entry whose status it cannot read. */
+    private static void checkListing(java.nio.file.Path directory, Set<String> listedNames) throws IOException {
+        for (java.nio.file.Path entry : MoreFiles.listFiles(directory)) {
+            String name = entry.getFileName().toString();
+            if (SourceList.isIgnored(name)) {
+                continue;
+            }
+            SourceList.checkName(entry);
+            if (!listedNames.contains(name)) {
+                throw new InvalidInputException(entry
+                        + (Files.isSymbolicLink(entry)
+                                ? ": the target of the symbolic link is absent or inaccessible"
+                                : ": the entry is inaccessible, or changed during the listing"));
             }
         }
     }

@@ -16,6 +16,7 @@ import dev.cordon.protocol.TableReferences;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.load.ExportStep;
+import dev.cordon.protocol.load.ExternalFiles;
 import dev.cordon.protocol.load.FileRequest;
 import dev.cordon.protocol.load.FileTask;
 import dev.cordon.protocol.load.FileTaskResult;
@@ -63,7 +64,7 @@ public final class FileTaskRunner {
     }
 
     /** @param uri as Hadoop's commands take it, without escapes */
-    public List<SourceLocation> listFiles(String uri) throws IOException {
+    public ExternalFiles listFiles(String uri) throws IOException {
         try (ExternalSources sources = new ExternalSources(external)) {
             return sources.listFiles(new Path(uri));
         }
@@ -80,7 +81,8 @@ public final class FileTaskRunner {
         if (task.hasExport()) {
             try (ExportDirectory directory = new ExportDirectory(external, task.getExport())) {
                 for (FileRequest file : task.getFilesList()) {
-                    directory.copyFile(storage, file.getLocation(), meter);
+                    directory.copyFile(
+                            () -> storage.openFile(file.getLocation().getStored()), file.getLocation(), meter);
                 }
             }
             return FileTaskResult.getDefaultInstance();

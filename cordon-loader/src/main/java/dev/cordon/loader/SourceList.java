@@ -2,6 +2,9 @@ package dev.cordon.loader;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Ordering;
+import com.google.common.io.MoreFiles;
 import dev.cordon.api.Compression;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.policy.Policy;
@@ -13,18 +16,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +36,15 @@ import org.jspecify.annotations.Nullable;
  * multi-byte encoding becomes UTF-8.
  */
 public final class SourceList {
+    /** The name of a file that declares its directory to be empty on purpose. */
+    static final String EMPTY_MARKER = "_EMPTY";
+
     private static final int TYPICAL_COMPRESSION_RATIO = 4;
 
     private final Policy policy;
     private final String directory;
     private final Map<String, Source> sourceByPath = new LinkedHashMap<>();
+    private final Map<String, String> emptyDirectoryNamesByPath = new LinkedHashMap<>();
 
     /** @param directory the normalized cluster directory that receives the files */
     public SourceList(Policy policy, String directory) {
@@ -53,17 +59,70 @@ public final class SourceList {
     /** Adds the files below {@code root} under their relative paths, less hidden ones (as in Hadoop) and policies. */
     public void addDirectory(Path root) throws IOException {
         int countBefore = sourceByPath.size();
-        try (Stream<Path> files = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
-            for (Path file :
-                    files.filter(path -> !Files.isDirectory(path)).sorted().toList()) {
-                Path relative = root.relativize(file);
-                if (StreamSupport.stream(relative.spliterator(), false).noneMatch(name -> isIgnored(name.toString()))) {
-                    addFile(file, file.toString(), relative.toString());
+        addEntries(root, root);
+        if (sourceByPath.size() == countBefore) {
+            throw new InvalidInputException(root + ": the directory has no file to ingest");
+        }
+    }
+
+    private void addEntries(Path root, Path parent) throws IOException {
+        List<Path> entries = MoreFiles.listFiles(parent);
+        if (mayBeUnmounted(Lists.transform(entries, entry -> entry.getFileName().toString()))) {
+            addEmptyDirectory(parent.toString(), root.relativize(parent).toString());
+        }
+        // A directory sorts as the paths below it do.
+        for (Path entry : Ordering.natural()
+                .onResultOf((Path path) -> Files.isDirectory(path) ? path.resolve("_") : path)
+                .sortedCopy(entries)) {
+            if (isIgnored(entry.getFileName().toString())) {
+                continue;
+            }
+            checkName(entry);
+            if (Files.isDirectory(entry)) {
+                addEntries(root, entry);
+            } else {
+                addFile(entry, entry.toString(), root.relativize(entry).toString());
+            }
+        }
+    }
+
+    /** @param name for messages */
+    void addEmptyDirectory(String name, String relativePath) {
+        emptyDirectoryNamesByPath.put(relativePath.isEmpty() ? directory : directory + "/" + relativePath, name);
+    }
+
+    /** Returns those of {@code existingPaths} that have no source. Refuses one that an unmounted volume may hold. */
+    public List<String> listPrunedPaths(List<String> existingPaths) throws InvalidInputException {
+        List<String> prunedPaths = existingPaths.stream()
+                .filter(path -> !sourceByPath.containsKey(path))
+                .toList();
+        for (String path : prunedPaths) {
+            for (int end = path.lastIndexOf('/'); end >= 0; end = path.lastIndexOf('/', end - 1)) {
+                if (emptyDirectoryNamesByPath.get(path.substring(0, end)) instanceof String name) {
+                    throw new InvalidInputException(name + " is empty, so --prune would delete " + path
+                            + ". Mount its volume; or remove the directory, or create the file " + EMPTY_MARKER
+                            + " in it");
                 }
             }
         }
-        if (sourceByPath.size() == countBefore) {
-            throw new InvalidInputException(root + ": the directory has no file to ingest");
+        return prunedPaths;
+    }
+
+    /** Whether a directory with the entries {@code names} looks like a mount point without its volume. */
+    static boolean mayBeUnmounted(Collection<String> names) {
+        return !names.contains(EMPTY_MARKER) && names.stream().allMatch(SourceList::isIgnored);
+    }
+
+    /** Refuses a directory's entry whose name, once decoded, names no file or another one. */
+    static void checkName(Path entry) throws InvalidInputException {
+        String problem = entry + ": the name is not valid in " + System.getProperty("sun.jnu.encoding")
+                + ", the charset of this process's locale; rename the file, or set LC_ALL";
+        try {
+            if (!entry.resolveSibling(entry.getFileName().toString()).equals(entry)) {
+                throw new InvalidInputException(problem);
+            }
+        } catch (InvalidPathException e) {
+            throw new InvalidInputException(problem);
         }
     }
 

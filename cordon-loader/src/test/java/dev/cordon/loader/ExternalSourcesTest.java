@@ -37,7 +37,8 @@ class ExternalSourcesTest {
                     Files.createDirectory(directory.resolve("external")).resolve("read-roots.txt"),
                     hdfs.getURI() + "/in\n");
 
-            List<SourceLocation> files = sources.listFiles(new Path(hdfs.getURI() + "/in"));
+            List<SourceLocation> files =
+                    sources.listFiles(new Path(hdfs.getURI() + "/in")).getFilesList();
 
             assertThat(files).extracting(SourceLocation::getRelativePath).containsExactly("day=1/visits.parquet");
             try (InputStream table = sources.createSource(policy, files.getFirst(), "/visits")

@@ -1,5 +1,6 @@
 package dev.cordon.provision;
 
+import com.google.common.base.Splitter;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Role;
@@ -23,7 +24,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import javax.security.auth.x500.X500Principal;
@@ -40,7 +44,11 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
-/** A cluster's certificate authority, stored in a directory. It issues ECDSA P-256 certificates, and lists each in {@code issued.txt} as its holder's name, a space and its serial number in hex. */
+/**
+ * A cluster's certificate authority, stored in a directory. It issues ECDSA P-256 certificates, and lists each in {@code
+ * issued.txt} as its holder's name, its serial number in hex and its role, separated by spaces. Earlier releases wrote
+ * no role.
+ */
 public final class CertificateAuthority {
     private static final X500Principal ISSUER = new X500Principal("CN=Cordon authority");
     private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(3650);
@@ -104,16 +112,24 @@ public final class CertificateAuthority {
                 .collect(Collectors.toSet());
     }
 
-    /** Revokes every certificate that has been issued to {@code name}. */
-    void revokeCertificates(String name) throws IOException {
+    /** Returns the certificates of {@code name} that are not revoked: each one's role, if recorded, by serial number. */
+    Map<String, Optional<Role>> listValidCertificates(String name) throws IOException {
         Set<String> revoked = Set.copyOf(readLines(revokedFile));
-        appendLines(
-                revokedFile,
-                readLines(issuedFile).stream()
-                        .filter(line -> line.startsWith(name + " "))
-                        .map(line -> line.substring(name.length() + 1))
-                        .filter(serialNumber -> !revoked.contains(serialNumber))
-                        .toList());
+        Map<String, Optional<Role>> roles = new LinkedHashMap<>();
+        for (String line : readLines(issuedFile)) {
+            List<String> fields = Splitter.on(' ').splitToList(line);
+            if (fields.getFirst().equals(name) && !revoked.contains(fields.get(1))) {
+                roles.put(fields.get(1), fields.stream().skip(2).findFirst().map(Role::valueOf));
+            }
+        }
+        return roles;
+    }
+
+    /** Revokes every certificate that has been issued to {@code name}, and returns whether any was valid. */
+    boolean revokeCertificates(String name) throws IOException {
+        List<String> serialNumbers = List.copyOf(listValidCertificates(name).keySet());
+        appendLines(revokedFile, serialNumbers);
+        return !serialNumbers.isEmpty();
     }
 
     boolean isRevoked(BigInteger serialNumber) throws IOException {
@@ -129,7 +145,7 @@ public final class CertificateAuthority {
     }
 
     private static void appendLines(Path file, List<String> lines) throws IOException {
-        Files.write(file, lines, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        Files.write(file, lines, StandardOpenOption.CREATE, StandardOpenOption.APPEND, StandardOpenOption.SYNC);
     }
 
     private static BigInteger createSerialNumber() {
@@ -145,7 +161,7 @@ public final class CertificateAuthority {
             throws IOException {
         X500Principal subject = Identity.createSubject(id, role);
         BigInteger serialNumber = createSerialNumber();
-        appendLines(issuedFile, List.of(id + " " + serialNumber.toString(16)));
+        appendLines(issuedFile, List.of(id + " " + serialNumber.toString(16) + " " + role.name()));
         return createBuilder(subject, serialNumber, keys, CERTIFICATE_VALIDITY)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))

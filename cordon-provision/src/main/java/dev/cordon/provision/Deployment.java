@@ -16,10 +16,12 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -76,7 +78,9 @@ public final class Deployment {
         }
         Map<String, Change> changes = new LinkedHashMap<>();
         for (String name : new TreeSet<>(Sets.difference(authority.listHolders(), rolesByName.keySet()))) {
-            authority.revokeCertificates(name);
+            if (authority.revokeCertificates(name)) {
+                changes.put(name, Change.RETIRED);
+            }
             if (Files.exists(getDirectory(name))) {
                 MoreFiles.deleteRecursively(getDirectory(name));
                 changes.put(name, Change.RETIRED);
@@ -87,12 +91,21 @@ public final class Deployment {
         for (Map.Entry<String, Role> holder : rolesByName.entrySet()) {
             String name = holder.getKey();
             Path directory = getDirectory(name);
-            if (!Files.exists(directory.resolve(NodeConfig.AUTHORITY_FILE))) {
+            // The directory may have been moved to its holder, so the authority's list decides.
+            boolean hasDirectory = Files.exists(directory.resolve(NodeConfig.AUTHORITY_FILE));
+            Collection<Optional<Role>> issuedRoles =
+                    authority.listValidCertificates(name).values();
+            boolean mayHaveOtherRole = issuedRoles.stream()
+                    .anyMatch(role -> role.map(issued -> issued != holder.getValue())
+                            .orElse(!hasDirectory && !membersById.containsKey(name)));
+            if (!hasDirectory && issuedRoles.isEmpty()) {
                 changes.put(name, Change.ADDED);
-            } else if (revokedNames.contains(name) || !isCertificateUsable(directory, holder.getValue())) {
+            } else if (revokedNames.contains(name)
+                    || mayHaveOtherRole
+                    || (hasDirectory && !isCertificateUsable(directory, holder.getValue()))) {
                 authority.revokeCertificates(name);
                 changes.put(name, Change.REISSUED);
-            } else if (renewedNames.contains(name) || isCertificateExpiring(directory)) {
+            } else if (!hasDirectory || renewedNames.contains(name) || isCertificateExpiring(directory)) {
                 changes.put(name, Change.RENEWED);
             } else {
                 continue;

@@ -60,7 +60,10 @@ final class RaftServers {
                         .setProtocols("TLSv1.3")
                         .build());
         GrpcConfigKeys.Server.setServicesCustomizer(
-                parameters, (builder, _) -> builder.intercept(filter).keepAliveTime(KEEPALIVE_SECONDS, SECONDS));
+                parameters,
+                (builder, _) -> builder.intercept(filter)
+                        .intercept(new RevocationFilter(credentials))
+                        .keepAliveTime(KEEPALIVE_SECONDS, SECONDS));
         Member self = transport.getConfig().getSelf();
         return RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(self.id()))

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * record = length, CRC-32C of the length, CRC-32C of the message, Protocol Buffers message
  * </pre>
  *
- * A crash may leave the last record truncated or zeroed; a reader ends there.
+ * A crash may leave a file truncated or zeroed from any byte on; a reader ends before the record that holds that byte.
  */
 public final class RecordFile {
     private static final int MAGIC = 0x43475752;
@@ -60,21 +60,27 @@ public final class RecordFile {
         public byte @Nullable [] readRecord() throws IOException {
             try {
                 if (offset == 0) {
-                    if (input.readInt() != MAGIC || input.readInt() != VERSION) {
-                        throw new IOException(file + " is not a record file of version " + VERSION);
+                    int magic = input.readInt();
+                    int version = input.readInt();
+                    if (magic != MAGIC || version != VERSION) {
+                        checkTornEnd(version, "is not a record file of version " + VERSION);
+                        return null;
                     }
                     offset = 2 * Integer.BYTES;
                 }
                 int length = input.readInt();
                 int lengthChecksum = input.readInt();
-                if (length == 0 && lengthChecksum == 0 && isRestZero()) {
+                if (Hashing.crc32c().hashInt(length).asInt() != lengthChecksum) {
+                    checkTornRecord(lengthChecksum);
                     return null;
                 }
-                checkChecksum(Hashing.crc32c().hashInt(length).asInt(), lengthChecksum);
                 int checksum = input.readInt();
                 byte[] bytes = new byte[length];
                 input.readFully(bytes);
-                checkChecksum(Hashing.crc32c().hashBytes(bytes).asInt(), checksum);
+                if (Hashing.crc32c().hashBytes(bytes).asInt() != checksum) {
+                    checkTornRecord(length == 0 ? checksum : bytes[length - 1]);
+                    return null;
+                }
                 offset += RECORD_HEADER_BYTES + length;
                 return bytes;
             } catch (EOFException e) {
@@ -95,9 +101,14 @@ public final class RecordFile {
             return next < 0;
         }
 
-        private void checkChecksum(int actual, int expected) throws IOException {
-            if (actual != expected) {
-                throw new IOException(file + ": the record at offset " + offset + " fails its checksum");
+        private void checkTornRecord(int lastValue) throws IOException {
+            checkTornEnd(lastValue, "is damaged: the record at offset " + offset + " fails its checksum");
+        }
+
+        /** Throws unless the file is zero from the low byte of {@code lastValue}, which was read last, to its end. */
+        private void checkTornEnd(int lastValue, String problem) throws IOException {
+            if ((byte) lastValue != 0 || !isRestZero()) {
+                throw new IOException(file + " " + problem);
             }
         }
     }

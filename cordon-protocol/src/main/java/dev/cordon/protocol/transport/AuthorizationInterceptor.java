@@ -8,6 +8,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import java.io.UncheckedIOException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Locale;
@@ -28,8 +29,12 @@ record AuthorizationInterceptor(GuardedService service, Credentials credentials,
         } catch (SSLPeerUnverifiedException | CertificateException e) {
             return deny(call, Status.UNAUTHENTICATED.withDescription("The caller has no valid certificate"));
         }
-        if (credentials.isRevoked(caller)) {
-            return deny(call, OpenCalls.describeRevocation(caller));
+        try {
+            if (credentials.isRevoked(caller)) {
+                return deny(call, OpenCalls.describeRevocation(caller));
+            }
+        } catch (UncheckedIOException e) {
+            return deny(call, Status.UNAVAILABLE.withDescription(e.getMessage()));
         }
         String method = call.getMethodDescriptor().getFullMethodName();
         if (!service.isAllowed(method, caller.role())) {

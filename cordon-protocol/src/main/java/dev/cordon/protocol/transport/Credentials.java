@@ -1,5 +1,6 @@
 package dev.cordon.protocol.transport;
 
+import com.google.common.base.Ticker;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Role;
 import io.grpc.util.AdvancedTlsX509KeyManager;
@@ -42,7 +43,7 @@ public final class Credentials {
         } catch (GeneralSecurityException e) {
             throw new IOException("Invalid credentials in " + directory + ": " + e.getMessage(), e);
         }
-        revocations = new RevocationList(directory.resolve(NodeConfig.REVOCATION_FILE));
+        revocations = new RevocationList(directory.resolve(NodeConfig.REVOCATION_FILE), Ticker.systemTicker());
     }
 
     public static X509Certificate readCertificate(Path file) throws IOException, CertificateException {
@@ -79,7 +80,8 @@ public final class Credentials {
         return new RoleTrustManager(Set.copyOf(roles));
     }
 
-    boolean isRevoked(Identity peer) {
+    /** Throws {@link java.io.UncheckedIOException} while the revocation list is unreadable. */
+    public boolean isRevoked(Identity peer) {
         return revocations.contains(peer.serialNumber());
     }
 

@@ -41,7 +41,7 @@ final class OpenCalls {
                     });
                 }
             }
-        } catch (UncheckedIOException | NumberFormatException e) {
+        } catch (UncheckedIOException e) {
             // An exception would cancel the periodic check for good.
             LoggerFactory.getLogger(OpenCalls.class).error("Cannot read the revocation list", e);
         }

@@ -1,5 +1,6 @@
 package dev.cordon.protocol.transport;
 
+import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
@@ -8,36 +9,58 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.Set;
-import java.util.stream.Collectors;
 
-/** The revoked serial numbers in a file, read again when it changes. An unreadable list fails every check. */
+/**
+ * The serial numbers that a file has listed since this process started. A copy to the host makes the file absent,
+ * partial or unreadable for a moment, which must neither readmit a certificate nor fail a call.
+ */
 final class RevocationList {
+    /** How long the known numbers stand in for an unreadable file. After that, every check fails. */
+    private static final Duration UNREADABLE_TIMEOUT = Duration.ofSeconds(5);
+
     private final Path file;
+    private final Ticker ticker;
+    private final Set<BigInteger> serialNumbers = new HashSet<>();
     private FileTime modifiedTime = FileTime.fromMillis(0);
     private long size;
-    private Set<BigInteger> serialNumbers = Set.of();
+    private long deadlineNanos;
 
-    RevocationList(Path file) {
+    RevocationList(Path file, Ticker ticker) {
         this.file = file;
+        this.ticker = ticker;
+        deadlineNanos = ticker.read();
     }
 
+    /** Throws {@link UncheckedIOException} if the answer is unknown. */
     synchronized boolean contains(BigInteger serialNumber) {
+        try {
+            readChanges();
+            deadlineNanos = ticker.read() + UNREADABLE_TIMEOUT.toNanos();
+        } catch (IOException e) {
+            if (ticker.read() - deadlineNanos >= 0) {
+                throw new UncheckedIOException("Cannot read the revocation list: " + e, e);
+            }
+        }
+        return serialNumbers.contains(serialNumber);
+    }
+
+    private void readChanges() throws IOException {
         try {
             BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
             if (attributes.size() != size || !attributes.lastModifiedTime().equals(modifiedTime)) {
-                serialNumbers = Files.readAllLines(file).stream()
+                Files.readAllLines(file).stream()
                         .filter(line -> !line.isBlank())
-                        .map(line -> new BigInteger(line.strip(), 16))
-                        .collect(Collectors.toUnmodifiableSet());
+                        .forEach(line -> serialNumbers.add(new BigInteger(line.strip(), 16)));
                 size = attributes.size();
                 modifiedTime = attributes.lastModifiedTime();
             }
-            return serialNumbers.contains(serialNumber);
         } catch (NoSuchFileException e) {
-            return false;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            // A cluster that has revoked nothing may have no list.
+        } catch (NumberFormatException e) {
+            throw new IOException(file + " has a line that is no hexadecimal serial number", e);
         }
     }
 }

@@ -69,11 +69,7 @@ final class LoadService extends LoadServiceGrpc.LoadServiceImplBase {
     @Override
     public void listExternalFiles(ListExternalFilesRequest request, StreamObserver<ExternalFiles> response) {
         LOGGER.info("User {} lists {}", Identity.getCaller().id(), request.getUri());
-        sendResult(
-                response,
-                () -> ExternalFiles.newBuilder()
-                        .addAllFiles(runner.listFiles(request.getUri()))
-                        .build());
+        sendResult(response, () -> runner.listFiles(request.getUri()));
     }
 
     @Override
