@@ -95,7 +95,10 @@ final class JobLifecycle {
 
     /** Returns the plan of a store's {@code summary}, with what that omits taken from the job's new {@code plan}. */
     private static JobPlan expandSummary(JobPlan summary, JobPlan plan) {
-        JobPlan.Builder expanded = summary.toBuilder().setExplanation(plan.getExplanation());
+        JobPlan.Builder expanded = summary.toBuilder();
+        if (plan.hasExplanation()) {
+            expanded.setExplanation(plan.getExplanation());
+        }
         if (!summary.getUntrustedCodeDigest().equals(plan.getUntrustedCodeDigest())) {
             // The code that filled the stores and sampled the cached dates is gone, so the job starts again inside.
             expanded.setGeneration(summary.getGeneration() + 1).clearCacheKey().clearSplitCacheKey();

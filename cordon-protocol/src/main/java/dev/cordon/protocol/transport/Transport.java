@@ -63,6 +63,9 @@ public final class Transport implements AutoCloseable {
 
     private static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
     private static final int KEEPALIVE_SECONDS = 10;
+    /** An untrusted worker's ping waits behind the results in a slow link's queue. Heartbeats show liveness sooner. */
+    private static final int LINK_KEEPALIVE_TIMEOUT_SECONDS = 1800;
+
     private static final int REVOCATION_CHECK_SECONDS = 1;
     private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
     private static final Set<Role> UNTRUSTED_CALLERS = Set.of(Role.GATEWAY, Role.UNTRUSTED_WORKER);
@@ -134,7 +137,8 @@ public final class Transport implements AutoCloseable {
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(getMaxMessageBytes(self))
                 .keepAliveTime(KEEPALIVE_SECONDS, SECONDS)
-                .keepAliveTimeout(KEEPALIVE_SECONDS, SECONDS)
+                .keepAliveTimeout(
+                        self.pool() == Pool.TRUSTED ? KEEPALIVE_SECONDS : LINK_KEEPALIVE_TIMEOUT_SECONDS, SECONDS)
                 .permitKeepAliveTime(1, SECONDS)
                 .permitKeepAliveWithoutCalls(true);
         OpenCalls openCalls = new OpenCalls(credentials);

@@ -9,6 +9,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -18,12 +19,12 @@ import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleBinaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Digests of the parts of the JDK and the processor that can make two machines compute different results. A job is
- * compared only on the parts that its code names, and by their behavior, so unlike machines share most work.
+ * Digests of the parts of the JDK and the processor that can make two machines compute different results. Library
+ * code may use the zone rules and the locale data, so every job is compared on them. It is compared only on the
+ * {@code Math} functions that its classes name, so machines with unlike processors share most work.
  */
 public final class ComputeEnvironment {
     private static final String BASE = "the Java version, time zone, locale and charset";
@@ -54,10 +55,6 @@ public final class ComputeEnvironment {
             Map.entry("hypot", Math::hypot),
             Map.entry("pow", (x, y) -> Math.pow(Math.abs(x), y)));
 
-    private static final Pattern USES_ZONE_RULES = Pattern.compile(
-            "java/(time/(Zone|Offset|Clock|format/DateTimeFormatterBuilder).*|util/(Date|.*Calendar|.*TimeZone)|sql/(Date|Time.*)|text/.*(Date|Message)Format)|.*%[\\d$<-]*[tT][a-zA-Z].*");
-    private static final Pattern USES_LOCALE_DATA = Pattern.compile(
-            "java/(text/.*|time/format/.*|util/(.*Calendar|Currency|Formatter|Scanner))|format|formatted|printf");
     private static final Map<String, Long> DIGESTS = new ConcurrentHashMap<>();
 
     private ComputeEnvironment() {}
@@ -65,12 +62,8 @@ public final class ComputeEnvironment {
     /** Returns this process's digest of each part that {@code code} may depend on, by the part's description. */
     public static Map<String, Long> describe(JobCode code) {
         Set<String> strings = code.getStrings();
-        Map<String, Long> digests = new TreeMap<>(Map.of(BASE, getDigest(BASE)));
-        Map.of(ZONE_RULES, USES_ZONE_RULES, LOCALE_DATA, USES_LOCALE_DATA).forEach((part, uses) -> {
-            if (strings.stream().anyMatch(uses.asMatchPredicate())) {
-                digests.put(part, getDigest(part));
-            }
-        });
+        Map<String, Long> digests = new TreeMap<>();
+        List.of(BASE, ZONE_RULES, LOCALE_DATA).forEach(part -> digests.put(part, getDigest(part)));
         for (String function : MATH_FUNCTIONS.keySet()) {
             if (strings.contains("java/lang/Math") && strings.contains(function)) {
                 digests.put("Math." + function, getDigest("Math." + function));
@@ -89,12 +82,12 @@ public final class ComputeEnvironment {
         return digests;
     }
 
-    /** Returns a part in which this process differs from {@code expectedDigests}. */
+    /** Returns the parts in which this process differs from {@code expectedDigests}. */
     public static Optional<String> findDifference(Map<String, Long> expectedDigests) {
         return expectedDigests.entrySet().stream()
                 .filter(expected -> getDigest(expected.getKey()) != expected.getValue())
                 .map(Map.Entry::getKey)
-                .findFirst();
+                .reduce((first, second) -> first + " and in " + second);
     }
 
     private static long getDigest(String part) {

@@ -207,15 +207,15 @@ class SharedWorkerTest {
     }
 
     @Test
-    void untrustedWorkerGetsOnlyTheWorkThatItComputesIdentically() throws IOException {
+    void untrustedWorkerWithOtherLocaleDataMapsNoJob() throws IOException {
         assertThat(runBatch(
                         "locales", false, 0, Map.of("plain", List.of("Plain"), "formatting", List.of("Formatting"))))
                 .containsEntry("formatting/part-r-00000", "0,5\t4\n");
-        assertThat(getReport("/locales/plain").getRowsMappedUntrusted()).isEqualTo(LINE_COUNT);
+        assertThat(getReport("/locales/plain").getRowsMappedUntrusted()).isZero();
         assertThat(getReport("/locales/formatting").getRowsMappedUntrusted()).isZero();
         assertThat(cordon.getCluster().getNodeDirectory("untrusted-1").resolve(NodeProcess.LOG_FILE))
                 .content()
-                .contains("differ in the locale data");
+                .contains(" in the locale data");
     }
 
     @Test
@@ -236,7 +236,7 @@ class SharedWorkerTest {
         assertThat(getReport("/" + mapper + "/job").getRowsMappedUntrusted()).isZero();
         assertThat(cordon.getCluster().getNodeDirectory("untrusted-1").resolve(NodeProcess.LOG_FILE))
                 .content()
-                .contains("differ in " + difference);
+                .contains(" in " + difference);
     }
 
     @Test

@@ -30,7 +30,7 @@ public final class JobHosting {
     /** Adds the planning worker's environment, and gives the job its own process if its JVM options need one. */
     public static JobPlan addToPlan(JobPlan plan, JobSpec spec, JobCode code, JobConf configuration) {
         JobPlan described = plan.toBuilder()
-                .putAllEnvironment(ComputeEnvironment.describeAll())
+                .putAllEnvironment(ComputeEnvironment.describe(code))
                 .build();
         Predicate<String> mayReadProperty = name -> readsProperties(code)
                 || spec.getSettingsMap().values().stream().anyMatch(value -> value.contains("${" + name + "}"));
