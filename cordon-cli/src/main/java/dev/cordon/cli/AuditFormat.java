@@ -146,7 +146,15 @@ enum AuditFormat {
                                 origin.getColumnsCount(),
                                 origin.getUser());
             case PAYLOAD_KIND_CODE ->
-                "job %s: %d classes and settings".formatted(joinValues(record.getJobIdsList()), record.getNamesCount());
+                record.hasOrigin()
+                        ? "job %s: lookup table %s, %d rows from row %d"
+                                .formatted(
+                                        joinValues(record.getJobIdsList()),
+                                        origin.getPath(),
+                                        origin.getRowCount(),
+                                        origin.getFirstRow())
+                        : "job %s: %d classes and settings"
+                                .formatted(joinValues(record.getJobIdsList()), record.getNamesCount());
             case PAYLOAD_KIND_TASK ->
                 "block %s for %d jobs".formatted(joinValues(record.getSanitizedIdsList()), record.getJobIdsCount());
             case PAYLOAD_KIND_CONTROL, UNRECOGNIZED -> joinValues(record.getNamesList());

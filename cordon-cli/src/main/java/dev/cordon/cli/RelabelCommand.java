@@ -86,6 +86,7 @@ final class RelabelCommand implements Callable<Integer> {
         // Not by path, since a block may have left under an earlier name or as part of another file.
         LinkAuditQuery query = LinkAuditQuery.newBuilder()
                 .addKinds(PayloadKind.PAYLOAD_KIND_BLOCK)
+                .addKinds(PayloadKind.PAYLOAD_KIND_CODE)
                 .build();
         Map<String, Long> sentMillisById = new HashMap<>();
         AuditReader reader = new AuditReader(transport);

@@ -34,7 +34,7 @@ final class BlockUploader {
     private final Semaphore freeBytes;
 
     /** @param timeout from the first frame until the block is replicated */
-    record Destination(Channel channel, String workerId, long epoch, Duration timeout) {}
+    record Destination(Channel channel, String workerId, long epoch, long uploadNumber, Duration timeout) {}
 
     BlockUploader(BlockSource source, Provenance provenance, AuditLog auditLog, int capacityBytes) {
         this.source = source;
@@ -97,8 +97,10 @@ final class BlockUploader {
         boolean isSent = false;
         try {
             ByteString content = block.getContent();
-            UploadFrame.Builder frame =
-                    UploadFrame.newBuilder().setEpoch(destination.epoch()).setSanitizedId(block.getSanitizedId());
+            UploadFrame.Builder frame = UploadFrame.newBuilder()
+                    .setEpoch(destination.epoch())
+                    .setUploadNumber(destination.uploadNumber())
+                    .setSanitizedId(block.getSanitizedId());
             for (int offset = 0; offset < content.size(); offset += LinkLimits.FRAME_DATA_BYTES) {
                 if (isCancelled.getAsBoolean()) {
                     return CompletableFuture.completedFuture(Status.CANCELLED);

@@ -1,9 +1,11 @@
 package dev.cordon.gateway;
 
+import com.google.protobuf.ByteString;
 import dev.cordon.protocol.audit.LinkAuditRecord;
 import dev.cordon.protocol.audit.PayloadKind;
 import dev.cordon.protocol.link.CodeEncoder;
 import dev.cordon.protocol.link.LeaderCommand;
+import dev.cordon.protocol.pool.BlockUpload;
 import dev.cordon.protocol.untrusted.UntrustedJobSlice;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
@@ -64,6 +66,7 @@ final class CommandSender {
         LinkAuditRecord.Builder record = LinkAuditRecord.newBuilder();
         LeaderCommand message = switch (command) {
             case Outbound.Code code -> {
+                auditTables(code, leaderId);
                 record.setKind(PayloadKind.PAYLOAD_KIND_CODE);
                 code.getCode().getClassesList().forEach(file -> record.addNames(file.getInternalName()));
                 code.getCode().getSettingsList().forEach(setting -> record.addNames(setting.getName()));
@@ -96,6 +99,20 @@ final class CommandSender {
             auditLog.append(record.addAllJobIds(getJobIds(message)), leaderId, message.toByteString());
         }
         return message;
+    }
+
+    /** The rows of a lookup table leave within the code, whose own record counts their bytes. */
+    private void auditTables(Outbound.Code code, String leaderId) throws IOException {
+        for (BlockUpload table : code.getTableBlocks()) {
+            auditLog.append(
+                    LinkAuditRecord.newBuilder()
+                            .setKind(PayloadKind.PAYLOAD_KIND_CODE)
+                            .addJobIds(code.getJobId())
+                            .addSanitizedIds(table.getBlock().getSanitizedId())
+                            .setOrigin(table.getOrigin()),
+                    leaderId,
+                    ByteString.EMPTY);
+        }
     }
 
     private void chargeJobs(LeaderCommand message) {

@@ -157,7 +157,9 @@ final class CoordinatorSession {
     private void defineJob(SealedJob job) {
         releaseJob(job.getJobId());
         try {
-            codeByJob.put(job.getJobId(), new Outbound.Code(resources.provenance(), job.getJobId(), job.getCode()));
+            codeByJob.put(
+                    job.getJobId(),
+                    new Outbound.Code(resources.provenance(), job.getJobId(), job.getCode(), job.getTableBlocksList()));
         } catch (IOException e) {
             LOGGER.error("Job {} is refused: {}", job.getJobId(), e.getMessage());
         }

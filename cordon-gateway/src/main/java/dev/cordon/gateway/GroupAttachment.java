@@ -140,7 +140,8 @@ final class GroupAttachment {
     }
 
     void cancelUploads(BlockIds blocks) throws IOException {
-        uploads.cancelUploads(blocks.getSanitizedIdsList());
+        uploads.cancelUploads(blocks.getSanitizedIdsList())
+                .forEach(number -> send(Outbound.Control.cancelUpload(number)));
         events.accept(GatewayEvent.newBuilder().setUploadsCancelled(blocks));
     }
 

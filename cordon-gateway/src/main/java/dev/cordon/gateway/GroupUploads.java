@@ -1,10 +1,10 @@
 package dev.cordon.gateway;
 
+import com.google.common.collect.Lists;
 import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.pool.BlockUpload;
 import dev.cordon.protocol.pool.UploadFinished;
-import io.grpc.Channel;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusException;
@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -56,8 +57,12 @@ final class GroupUploads {
 
     private final Map<Connection, ManagedChannel> channels = new ConcurrentHashMap<>();
 
-    /** The channel of each running upload. Its socket may hold the whole block until the worker has answered. */
-    private final Map<String, ManagedChannel> channelsById = new ConcurrentHashMap<>();
+    /** A socket may hold a whole block until the worker has answered. */
+    private final Map<String, Transfer> transfersById = new HashMap<>();
+
+    private long lastUploadNumber;
+
+    private record Transfer(ManagedChannel channel, long uploadNumber) {}
 
     private record Connection(int memberIndex, int connectionIndex) {}
 
@@ -82,24 +87,24 @@ final class GroupUploads {
     }
 
     /**
-     * Returns once no further byte of these uploads can leave. They go unanswered, and those that share a connection
-     * with them fail.
+     * Returns the numbers of those uploads that had started, once no further byte of them can leave. They go
+     * unanswered, and those that share a connection with them fail.
      */
-    void cancelUploads(List<String> sanitizedIds) throws IOException {
-        List<ManagedChannel> resetChannels = new ArrayList<>();
+    List<Long> cancelUploads(List<String> sanitizedIds) throws IOException {
+        List<Transfer> transfers = new ArrayList<>();
         synchronized (this) {
             sanitizedIds.forEach(uploadsById::remove);
             for (String sanitizedId : sanitizedIds) {
-                if (channelsById.remove(sanitizedId) instanceof ManagedChannel channel) {
-                    resetChannel(channel);
-                    resetChannels.add(channel);
+                if (transfersById.remove(sanitizedId) instanceof Transfer transfer) {
+                    resetChannel(transfer.channel());
+                    transfers.add(transfer);
                 }
             }
         }
         long deadlineNanos = System.nanoTime() + RESET_TIMEOUT.toNanos();
         try {
-            for (ManagedChannel channel : resetChannels) {
-                if (!channel.awaitTermination(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+            for (Transfer transfer : transfers) {
+                if (!transfer.channel().awaitTermination(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
                     throw new IOException("the connection of a cancelled upload did not close");
                 }
             }
@@ -107,6 +112,7 @@ final class GroupUploads {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("the gateway is stopping");
         }
+        return Lists.transform(transfers, Transfer::uploadNumber);
     }
 
     /** Discards the bytes that the channel's socket has not sent. */
@@ -115,13 +121,14 @@ final class GroupUploads {
         connections.closeChannel(channel.shutdownNow());
     }
 
-    private synchronized Channel assignChannel(BlockUpload upload, Connection connection) {
+    private synchronized Transfer startTransfer(BlockUpload upload, Connection connection) {
         ManagedChannel channel = channels.computeIfAbsent(
                 connection, _ -> connections.openChannel(group.members().get(connection.memberIndex()), true));
+        Transfer transfer = new Transfer(channel, ++lastUploadNumber);
         if (uploadsById.get(upload.getBlock().getSanitizedId()) == upload) {
-            channelsById.put(upload.getBlock().getSanitizedId(), channel);
+            transfersById.put(upload.getBlock().getSanitizedId(), transfer);
         }
-        return channel;
+        return transfer;
     }
 
     void excludeMember(int memberIndex) {
@@ -136,14 +143,15 @@ final class GroupUploads {
             int memberIndex = router.startUpload(senderIndex, leaderIndex, liveMembers.getAsLong(), startNanos);
             boolean isLeader = memberIndex == leaderIndex;
             Member member = group.members().get(memberIndex);
-            Channel channel = assignChannel(
+            Transfer transfer = startTransfer(
                     upload, new Connection(memberIndex, isLeader ? senderIndex % LEADER_CONNECTION_COUNT : 0));
             sendUpload(
                     upload,
                     new BlockUploader.Destination(
-                            channel,
+                            transfer.channel(),
                             member.id(),
                             epoch,
+                            transfer.uploadNumber(),
                             isLeader
                                     ? LEADER_TIMEOUT
                                     : router.isFull(leaderIndex) ? SUBSTITUTE_TIMEOUT : MEMBER_TIMEOUT),
@@ -199,7 +207,7 @@ final class GroupUploads {
         router.endUpload(startNanos, finished.getSucceeded() ? upload.getBlock().getSanitizedBytes() : 0);
         String sanitizedId = upload.getBlock().getSanitizedId();
         if (uploadsById.get(sanitizedId) == upload && uploadsById.remove(sanitizedId, upload)) {
-            channelsById.remove(sanitizedId);
+            transfersById.remove(sanitizedId);
             onFinished.accept(finished.setSanitizedId(sanitizedId));
         }
     }

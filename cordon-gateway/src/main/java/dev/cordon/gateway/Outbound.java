@@ -10,6 +10,7 @@ import dev.cordon.protocol.link.LeaderCommand;
 import dev.cordon.protocol.link.SanitizedIds;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.Provenance;
+import dev.cordon.protocol.pool.BlockUpload;
 import dev.cordon.protocol.task.SealedCode;
 import dev.cordon.protocol.untrusted.MergeRange;
 import dev.cordon.protocol.untrusted.PartialHolder;
@@ -64,13 +65,15 @@ final class Outbound {
     static final class Code implements Command {
         private final long jobId;
         private final UntrustedCode code;
+        private final List<BlockUpload> tableBlocks;
 
         /** Fails unless the code check sealed {@code sealed}. */
-        Code(Provenance provenance, long jobId, SealedCode sealed) throws IOException {
+        Code(Provenance provenance, long jobId, SealedCode sealed, List<BlockUpload> tableBlocks) throws IOException {
             if (!provenance.verify(Provenance.Kind.CODE, sealed.getCode(), sealed.getSeal())) {
                 throw new IOException("the code has no valid seal of the code check");
             }
             this.jobId = jobId;
+            this.tableBlocks = tableBlocks;
             UntrustedCode parsed = UntrustedCode.parseFrom(sealed.getCode());
             this.code = sealed.getIgnoresCombiner()
                     ? parsed.toBuilder().clearReducerDecomposed().build()
@@ -79,6 +82,11 @@ final class Outbound {
 
         long getJobId() {
             return jobId;
+        }
+
+        /** The blocks whose rows the code holds, for the audit log. */
+        List<BlockUpload> getTableBlocks() {
+            return tableBlocks;
         }
 
         UntrustedCode getCode() {
@@ -120,6 +128,10 @@ final class Outbound {
 
         static Control cancelTask(long taskId) {
             return new Control(LeaderCommand.newBuilder().setCancelTaskId(taskId));
+        }
+
+        static Control cancelUpload(long uploadNumber) {
+            return new Control(LeaderCommand.newBuilder().setCancelUploadNumber(uploadNumber));
         }
 
         static Control releaseJob(long jobId) {

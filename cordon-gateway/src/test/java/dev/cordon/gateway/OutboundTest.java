@@ -39,7 +39,8 @@ class OutboundTest {
     void codeNeedsSeal() {
         SealedCode code =
                 SealedCode.newBuilder().setCode(CONTENT).setSeal(blockSeal).build();
-        assertThatThrownBy(() -> new Outbound.Code(provenance, 1, code)).hasMessageContaining("seal");
+        assertThatThrownBy(() -> new Outbound.Code(provenance, 1, code, List.of()))
+                .hasMessageContaining("seal");
     }
 
     @Test

@@ -1,12 +1,14 @@
 package dev.cordon.loader;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.cordon.format.OriginalView;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.block.JoinedBlock;
 import dev.cordon.ingest.block.OriginalBlock;
+import dev.cordon.ingest.label.DictionarySegment;
 import dev.cordon.ingest.label.WithholdingReason;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
@@ -16,6 +18,7 @@ import dev.cordon.protocol.catalog.WithdrawnBlock;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.ingest.RecordLabels;
+import dev.cordon.storage.BlobNames;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.DictionaryPaths;
 import dev.cordon.storage.FileBlocks;
@@ -32,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -44,6 +48,7 @@ final class DictionaryUpgrade {
     private static final String REBUILT_VERSION_SETTING = "upgrade-3-rebuilt-file-version";
     private static final String CHECKED_VERSION_SETTING = "upgrade-3-checked-file-version";
     private static final int FILES_PER_STEP = 200;
+    private static final int PATHS_PER_CHANGE = 10_000;
 
     private final StorageClient storage;
     private final CatalogClient catalog;
@@ -65,30 +70,70 @@ final class DictionaryUpgrade {
 
     /** @param segmentWriter publishes the segments of the given files */
     void upgradeFiles(List<FileEntry> files, FilesConsumer segmentWriter) throws IOException {
-        if (files.isEmpty()) {
-            catalog.changeDictionary(ChangeDictionary.newBuilder().setMarkComplete(true));
-            return;
-        }
-        catalog.changeDictionary(ChangeDictionary.newBuilder().setRetainsFiles(true));
         processRemainingFiles(files, REBUILT_VERSION_SETTING, step -> rebuildSegments(step, segmentWriter));
-        Set<String> rebuiltHashes =
-                files.stream().map(FileEntry::getContentHash).collect(Collectors.toSet());
         List<String> segmentPaths = catalog.listFilePaths(DictionaryPaths.CONTENTS);
-        // A content without a new segment was not readable.
-        rebuiltHashes.retainAll(segmentPaths.stream()
-                .filter(path -> path.endsWith(NewSegments.NAME_SUFFIX))
-                .map(DictionaryPaths::getContentHash)
-                .collect(Collectors.toSet()));
-        NewSegments.removeSegments(
-                catalog,
-                segmentPaths.stream()
-                        .filter(path -> !path.endsWith(NewSegments.NAME_SUFFIX)
-                                && rebuiltHashes.contains(DictionaryPaths.getContentHash(path)))
-                        .toList());
-        workers.mergeDictionary();
+        if (!segmentPaths.isEmpty()) {
+            Set<String> currentHashes =
+                    files.stream().map(FileEntry::getContentHash).collect(Collectors.toSet());
+            removeRebuiltSegments(segmentPaths, currentHashes);
+            markFirstReleaseSegments();
+            workers.mergeDictionary();
+            long goneCount = selectHashes(segmentPaths, _ -> true).stream()
+                    .filter(hash -> !currentHashes.contains(hash))
+                    .count();
+            if (goneCount > 0) {
+                progress.reportWarning(
+                        ("%,d replaced or deleted file(s) cannot be read again. Their values stay labeled, but only in the"
+                                        + " spellings that the earlier release derived; ingest them with --hold to derive the others")
+                                .formatted(goneCount));
+            }
+        }
         String indexHash = DictionaryPaths.computeIndexHash(catalog.listFilePaths(DictionaryPaths.STATE));
         processRemainingFiles(files, CHECKED_VERSION_SETTING, step -> withdrawBlocks(step, indexHash));
         catalog.changeDictionary(ChangeDictionary.newBuilder().setMarkComplete(true));
+    }
+
+    /** A content without a segment of a later release was not readable, and keeps those of the first. */
+    private void removeRebuiltSegments(List<String> segmentPaths, Set<String> currentHashes) throws IOException {
+        Set<String> rebuiltHashes =
+                Sets.intersection(currentHashes, selectHashes(segmentPaths, path -> !isOfFirstRelease(path)));
+        List<String> removedPaths = segmentPaths.stream()
+                .filter(path -> isOfFirstRelease(path) && rebuiltHashes.contains(DictionaryPaths.getContentHash(path)))
+                .toList();
+        for (List<String> batch : Lists.partition(removedPaths, PATHS_PER_CHANGE)) {
+            catalog.changeDictionary(ChangeDictionary.newBuilder()
+                    .addAllRemovedSegmentPaths(batch)
+                    .setKeepsRetiredContents(true));
+        }
+    }
+
+    /** Each such content gets the markers, so that they leave with the last purge. All share one blob. */
+    private void markFirstReleaseSegments() throws IOException {
+        Set<String> hashes =
+                selectHashes(catalog.listFilePaths(DictionaryPaths.CONTENTS), DictionaryUpgrade::isOfFirstRelease);
+        if (!hashes.isEmpty()) {
+            Map<String, Block> markers = NewSegments.storeSegment(
+                    storage.blobs(),
+                    BlobNames.createWriterTag(),
+                    List.of(),
+                    DictionarySegment.listFirstReleaseMarkers());
+            NewSegments.publishSegments(
+                    storage,
+                    hashes.stream()
+                            .flatMap(hash -> NewSegments.createEntries(hash, markers).stream())
+                            .toList());
+        }
+    }
+
+    private static boolean isOfFirstRelease(String segmentPath) {
+        return !segmentPath.endsWith(NewSegments.NAME_SUFFIX);
+    }
+
+    private static Set<String> selectHashes(List<String> segmentPaths, Predicate<String> isSelected) {
+        return segmentPaths.stream()
+                .filter(isSelected)
+                .map(DictionaryPaths::getContentHash)
+                .collect(Collectors.toSet());
     }
 
     /** Leaves out the files that fail the step and that no repetition could read. */

@@ -3,7 +3,6 @@ package dev.cordon.loader;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.cordon.ingest.label.DictionarySegment;
-import dev.cordon.protocol.catalog.ChangeDictionary;
 import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.catalog.Publish;
 import dev.cordon.protocol.files.Block;
@@ -34,8 +33,6 @@ import java.util.stream.Stream;
 final class NewSegments implements SegmentBuilder.SegmentConsumer {
     /** Tells a segment from those of the first release. */
     static final String NAME_SUFFIX = "-2";
-
-    private static final int PATHS_PER_CHANGE = 10_000;
 
     /** For more contents, one listing of all is faster than one for each. */
     private static final int MAX_LISTED_CONTENTS = 100;
@@ -159,12 +156,6 @@ final class NewSegments implements SegmentBuilder.SegmentConsumer {
                         .putAllExpectedVersions(Maps.transformValues(
                                 Maps.filterKeys(existingByPath, lostPaths::contains), FileEntry::getVersion))
                         .build());
-    }
-
-    static void removeSegments(CatalogClient catalog, List<String> paths) throws IOException {
-        for (List<String> batch : Lists.partition(paths, PATHS_PER_CHANGE)) {
-            catalog.changeDictionary(ChangeDictionary.newBuilder().addAllRemovedSegmentPaths(batch));
-        }
     }
 
     private FileSegments getSegments(Source source) {

@@ -112,8 +112,10 @@ record DictionaryFiles(Namespace namespace) {
         }
         allowedPaths.forEach(path -> replaceMarker(path, path, timeMillis, user));
         revokedPaths.forEach(path -> eraseSubtree(path, timeMillis));
+        Set<String> keptHashes = request.getKeepsRetiredContents() ? listRetiredContents() : Set.of();
         for (String path : request.getRemovedSegmentPathsList()) {
-            if (namespace.findNode(path) instanceof FileVersion segment) {
+            if (namespace.findNode(path) instanceof FileVersion segment
+                    && !keptHashes.contains(DictionaryPaths.getContentHash(path))) {
                 unlinkSegment(segment, timeMillis);
                 eraseSubtree(path, timeMillis);
             }
@@ -126,6 +128,15 @@ record DictionaryFiles(Namespace namespace) {
         }
         String revisionName = DictionaryPaths.formatSegmentName(namespace.getLastVersion() + 1, "");
         replaceMarker(DictionaryPaths.REVISION, DictionaryPaths.REVISION + "/" + revisionName, timeMillis, user);
+    }
+
+    private Set<String> listRetiredContents() {
+        return namespace.getRetiredFiles().stream()
+                .map(FileVersion::getMetadata)
+                .filter(retired -> !(namespace.findNode(retired.getPath()) instanceof FileVersion current
+                        && current.getMetadata().getContentHash().equals(retired.getContentHash())))
+                .map(FileEntry::getContentHash)
+                .collect(Collectors.toSet());
     }
 
     private static List<String> getWordPaths(List<String> words) {

@@ -70,6 +70,7 @@ final class PoolState {
     private final Map<String, GatewaySession> gateways = new TreeMap<>();
     private final Map<String, LinkUsage> usageByGateway = new HashMap<>();
     private final JobCodes codes;
+    private final Function<String, @Nullable BlockUpload> findUpload;
     private final GatewayConfirmations confirmations = new GatewayConfirmations();
     private final Set<String> excludedWorkerIds = new HashSet<>();
     private final BlockResidency residency;
@@ -94,6 +95,7 @@ final class PoolState {
             UntrustedPool.Listener listener,
             Clock clock) {
         this.clock = clock;
+        this.findUpload = findUpload;
         this.codes = new JobCodes(codeChecker);
         this.listener = listener;
         this.gatewayIds = gatewayIds;
@@ -215,19 +217,30 @@ final class PoolState {
             return;
         }
         for (UntrustedJobSlice slice : task.getJobsList()) {
-            SealedCode code = codes.findCode(slice.getJobId());
-            if (code != null) {
+            if (codes.findCode(slice.getJobId()) instanceof SealedCode code
+                    && (gateway.definedJobIds.contains(slice.getJobId())
+                            || sendCode(gateway, slice.getJobId(), code))) {
                 sentJobIds.add(slice.getJobId());
-            }
-            if (code != null && gateway.definedJobIds.add(slice.getJobId())) {
-                gateway.send(GatewayCommand.newBuilder()
-                        .setDefineJob(SealedJob.newBuilder()
-                                .setJobId(slice.getJobId())
-                                .setCode(code.toBuilder().clearCheckedTexts())));
             }
         }
         group.attachment.blockIdsByTask.put(task.getTaskId(), task.getSanitizedId());
         group.send(GatewayCommand.newBuilder().setTask(task));
+    }
+
+    /** Returns false when the catalog has just removed a table's block, which is about to revoke the code. */
+    private boolean sendCode(GatewaySession gateway, long jobId, SealedCode code) {
+        SealedJob.Builder job =
+                SealedJob.newBuilder().setJobId(jobId).setCode(code.toBuilder().clearCheckedTexts());
+        for (String sanitizedId : code.getTableSanitizedIdsList()) {
+            BlockUpload table = findUpload.apply(sanitizedId);
+            if (table == null) {
+                return false;
+            }
+            job.addTableBlocks(table);
+        }
+        gateway.definedJobIds.add(jobId);
+        gateway.send(GatewayCommand.newBuilder().setDefineJob(job));
+        return true;
     }
 
     void releaseTask(int groupNumber, long taskId) {
@@ -395,6 +408,8 @@ final class PoolState {
             boolean removingBlocks = attachment != null
                     && (!attachment.removingIds.isEmpty()
                             || attachment.uploads.isCancelling()
+                            // The group also reports a removal when it loses the holder, and then its new members.
+                            || group.isStatusStale
                             || rebalancer.isImportingUnexpectedBlock(group));
             for (int index = 0; index < group.workers.getSize(); index++) {
                 status.addWorkersBuilder()

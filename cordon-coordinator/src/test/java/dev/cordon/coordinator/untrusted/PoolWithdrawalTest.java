@@ -148,6 +148,21 @@ class PoolWithdrawalTest implements UntrustedPool.Listener, PoolState.Clock {
         assertThat(state.getStatus().getWithdrawingGatewayIdsList()).isEmpty();
     }
 
+    @Test
+    void aRemovalIsPendingUntilTheGroupSaysWhichMembersItStillHas() {
+        BlockIds.Builder block = BlockIds.newBuilder().addSanitizedIds(BLOCK);
+        sendEvent(GatewayEvent.newBuilder()
+                .setUploadFinished(UploadFinished.newBuilder().setSanitizedId(BLOCK)));
+        sendEvent(GatewayEvent.newBuilder().setBlocksAdded(block));
+        state.onBlocksChanged(List.of(), List.of(BLOCK));
+
+        sendEvent(GatewayEvent.newBuilder().setBlocksRemoved(block));
+        assertThat(state.getStatus().getWorkers(0).getRemovingBlocks()).isTrue();
+
+        sendEvent(GatewayEvent.newBuilder().setStatus(GroupStatus.newBuilder().setLiveMembers(1)));
+        assertThat(state.getStatus().getWorkers(0).getRemovingBlocks()).isFalse();
+    }
+
     private void submitTask() {
         state.defineJob(JOB, CODE);
         state.submitTask(

@@ -14,6 +14,7 @@ public final class AllowedWords implements Dictionary {
         for (String word : allowedWords) {
             text.setValue(word);
             words.addEntry(text.computeKey() | Entries.VALUE);
+            words.addEntry(text.computeFirstReleaseKey(0, text.getTokenCount()) | Entries.VALUE);
         }
     }
 

@@ -30,6 +30,11 @@ public record DictionarySegment(long[] entries, int[] referenceCounts) {
         this(entries, new int[0]);
     }
 
+    /** The entries with which a search finds all that a segment of the first release holds. */
+    public static long[] listFirstReleaseMarkers() {
+        return ValueMatcher.listFirstReleaseMarkers();
+    }
+
     public static String computeName(byte[] segment) {
         return Hashing.sha256().hashBytes(segment).toString();
     }

@@ -32,6 +32,7 @@ final class NormalizedText {
     private static final int MIN_STEM_LENGTH = 3;
 
     private static final int MARKER_SALT = 1 << 30;
+    private static final int FIRST_RELEASE_SHORT_SALT = 1 << 29;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long ONES = 0x0101010101010101L;
     private static final long HIGH_BITS = ONES << 7;
@@ -458,6 +459,11 @@ final class NormalizedText {
     /** The key of {@code count} bytes from {@code start}, as the prefix of a value. */
     long computeMarkerKey(int start, int count) {
         return hashRange(start, count, MARKER_SALT);
+    }
+
+    /** The key under which the first release stored a value that was not distinctive. */
+    long computeFirstReleaseKey(int firstToken, int endToken) {
+        return hashRange(starts[firstToken], getLength(firstToken, endToken), FIRST_RELEASE_SHORT_SALT);
     }
 
     private long hashRange(int start, int count, int salt) {

@@ -11,6 +11,7 @@ public final class RecordingDictionary implements Dictionary {
     private final Dictionary dictionary;
     private final Set<String> constants = new TreeSet<>();
     private final Set<String> names = new TreeSet<>();
+    private final Set<String> settings = new TreeSet<>();
 
     public RecordingDictionary(Dictionary dictionary) {
         this.dictionary = dictionary;
@@ -19,7 +20,8 @@ public final class RecordingDictionary implements Dictionary {
     /** Whether {@code later} has a value in one of {@code texts}. */
     public static boolean hasValues(CheckedTexts texts, Dictionary later) {
         return hasValues(texts.getConstantsList(), later::findValuesInConstant)
-                || hasValues(texts.getNamesList(), later::findValuesInName);
+                || hasValues(texts.getNamesList(), later::findValuesInName)
+                || hasValues(texts.getSettingsList(), later::findValuesInSetting);
     }
 
     private static boolean hasValues(List<String> texts, Function<String, List<String>> search) {
@@ -30,6 +32,7 @@ public final class RecordingDictionary implements Dictionary {
         return CheckedTexts.newBuilder()
                 .addAllConstants(constants)
                 .addAllNames(names)
+                .addAllSettings(settings)
                 .build();
     }
 
@@ -42,6 +45,11 @@ public final class RecordingDictionary implements Dictionary {
     @Override
     public List<String> findValuesInConstant(String text) {
         return recordText(text, dictionary.findValuesInConstant(text), constants);
+    }
+
+    @Override
+    public List<String> findValuesInSetting(String text) {
+        return recordText(text, dictionary.findValuesInSetting(text), settings);
     }
 
     @Override

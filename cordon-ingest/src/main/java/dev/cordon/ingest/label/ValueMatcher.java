@@ -9,6 +9,8 @@ import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,9 @@ final class ValueMatcher {
     /** A longer number is found within a run of digits by this many of its first digits. */
     private static final int MAX_WINDOW_DIGITS = 32;
 
+    /** In the dictionary while it has segments of the first release. */
+    private static final long FIRST_RELEASE_KEY = computeLengthKey(1);
+
     private static final Splitter LIST_SEPARATOR = Splitter.on(CharMatcher.anyOf(",;|"));
 
     /** What is searched. */
@@ -45,6 +50,7 @@ final class ValueMatcher {
     }
 
     private final Dictionary dictionary;
+    private final boolean hasFirstReleaseEntries;
     private final Probes values = new Probes();
 
     /** The end token of each is the first that the marker's prefix does not pass. */
@@ -63,6 +69,18 @@ final class ValueMatcher {
 
     ValueMatcher(Dictionary dictionary) {
         this.dictionary = dictionary;
+        hasFirstReleaseEntries = dictionary.getFlags(FIRST_RELEASE_KEY) != 0;
+    }
+
+    /** The first release did not record the lengths of its numbers, so each is tried. */
+    static long[] listFirstReleaseMarkers() {
+        return LongStream.concat(
+                        LongStream.of(FIRST_RELEASE_KEY),
+                        IntStream.rangeClosed(IDENTIFIER_DIGITS, MAX_WINDOW_DIGITS)
+                                .mapToLong(ValueMatcher::computeLengthKey))
+                .map(key -> key | Entries.MARKER)
+                .sorted()
+                .toArray();
     }
 
     /** Gives the entry of a value with {@code flags}, and the markers through which a search reaches it. */
@@ -135,6 +153,9 @@ final class ValueMatcher {
             if (text.isNumber(token) && (containsLongNumber(token) || isPaddedSubjectValue(token))) {
                 return reason;
             }
+            if (hasFirstReleaseEntries && matchesFirstReleaseValue(token)) {
+                return reason;
+            }
             addShortProbes(token);
         }
         for (int prefix = DISTINCTIVE_LENGTH; !matchesValues(); prefix *= 2) {
@@ -199,6 +220,23 @@ final class ValueMatcher {
                 values.addProbe(text.computeKey(text.getTokenStart(token), size), token, endToken);
             }
         }
+    }
+
+    /** Finds the short values of replaced files, which the first release stored for its code check. */
+    private boolean matchesFirstReleaseValue(int token) {
+        if (scope != Scope.SCAN && scope != Scope.CONSTANT) {
+            return false;
+        }
+        int minLength = scope == Scope.SCAN && text.isNumber(token) ? MIN_DIGITS : 3;
+        int size = text.getLength(token, token + 1);
+        if (size < minLength
+                || size >= DISTINCTIVE_LENGTH
+                || dictionary.getFlags(text.computeFirstReleaseKey(token, token + 1)) == 0) {
+            return false;
+        }
+        hasFoundEntry = true;
+        reason = WithholdingReason.DICTIONARY;
+        return recordMatch(token, token + 1);
     }
 
     private boolean isPaddedSubjectValue(int token) {
@@ -268,6 +306,11 @@ final class ValueMatcher {
         } else {
             return false;
         }
+        return recordMatch(firstToken, endToken);
+    }
+
+    /** Returns whether the search ends. */
+    private boolean recordMatch(int firstToken, int endToken) {
         matchFirstToken = firstToken;
         matchEndToken = endToken;
         if (matches != null) {
@@ -313,7 +356,11 @@ final class ValueMatcher {
             case PUBLIC ->
                 isWhole(firstToken, endToken)
                         ? text.isDistinctive(firstToken, endToken) && !isUnlabeledInItsColumn(key, flags)
-                        : (flags & Entries.IDENTIFIER) != 0;
+                        : (flags & Entries.IDENTIFIER) != 0
+                                // Its entries do not say which are identifiers.
+                                || (hasFirstReleaseEntries
+                                        && (flags & Entries.VALUE) != 0
+                                        && text.isIdentifier(firstToken, endToken));
         };
     }
 

@@ -75,12 +75,13 @@ class ReleasedClusterTest {
 
             Files.writeString(
                     directory.resolve("new.csv"),
-                    "mrn,ward,note\nMRN9,W0,met Surname17\nMRN9,W0,met Formerly Listed\nMRN9,W0,met nobody\nMRN9,W0,the patient\n");
+                    "mrn,ward,note\nMRN9,W0,met Surname17\nMRN9,W0,met Formerly Listed\nMRN9,W0,met nobody\nMRN9,W0,the patient\n"
+                            + "MRN9,bed of MRN8003,formerly\nMRN9,paid by Formerly Listed,formerly\n");
             cordon.run("ingest", "--wait", "new.csv", "/notes").assertSuccess();
             cordon.run("release", "--wait", "/held").assertSuccess();
             assertThat(inspectUntrustedNode(cordon))
                     .contains("stable after visit 2999", "compressed visit", "a held note", "met nobody", "the patient")
-                    .doesNotContain("Surname17", "Formerly Listed");
+                    .doesNotContain("Surname17", "Formerly Listed", "MRN8003");
 
             cordon.run("jar", "--placement", "untrusted", jar, WardCounts.class.getName(), "/visits", "/out/again")
                     .assertSuccess();

@@ -13,6 +13,7 @@ import dev.cordon.analysis.parser.ParserMethods;
 import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.bytecode.MemberUse;
 import dev.cordon.ingest.label.Dictionary;
+import dev.cordon.ingest.label.RecordingDictionary;
 import dev.cordon.protocol.job.JobExplanation;
 import dev.cordon.protocol.job.LabeledWord;
 import dev.cordon.protocol.job.PlacementReason;
@@ -73,6 +74,7 @@ final class CodeCheck {
      * @param computedNames the settings that a setup which computes names has read
      * @param ownSettings Cordon's own, which hold only numbers and texts that leave anyway
      * @param tables the sanitized copies of side files
+     * @param tableSanitizedIds the blocks whose rows {@code tables} hold
      */
     record Stage(
             JobWiring wiring,
@@ -82,7 +84,8 @@ final class CodeCheck {
             Map<String, String> ownSettings,
             ColumnBinding columns,
             Filters filters,
-            List<ByteString> tables) {}
+            List<ByteString> tables,
+            Set<String> tableSanitizedIds) {}
 
     /**
      * How the job's mappers use their constants and the values of their settings.
@@ -147,10 +150,10 @@ final class CodeCheck {
             ClassHierarchy hierarchy, Stage stage, @Nullable ClassFile combiner, JobExplanation.Builder explanation) {
         JobWiring wiring = stage.wiring();
         MapperAnalysis mapper = stage.mapper();
-        Dictionary dictionary;
+        RecordingDictionary dictionary;
         CodeRedactor redactor;
         try {
-            dictionary = dictionaries.apply();
+            dictionary = new RecordingDictionary(dictionaries.apply());
             redactor = redactCode(hierarchy, wiring, mapper, stage.settings(), stage.filters(), combiner, dictionary);
         } catch (IOException | AnalyzerException e) {
             Reasons.create("the code check failed: " + e.getMessage(), "submit the job again")
@@ -202,6 +205,8 @@ final class CodeCheck {
                         .addAllAliasedTexts(redactor.listAliasedTexts())
                         .setUntrustedCode(SealedCode.newBuilder()
                                 .setCode(bytes)
+                                .setCheckedTexts(dictionary.getCheckedTexts())
+                                .addAllTableSanitizedIds(stage.tableSanitizedIds())
                                 .setSeal(provenance.seal(Provenance.Kind.CODE, bytes)))
                         .build(),
                 matches);

@@ -38,6 +38,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.hadoop.mapred.JobConf;
@@ -206,7 +207,15 @@ final class OffloadPlanner {
                     index,
                     selected,
                     new CodeCheck.Stage(
-                            wiring, analysis, check.getValues(), computedNames, settings, columns, filters, List.of()),
+                            wiring,
+                            analysis,
+                            check.getValues(),
+                            computedNames,
+                            settings,
+                            columns,
+                            filters,
+                            List.of(),
+                            Set.of()),
                     firstRows));
         }
     }
@@ -380,14 +389,16 @@ final class OffloadPlanner {
         Map<String, String> settings = new HashMap<>();
         Map<String, String> ownSettings = new HashMap<>();
         Set<String> computedNames = new HashSet<>();
+        Set<String> tableSanitizedIds = new TreeSet<>();
         for (Candidate candidate : sent) {
             MapperTraits traits = candidate.stage().mapper().traits();
             settings.putAll(candidate.stage().settings());
             ownSettings.putAll(candidate.stage().ownSettings());
             computedNames.addAll(candidate.stage().computedNames());
-            traits.getOpenedTablesList().stream()
-                    .filter(index -> index >= 0)
-                    .forEach(index -> sentTables.set(index, tables.getTables().get(index)));
+            traits.getOpenedTablesList().stream().filter(index -> index >= 0).forEach(index -> {
+                sentTables.set(index, tables.getTables().get(index));
+                tableSanitizedIds.addAll(tables.listSanitizedIds(index));
+            });
             if (!delegates.isEmpty()) {
                 sentDelegates.set(
                         candidate.index(),
@@ -410,7 +421,8 @@ final class OffloadPlanner {
                         ownSettings,
                         first.columns(),
                         filters,
-                        sentTables),
+                        sentTables,
+                        tableSanitizedIds),
                 combiner == null ? null : combiner.classFile(),
                 explanation);
     }

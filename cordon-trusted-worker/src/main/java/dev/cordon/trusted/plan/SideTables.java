@@ -111,6 +111,14 @@ final class SideTables {
         return index;
     }
 
+    /** The blocks whose rows the table holds. */
+    List<String> listSanitizedIds(int index) {
+        return entries.get(index).getBlocksList().stream()
+                .filter(block -> block.getRowCount() > 0)
+                .map(Block::getSanitizedId)
+                .toList();
+    }
+
     private boolean isCurrent(FileEntry file) throws IOException {
         try {
             return files.getFile(0, file.getPath()).getVersion() == file.getVersion();

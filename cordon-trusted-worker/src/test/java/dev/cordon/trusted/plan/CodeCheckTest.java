@@ -18,6 +18,7 @@ import dev.cordon.protocol.job.Split;
 import dev.cordon.protocol.node.Provenance;
 import dev.cordon.protocol.residue.Residue;
 import dev.cordon.protocol.task.JobPlan;
+import dev.cordon.protocol.task.SealedCode;
 import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.protocol.untrusted.UntrustedJobSlice;
@@ -406,6 +407,14 @@ class CodeCheckTest {
         assertThat(readSealedCode(plan)).contains("ward1,general").doesNotContain("oncology", "roster", "building");
         assertThat(planPublicLookup(LookupMapper.class, "/other/list.csv").getUntrustedCode())
                 .isEqualTo(plan.getUntrustedCode());
+    }
+
+    @Test
+    void sealedCodeNamesWhatLaterLabelsCanOutdate() throws IOException {
+        SealedCode code = planPublicLookup(LookupMapper.class, "/roster.csv").getUntrustedCode();
+
+        assertThat(code.getTableSanitizedIdsList()).hasSize(1);
+        assertThat(code.getCheckedTexts().getConstantsList()).contains("program");
     }
 
     private static JobPlan planPublicLookup(Class<?> mapper, String path) throws IOException {

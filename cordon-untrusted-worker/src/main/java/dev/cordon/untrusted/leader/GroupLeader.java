@@ -35,6 +35,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -70,6 +72,8 @@ final class GroupLeader implements EpochFence.Session {
 
     /** For each uploaded block that is being replicated, the members that received it. */
     private final Map<String, Long> receiversByBlock = new HashMap<>();
+
+    private final Set<Long> cancelledUploadNumbers = ConcurrentHashMap.newKeySet();
 
     private long excludedMembers;
     private long incompatibleMembers;
@@ -126,6 +130,10 @@ final class GroupLeader implements EpochFence.Session {
         post(() -> applyCommand(command));
     }
 
+    boolean isCancelled(long uploadNumber) {
+        return cancelledUploadNumbers.contains(uploadNumber);
+    }
+
     void onGatewayMessage() {
         lastGatewayMessageNanos = System.nanoTime();
     }
@@ -180,6 +188,7 @@ final class GroupLeader implements EpochFence.Session {
             }
             case REMOVE_BLOCKS ->
                 command.getRemoveBlocks().getSanitizedIdsList().forEach(replicas::removeBlock);
+            case CANCEL_UPLOAD_NUMBER -> cancelledUploadNumbers.add(command.getCancelUploadNumber());
             case IMPORT_BLOCK -> importBlock(command.getImportBlock());
             case APPOINTMENT, COMMAND_NOT_SET -> end();
         }

@@ -113,6 +113,10 @@ public final class LinkEndpoint extends LinkServiceGrpc.LinkServiceImplBase impl
         ByteString content =
                 ByteString.copyFrom(frames.stream().map(UploadFrame::getData).toList());
         frames.clear();
+        if (findLeader(first.getEpoch()) instanceof GroupLeader leader && leader.isCancelled(first.getUploadNumber())) {
+            response.fail(Status.CANCELLED);
+            return;
+        }
         try {
             member.storeUpload(first.getEpoch(), first.getSanitizedId(), content)
                     .thenAccept(isReplicated -> {

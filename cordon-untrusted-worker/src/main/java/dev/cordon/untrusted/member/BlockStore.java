@@ -12,10 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +32,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class BlockStore {
     public static final String DIRECTORY = "blocks";
+
+    private static final Duration DELETION_RETRY_INTERVAL = Duration.ofSeconds(1);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(BlockStore.class);
 
@@ -44,6 +49,11 @@ public final class BlockStore {
     private final Path directory;
     private final Set<String> blockIds = new HashSet<>();
     private final Set<String> unverifiedIds = ConcurrentHashMap.newKeySet();
+
+    /** The blocks whose files could not be deleted yet. */
+    private final Set<String> undeletedIds = new HashSet<>();
+
+    private boolean isRetrying;
     private @Nullable Listener listener;
 
     public BlockStore(Path nodeDirectory) throws IOException {
@@ -79,6 +89,7 @@ public final class BlockStore {
             synchronized (this) {
                 Files.move(temporary, directory.resolve(blockId), StandardCopyOption.ATOMIC_MOVE);
                 blockIds.add(blockId);
+                undeletedIds.remove(blockId);
             }
         } finally {
             Files.deleteIfExists(temporary);
@@ -94,6 +105,9 @@ public final class BlockStore {
     /** Tells the listener that the block is present, and returns false when it is not. */
     synchronized boolean reportBlock(String blockId) {
         boolean present = blockIds.contains(blockId);
+        if (present) {
+            undeletedIds.remove(blockId);
+        }
         if (present && listener != null) {
             listener.onBlockAdded(blockId);
         }
@@ -112,7 +126,7 @@ public final class BlockStore {
         try {
             return mapFile(blockId, arena);
         } catch (NoSuchFileException e) {
-            removeBlock(blockId);
+            forgetBlock(blockId);
             throw e;
         }
     }
@@ -129,21 +143,41 @@ public final class BlockStore {
         if (!intact && containsBlock(blockId)) {
             LOGGER.warn("Block {} is unreadable or does not match its hash, and is removed", blockId);
             removeBlock(blockId);
+            // The group must repair it even if the disk refuses the deletion.
+            forgetBlock(blockId);
         }
         unverifiedIds.remove(blockId);
         return intact;
     }
 
+    /** Reports the removal only once the file is gone, and repeats a deletion that fails. */
     synchronized void removeBlock(String blockId) {
-        if (!blockIds.remove(blockId)) {
+        if (!blockIds.contains(blockId) && !undeletedIds.contains(blockId)) {
             return;
         }
         try {
             Files.deleteIfExists(directory.resolve(blockId));
+            undeletedIds.remove(blockId);
+            forgetBlock(blockId);
         } catch (IOException e) {
-            LOGGER.warn("Block {} could not be deleted", blockId, e);
+            if (undeletedIds.add(blockId)) {
+                LOGGER.warn("Block {} could not be deleted yet", blockId, e);
+            }
+            if (!isRetrying) {
+                isRetrying = true;
+                CompletableFuture.delayedExecutor(DELETION_RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+                        .execute(this::retryDeletions);
+            }
         }
-        if (listener != null) {
+    }
+
+    private synchronized void retryDeletions() {
+        isRetrying = false;
+        List.copyOf(undeletedIds).forEach(this::removeBlock);
+    }
+
+    private synchronized void forgetBlock(String blockId) {
+        if (blockIds.remove(blockId) && listener != null) {
             listener.onBlockRemoved(blockId);
         }
     }
