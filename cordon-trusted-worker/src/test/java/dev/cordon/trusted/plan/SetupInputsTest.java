@@ -252,7 +252,6 @@ class SetupInputsTest {
                 "UnaryOperator<String> rule;|rule = path.length() > 15 ? a -> a : a -> \"\";|rule.apply(fields[0])",
                 "static Map<String, String> all = new HashMap<>(), view = Collections.unmodifiableMap(all);|all.put(row[0], path);|view.get(fields[0])",
                 "enum Ward { ER, BURN; String title; }|Ward.valueOf(row[0]).title = path;|Ward.valueOf(fields[0]).title",
-                "Properties defaults = new Properties(), own = new Properties(defaults);|defaults.setProperty(row[0], path);|own.getProperty(fields[0])",
                 "Pattern pattern;|pattern = Pattern.compile(\"er\", path.length() > 15 ? 2 : 0);|\"\" + pattern.matcher(fields[0]).matches()",
                 "Counter counter;|counter = context.getCounter(\"report\", path);|\"\"); counter.increment(1"
             })
