@@ -21,20 +21,26 @@ final class UpgradeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (Transport transport = cluster.openTransport()) {
-            upgradeIfNeeded(transport);
+            // An earlier run may have been interrupted after its last change.
+            if (!upgradeIfNeeded(transport)) {
+                try (ProgressBar bar = new ProgressBar()) {
+                    IngestOptions.reportWithdrawals(transport, true, bar);
+                }
+            }
         }
         System.out.println("The stored data is up to date.");
         return 0;
     }
 
-    static void upgradeIfNeeded(Transport transport) throws IOException {
+    /** Returns whether it was needed. */
+    static boolean upgradeIfNeeded(Transport transport) throws IOException {
         CatalogClient catalog = new CatalogClient(transport.getCoordinator());
         List<String> statePaths = catalog.listFilePaths(DictionaryPaths.STATE);
         // The first release wrote no segment for files that have only short labeled values.
         if (statePaths.contains(DictionaryPaths.COMPLETE)
                 || (!DictionaryPaths.needsUpgrade(statePaths)
                         && catalog.listReleasedFiles().isEmpty())) {
-            return;
+            return false;
         }
         try (ProgressBar bar = new ProgressBar();
                 Ingester ingester = new Ingester(transport, null, IngestOptions.createProgress(bar))) {
@@ -42,5 +48,6 @@ final class UpgradeCommand implements Callable<Integer> {
             ingester.upgradeDictionary();
             IngestOptions.reportWithdrawals(transport, true, bar);
         }
+        return true;
     }
 }

@@ -120,7 +120,7 @@ record DictionaryFiles(Namespace namespace) {
                 eraseSubtree(path, timeMillis);
             }
         }
-        if (request.getMarkEarlierComplete()) {
+        if (request.getMarkEarlierComplete() || request.getMarkComplete()) {
             replaceMarker(DictionaryPaths.EARLIER_COMPLETE, DictionaryPaths.EARLIER_COMPLETE, timeMillis, user);
         }
         if (request.getMarkComplete()) {

@@ -107,6 +107,8 @@ class ReleasedClusterTest {
                     .contains("/notes/markup.csv: 1 block(s)", "/notes/subject.csv: 1 block(s)")
                     .contains("/lost.csv has a block with no intact replica");
 
+            assertThat(cordon.run("upgrade").assertSuccess().errors()).contains("/notes/markup.csv: 1 block(s)");
+
             assertThat(inspectUntrustedNode(cordon))
                     .contains("an ordinary note")
                     .doesNotContain("Zelda", "Vornquist");

@@ -65,7 +65,8 @@ public final class WorkerDictionary {
     /** Returns the current dictionary, or empty if nothing was added to it since {@code version}. */
     Optional<Dictionary> findLaterDictionary(String version) throws IOException {
         List<String> paths = listStatePaths();
-        verifyUpgraded(DictionaryPaths.needsUpgrade(paths));
+        // An ingested file exists, so even an empty dictionary is an earlier release's unless it is marked.
+        verifyUpgraded(!paths.contains(DictionaryPaths.COMPLETE));
         return DictionaryPaths.computeVersion(paths).equals(version)
                 ? Optional.empty()
                 : Optional.of(getDictionary(DictionaryPaths.computeIndexHash(paths)));
