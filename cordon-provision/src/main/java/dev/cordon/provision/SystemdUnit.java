@@ -32,6 +32,7 @@ public record SystemdUnit(String installDirectory, String dataDirectory, String 
                 ExecStart=%2$s/bin/cordon-node %3$s/%1$s
                 Restart=always
                 RestartSec=2
+                KillMode=mixed
                 SuccessExitStatus=143
                 LimitNOFILE=65536
                 LimitCORE=0

@@ -6,12 +6,14 @@ import dev.cordon.protocol.transport.GuardedService;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.BlobClient;
 import dev.cordon.storage.BlockDecoder;
+import dev.cordon.storage.DiskMonitor;
 import dev.cordon.storage.LocalBlobStore;
 import dev.cordon.storage.StorageClient;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of a trusted worker share, and where each registers itself before the worker starts. */
@@ -25,6 +27,7 @@ public final class WorkerContext implements AutoCloseable {
     private final List<Runnable> stopActions = new ArrayList<>();
     private final List<PurgeAction> purgeActions = new ArrayList<>();
     private final List<IncarnationAction> incarnationActions = new ArrayList<>();
+    private volatile BooleanSupplier isDiskStalled = () -> false;
     private volatile @Nullable BlockDecoder decoder;
 
     /** Erases what one part of a worker keeps of purged data. It may run concurrently, and again for the same purge. */
@@ -106,6 +109,14 @@ public final class WorkerContext implements AutoCloseable {
         for (IncarnationAction action : incarnationActions) {
             action.dropState();
         }
+    }
+
+    public void setDiskMonitor(DiskMonitor monitor) {
+        isDiskStalled = monitor::isStalled;
+    }
+
+    public boolean isDiskStalled() {
+        return isDiskStalled.getAsBoolean();
     }
 
     public void setBlockDecoder(BlockDecoder blockDecoder) {

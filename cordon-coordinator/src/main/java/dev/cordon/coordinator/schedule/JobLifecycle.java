@@ -223,6 +223,11 @@ final class JobLifecycle {
         if (job.phase != ScheduledJob.Phase.ENDING && job.phase != ScheduledJob.Phase.ENDED) {
             job.report.setFailure(failure);
             end(job, state);
+        } else if (job.deferredEnd == null) {
+            job.deferredEnd = () -> {
+                job.report.setFailure(failure);
+                end(job, state);
+            };
         }
     }
 
@@ -278,7 +283,10 @@ final class JobLifecycle {
     private void onEndFailed(ScheduledJob job, JobState state, Status status) {
         String description = Objects.requireNonNullElse(
                 status.getDescription(), status.getCode().name());
-        if (state != JobState.JOB_STATE_SUCCEEDED || status.getCode() == Status.Code.UNAVAILABLE) {
+        if (state == JobState.JOB_STATE_SUCCEEDED && job.deferredEnd != null) {
+            // If the commit took effect after all, the catalog keeps it.
+            job.deferredEnd.run();
+        } else if (state != JobState.JOB_STATE_SUCCEEDED || status.getCode() == Status.Code.UNAVAILABLE) {
             job.stateToRecord = state;
             job.backOff(environment.getNanos(), "the catalog is unavailable: " + description);
         } else if (status.getCode() == Status.Code.FAILED_PRECONDITION) {

@@ -98,6 +98,10 @@ final class ScheduledJob {
     @Nullable
     JobState stateToRecord;
 
+    /** A kill or a failure that came during a commit, and ends the job if that commit is refused. */
+    @Nullable
+    Runnable deferredEnd;
+
     private int consecutiveFailureCount;
     private long retryAtNanos = Long.MIN_VALUE;
 

@@ -81,7 +81,17 @@ final class TaskOutcomes {
                 job.enterPhase(ScheduledJob.Phase.UNPLANNED);
             } else if (finished.hasFailure()) {
                 requeue(plan);
-                onFailure(session, plan, job, finished.getFailure());
+                // No job code runs in a plan without an analysis, so another job may have exhausted the heap.
+                onFailure(
+                        session,
+                        plan,
+                        job,
+                        kind == FailureKind.FAILURE_KIND_OUT_OF_MEMORY
+                                ? finished.getFailure().toBuilder()
+                                        .setKind(FailureKind.FAILURE_KIND_TRANSIENT)
+                                        .setMayBePermanent(true)
+                                        .build()
+                                : finished.getFailure());
             } else {
                 plan.attempts().recordSuccess();
                 job.recordProgress();

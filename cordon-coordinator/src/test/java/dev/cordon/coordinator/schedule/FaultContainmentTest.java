@@ -15,6 +15,7 @@ import dev.cordon.protocol.task.SliceKind;
 import dev.cordon.protocol.task.StoreReference;
 import dev.cordon.protocol.task.TaskFailure;
 import dev.cordon.protocol.task.WorkerEvent;
+import io.grpc.Status;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -174,6 +175,29 @@ class FaultContainmentTest {
         cluster.runFor(90);
 
         assertThat(cluster.untrustedTasks).isNotEmpty();
+        assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+    }
+
+    @Test
+    void killEndsAJobWhoseCommitKeepsBeingRefused() {
+        long jobId = cluster.submit();
+        cluster.commitStatus = () -> Status.UNAVAILABLE;
+        cluster.runFor(3);
+
+        cluster.deliver(scheduler -> scheduler.killJob(jobId));
+        cluster.runFor(3);
+
+        assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_KILLED);
+    }
+
+    @Test
+    void heapThatAnotherJobExhaustsDoesNotFailAPlan() {
+        failCalls(
+                call -> call.command().hasPlan() && cluster.calls.size() < 5,
+                _ -> TaskFailure.newBuilder().setKind(FailureKind.FAILURE_KIND_OUT_OF_MEMORY));
+        long jobId = cluster.submit();
+        cluster.runFor(5);
+
         assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
     }
 

@@ -35,6 +35,9 @@ public final class NodeProcess {
     /** The status with which a node exits when it cannot go on. Its supervisor then starts it again. */
     public static final int EXIT_RESTART = 75;
 
+    /** The status after SIGTERM. */
+    public static final int EXIT_TERMINATED = 128 + 15;
+
     private static volatile BooleanSupplier isJobThread = () -> false;
 
     /** Starts a node's services, and returns when they are ready. */
@@ -108,6 +111,15 @@ public final class NodeProcess {
                 }
             }
         });
+    }
+
+    /**
+     * Makes SIGTERM end this process at once. While other shutdown hooks ran, its tasks would go on without their
+     * subprocesses and files, and report the errors as their jobs' own.
+     */
+    public static void haltOnShutdown() {
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(EXIT_TERMINATED), "halt"));
     }
 
     /** {@code isStartedByJob} is called on the failing thread. */

@@ -188,6 +188,36 @@ class LastingFaultTest {
     }
 
     @Test
+    void terminatedProcessOfAJobFailsNoJob() throws Exception {
+        Path signal = directory.resolve("terminated");
+        TestCluster.RunningCommand job = cordon.startCommand(
+                "jar",
+                "jobs.jar",
+                JOBS,
+                selectMapper("ShellMapper"),
+                "-Dsignal=" + signal,
+                "/input/east.csv",
+                "/terminated");
+
+        for (int round = 0; round < 2; round++) {
+            waitUntil(() -> Files.exists(signal) || job.result().isDone());
+            assertThat(job.result()).isNotDone();
+            ProcessHandle subprocess = ProcessHandle.of(
+                            Long.parseLong(Files.readString(signal).strip()))
+                    .orElseThrow();
+            ProcessHandle jobProcess = subprocess.parent().orElseThrow();
+            Files.delete(signal);
+            subprocess.destroy();
+            jobProcess.destroy();
+        }
+
+        waitUntil(() -> Files.exists(signal) || job.result().isDone());
+        assertThat(job.result()).isNotDone();
+        cordon.run("job", "kill", getLastJobId()).assertSuccess();
+        job.result().join().assertFailure(1, "killed");
+    }
+
+    @Test
     void subprocessOfALibraryEndsWithItsJob() throws IOException {
         Path signal = directory.resolve("subprocess");
         TestCluster.RunningCommand job = startJob(selectMapper("ShellMapper"), "-Dsignal=" + signal);

@@ -3,6 +3,7 @@ package dev.cordon.tests.scale;
 import com.google.common.collect.Iterators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cordon.protocol.Bitmaps;
+import dev.cordon.protocol.ProtocolVersion;
 import dev.cordon.protocol.blob.BlobServiceGrpc;
 import dev.cordon.protocol.blob.WriteBlobRequest;
 import dev.cordon.protocol.blob.WriteBlobResponse;
@@ -171,8 +172,10 @@ final class StubWorker extends BlobServiceGrpc.BlobServiceImplBase {
         Session(Channel channel) {
             events = TaskServiceGrpc.newStub(channel)
                     .openSession(new StreamReceiver<>(this::runCommand, _ -> ended.countDown()));
-            WorkerHello.Builder hello =
-                    WorkerHello.newBuilder().setThreadCount(THREAD_COUNT).addAllPlannedJobIds(plannedJobIds);
+            WorkerHello.Builder hello = WorkerHello.newBuilder()
+                    .setProtocolVersion(ProtocolVersion.CURRENT)
+                    .setThreadCount(THREAD_COUNT)
+                    .addAllPlannedJobIds(plannedJobIds);
             synchronized (StubWorker.this) {
                 coverageByStore.forEach((store, coverage) -> hello.addStores(StoreState.newBuilder()
                         .setJobId(store.getJobId())

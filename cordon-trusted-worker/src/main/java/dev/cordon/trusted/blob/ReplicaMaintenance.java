@@ -78,6 +78,7 @@ final class ReplicaMaintenance {
     ReplicaMaintenance(WorkerContext context, ReplicaReconciler reconciler, CatalogBinding binding) {
         this.binding = binding;
         disk = new DiskMonitor(List.of(context.getConfig().directory().resolve("blobs")));
+        context.setDiskMonitor(disk);
         this.context = context;
         this.reconciler = reconciler;
         coordinator = context.getTransport().getCoordinator();

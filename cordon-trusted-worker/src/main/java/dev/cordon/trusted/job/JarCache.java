@@ -19,7 +19,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
@@ -32,11 +34,15 @@ import org.jspecify.annotations.Nullable;
 /** The code of the jobs that a worker holds, and of a few recent ones. A jar's path names its content. Thread-safe. */
 public final class JarCache {
     private static final int MAX_IDLE_ENTRIES = 8;
+    /** An entry holds all of its class files in the heap. */
+    private static final long MAX_IDLE_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
     private final ClusterFiles files;
     private final Path directory;
     private final Path siteJar;
     private final SequencedMap<ClassPath, Entry> entries = new LinkedHashMap<>();
+
+    private volatile Consumer<JobCode> evictionListener = _ -> {};
 
     private record ClassPath(List<String> jarPaths, boolean prefersJobClasses) {}
 
@@ -53,6 +59,10 @@ public final class JarCache {
         }
     }
 
+    public void setEvictionListener(Consumer<JobCode> listener) {
+        evictionListener = listener;
+    }
+
     /** The caller closes the result once. */
     public synchronized Entry acquireJars(JobSpec spec) {
         ClassPath key =
@@ -60,6 +70,16 @@ public final class JarCache {
         Entry entry = entries.computeIfAbsent(key, Entry::new);
         entries.putLast(key, entry);
         entry.userCount++;
+        // A release keeps a large entry, since it is idle between its job's plan and first task.
+        int keptCount = 0;
+        long keptBytes = 0;
+        for (Entry other : entries.sequencedValues().reversed()) {
+            if (other.userCount == 0) {
+                keptBytes += other.classBytes;
+                keptCount += keptBytes <= MAX_IDLE_BYTES ? 1 : 0;
+            }
+        }
+        evictIdleEntries(keptCount);
         return entry;
     }
 
@@ -113,6 +133,7 @@ public final class JarCache {
         private final ClassPath key;
         private final Supplier<JobCode> code = Suppliers.memoize(this::download);
         private volatile @Nullable Path localDirectory;
+        private volatile long classBytes;
         private int userCount;
 
         private Entry(ClassPath key) {
@@ -142,6 +163,9 @@ public final class JarCache {
                         classPath.addAll(expandJar(jar));
                     }
                     JobCode downloaded = JobCode.readJars(classPath, key.prefersJobClasses);
+                    classBytes = downloaded.getClassNames().stream()
+                            .mapToLong(name -> Objects.requireNonNull(downloaded.findClassFile(name)).length)
+                            .sum();
                     localDirectory = target;
                     return downloaded;
                 } catch (IOException e) {
@@ -160,6 +184,7 @@ public final class JarCache {
             Path downloaded = localDirectory;
             if (downloaded != null) {
                 JobRuntime.releaseCode(code.get());
+                evictionListener.accept(code.get());
                 FileUtil.fullyDelete(downloaded.toFile());
             }
         }

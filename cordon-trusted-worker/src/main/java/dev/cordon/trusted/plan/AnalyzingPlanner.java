@@ -177,6 +177,11 @@ public final class AnalyzingPlanner implements JobPlanner {
         return bySplit;
     }
 
+    @Override
+    public void releaseCode(JobCode code) {
+        analysesByCode.asMap().keySet().removeIf(variant -> variant.getJars().equals(code.getJars()));
+    }
+
     private CodeAnalyses getAnalyses(JobCode code) {
         return analysesByCode.get(
                 code,

@@ -21,4 +21,7 @@ public interface JobPlanner {
     JobPlan planJob(
             long jobId, JobSpec spec, JobCode code, JobConf configuration, List<FileEntry> inputs, long receivedNanos)
             throws IOException;
+
+    /** Forgets what it keeps of {@code code}, which no job uses any more. */
+    default void releaseCode(JobCode code) {}
 }

@@ -26,6 +26,7 @@ public final class TrustedWorkerMain {
 
     public static void main(String[] arguments) {
         NodeProcess.run(arguments, (_, transport) -> {
+            NodeProcess.haltOnShutdown();
             JobProcessMain.initializeProcess(Isolation.ISOLATION_SHARED);
             startWorker(transport);
             WarmUp.start(pause -> {

@@ -55,7 +55,9 @@ final class JobProcess {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
     private static final int DISK_PROBE_BYTES = 1 << 20;
-    private static final int EXIT_KILLED = 128 + 9;
+    /** SIGKILL and SIGTERM. */
+    private static final Set<Integer> EXITS_BY_SIGNAL = Set.of(128 + 9, NodeProcess.EXIT_TERMINATED);
+
     private static final AtomicLong PROCESS_COUNT = new AtomicLong();
 
     private final NodeConfig config;
@@ -231,7 +233,7 @@ final class JobProcess {
         }
         String status = ended.isAlive() ? "stopped answering" : "exited with status " + ended.exitValue();
         if (!Files.exists(directory.resolve(JobProcessMain.READY_FILE))
-                || (!ended.isAlive() && ended.exitValue() == EXIT_KILLED)) {
+                || (!ended.isAlive() && EXITS_BY_SIGNAL.contains(ended.exitValue()))) {
             // The cause may be this host, or the job's JVM options or memory use. Other workers decide.
             return TaskException.forUnexplainedError("The job's process " + status + "\n" + log.strip())
                     .getFailure();

@@ -59,6 +59,7 @@ public final class JobProcessMain {
     /** Arguments: NODE_DIRECTORY ISOLATION */
     public static void main(String[] arguments) throws IOException, InterruptedException {
         NodeProcess.exitWhenThreadsFail();
+        NodeProcess.haltOnShutdown();
         // The worker holds the other end of standard input.
         InputStream workerPipe = System.in;
         System.setIn(InputStream.nullInputStream());

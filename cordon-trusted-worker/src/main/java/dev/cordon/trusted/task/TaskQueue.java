@@ -1,5 +1,6 @@
 package dev.cordon.trusted.task;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cordon.jvm.ProcessState;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.TaskFailure;
@@ -46,6 +47,9 @@ final class TaskQueue implements AutoCloseable {
     static final Duration ANALYSIS_TIMEOUT = Duration.ofMinutes(5);
     /** As {@link #STALL_TIMEOUT}, and short enough that the leader knows before it would repeat the analysis elsewhere. */
     static final Duration ANALYSIS_STALL_TIMEOUT = Duration.ofSeconds(3);
+
+    /** A signal that ends both this process and a job's subprocess may take effect on the subprocess first. */
+    private static final Duration JOB_FAILURE_DELAY = Duration.ofMillis(500);
 
     private final ExecutorService ioThreads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("task-io-", 0).factory());
@@ -196,8 +200,12 @@ final class TaskQueue implements AutoCloseable {
                 stepThread = null;
                 next.run();
             } catch (Throwable e) {
-                answer(TaskException.classify(e, FailureKind.FAILURE_KIND_TRANSIENT)
-                        .getFailure());
+                TaskFailure failure = TaskException.classify(e, FailureKind.FAILURE_KIND_TRANSIENT)
+                        .getFailure();
+                if (failure.getKind() == FailureKind.FAILURE_KIND_JOB) {
+                    Uninterruptibles.sleepUninterruptibly(JOB_FAILURE_DELAY);
+                }
+                answer(failure);
             }
         }
 

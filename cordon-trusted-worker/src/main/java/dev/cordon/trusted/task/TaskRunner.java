@@ -26,6 +26,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
@@ -46,6 +48,7 @@ public final class TaskRunner implements AutoCloseable {
     private final Set<String> faultyWorkerIds = ConcurrentHashMap.newKeySet();
     private final Map<Long, Planning.KeptPlan> plansByJobId = new ConcurrentHashMap<>();
     private final long incarnation = ThreadLocalRandom.current().nextLong();
+    private BooleanSupplier isDiskStalled = () -> false;
     private long lastNeededNanos = System.nanoTime();
 
     TaskRunner(Transport transport, ClusterFiles files, JobPlanner planner) throws IOException {
@@ -55,11 +58,13 @@ public final class TaskRunner implements AutoCloseable {
         processes = new JobProcesses(config, scratch);
         host = new JobHost(transport, files, scratch, new TaskQueue(config.threadCount(), null), processes);
         services = host.services;
+        services.jars().setEvictionListener(planner::releaseCode);
         sessionThread = Thread.ofPlatform().daemon().name("task-session").unstarted(this::runSessions);
     }
 
     public static void register(WorkerContext worker, JobPlanner planner) throws IOException {
         TaskRunner runner = new TaskRunner(worker.getTransport(), new StoredClusterFiles(worker.getStorage()), planner);
+        runner.setDiskStallCheck(worker::isDiskStalled);
         runner.getServices().forEach(worker::addService);
         worker.addRecoveryAction(runner::start);
         worker.addStopAction(runner::close);
@@ -90,6 +95,11 @@ public final class TaskRunner implements AutoCloseable {
                 GuardedService.allow(host.mapOutput, Role.TRUSTED_WORKER),
                 GuardedService.allow(new VerdictEndpoint(), Role.TRUSTED_WORKER),
                 GuardedService.allow(services.logs(), Role.ADMINISTRATOR, Role.ANALYST));
+    }
+
+    /** Call before {@link #start}. */
+    void setDiskStallCheck(BooleanSupplier check) {
+        isDiskStalled = check;
     }
 
     /** Call once the services are being served. */
@@ -156,7 +166,11 @@ public final class TaskRunner implements AutoCloseable {
         }
     }
 
+    /** Blocks while the disk is stalled, so that the leader ends the session and gives its tasks and stores to others. */
     private Heartbeat monitorTasks() {
+        while (isDiskStalled.getAsBoolean() && !Thread.currentThread().isInterrupted()) {
+            LockSupport.parkNanos(RECONNECT_DELAY.toNanos());
+        }
         Heartbeat heartbeat = host.monitorTasks();
         processes.killSilentProcesses(System.nanoTime());
         services.cache().evictIfDue();
