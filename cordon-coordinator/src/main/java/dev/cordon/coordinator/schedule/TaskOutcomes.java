@@ -145,7 +145,7 @@ final class TaskOutcomes {
                 onMismatch(
                         assignment.job(),
                         kind,
-                        Objects.requireNonNull(offload).result().getUntrustedWorkerId());
+                        offload == null ? "" : offload.result().getUntrustedWorkerId());
             }
         }
         finished.getOutcomesList().stream()

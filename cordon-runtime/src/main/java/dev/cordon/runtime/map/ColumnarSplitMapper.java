@@ -16,7 +16,6 @@ import dev.cordon.runtime.symbolic.Guards;
 import dev.cordon.runtime.symbolic.OffsetKey;
 import dev.cordon.runtime.symbolic.RowScope;
 import dev.cordon.runtime.symbolic.SymbolicText;
-import org.apache.hadoop.mapreduce.InputSplit;
 import org.apache.hadoop.mapreduce.TaskCounter;
 import org.jspecify.annotations.Nullable;
 
@@ -30,16 +29,15 @@ public final class ColumnarSplitMapper {
             .build();
 
     private final MapperSource mappers;
-    private final @Nullable InputSplit split;
+
     private final OffsetKey key = new OffsetKey();
     private final SymbolicText line = new SymbolicText();
     private final TaskCounters counters = new TaskCounters();
     private @Nullable MapperInstance mapper;
     private long emissionCount;
 
-    /** The job's configuration names the mapper, and its traits are that mapper's. It may ask for {@code split}. */
-    public ColumnarSplitMapper(LoadedJob job, @Nullable InputSplit split) {
-        this.split = split;
+    /** The job's configuration names the mapper, and its traits are that mapper's.  */
+    public ColumnarSplitMapper(LoadedJob job) {
         RewrittenCode rewritten = REWRITTEN_CODES.get(job.code(), code -> new RewrittenCode(code, RUNTIME_CLASSES));
         mappers = new MapperSource(
                 job,
@@ -87,7 +85,7 @@ public final class ColumnarSplitMapper {
             throws Throwable {
         if (mapper == null) {
             mapper = mappers.createMapper();
-            mapper.setInputSplit(split);
+
             mapper.setEmitter(new Emitter(mapper, scope, output, null));
             mapper.setUp();
             mappers.setReadyMapper(mapper);

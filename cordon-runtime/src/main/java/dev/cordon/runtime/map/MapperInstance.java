@@ -18,7 +18,6 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.util.List;
 import org.apache.hadoop.mapred.JobConf;
-import org.apache.hadoop.mapreduce.InputSplit;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
@@ -42,7 +41,7 @@ final class MapperInstance {
     private final Context context;
     private final Object mapper;
     private final boolean usesNewApi;
-    private @Nullable InputSplit inputSplit;
+
     private @Nullable MapperFlags flags;
     private List<TaskCounters.Cell> setupCounters = List.of();
     /** Emissions are dropped while it is null. */
@@ -98,13 +97,6 @@ final class MapperInstance {
 
     TaskAttemptContext getContext() {
         return context;
-    }
-
-    void setInputSplit(@Nullable InputSplit split) {
-        inputSplit = split;
-        if (split instanceof org.apache.hadoop.mapred.InputSplit old) {
-            context.getReporter().setInputSplit(old);
-        }
     }
 
     void setEmitter(@Nullable Emitter newEmitter) {
@@ -181,11 +173,6 @@ final class MapperInstance {
     private final class Context extends MapperContext {
         Context() {
             super(mapperConfiguration, counters);
-        }
-
-        @Override
-        public @Nullable InputSplit getInputSplit() {
-            return inputSplit;
         }
 
         @Override

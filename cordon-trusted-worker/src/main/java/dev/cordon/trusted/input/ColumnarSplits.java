@@ -1,5 +1,6 @@
 package dev.cordon.trusted.input;
 
+import dev.cordon.format.OriginalView;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.Split;
@@ -21,11 +22,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
 import org.apache.hadoop.mapred.JobConf;
-import org.apache.hadoop.mapreduce.InputSplit;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import org.apache.hadoop.util.functional.ConsumerRaisingIOE;
@@ -40,7 +40,13 @@ public final class ColumnarSplits {
     private final Map<String, LoadedJob> jobsByMapper = new ConcurrentHashMap<>();
     private final AtomicReference<int[]> expectedColumns = new AtomicReference<>(new int[0]);
 
+    private final Set<LoadedJob> checkedJobs = ConcurrentHashMap.newKeySet();
     private volatile boolean failed;
+
+    /** Compares the rewritten mapper of {@code job} with its unmodified classes, on a block that is a whole split. */
+    public interface RewriteVerifier {
+        void verifyBlock(LoadedJob job, OriginalView block, BlockContext context) throws Exception;
+    }
 
     public ColumnarSplits(ClusterFiles files, JobDefinition definition, JobInput input, LoadedJob job) {
         this.input = input;
@@ -52,11 +58,10 @@ public final class ColumnarSplits {
     /**
      * Returns the split's counters; or null, having passed nothing to {@code sink}, when it must run unmodified.
      *
-     * @param describeTask adds the task's settings to a configuration, and returns the task's file split
+     * @param verifier gets the first block of the first file that each mapper maps on this worker
      */
     public @Nullable TaskCounters tryMapSplit(
-            Split split, Function<JobConf, InputSplit> describeTask, ConsumerRaisingIOE<EmissionBatch> sink)
-            throws IOException {
+            Split split, RewriteVerifier verifier, ConsumerRaisingIOE<EmissionBatch> sink) throws Exception {
         LoadedJob splitJob = failed || split.getFileIndex() < 0 ? null : findJob(split);
         if (splitJob == null) {
             return null;
@@ -65,14 +70,21 @@ public final class ColumnarSplits {
         if (!file.hasTable() || FileBlocks.isConverted(file) || split.getLength() == 0) {
             return null;
         }
-        InputSplit inputSplit = null;
-        if (!splitJob.mapperTraits().getDeterministic()) {
-            JobConf configuration = JobConfigurations.copy(
-                    splitJob.configuration(), splitJob.configuration().getClassLoader());
-            inputSplit = describeTask.apply(configuration);
-            splitJob = new LoadedJob(splitJob.code(), configuration, splitJob.mapperTraits());
+        List<Block> fileBlocks = FileBlocks.listContentBlocks(loadBlocks(file.getPath()));
+        if (!checkedJobs.contains(splitJob)) {
+            Block first = fileBlocks.getFirst();
+            verifier.verifyBlock(
+                    splitJob,
+                    read(() -> files.openOriginal(first)),
+                    new BlockContext(
+                                    file.getPath(),
+                                    0,
+                                    first.getLength(),
+                                    List.of(new SplitRange(0, first.getLength(), 0)))
+                            .withBlobId(first.getBlobId()));
+            checkedJobs.add(splitJob);
         }
-        ColumnarSplitMapper mapper = new ColumnarSplitMapper(splitJob, inputSplit);
+        ColumnarSplitMapper mapper = new ColumnarSplitMapper(splitJob);
         List<SplitRange> range = List.of(new SplitRange(split.getStart(), split.getLength(), split.getTaskIndex()));
         long lastOffset = Math.min(split.getStart() + split.getLength(), file.getLength() - 1);
         EmissionBatch batch = new EmissionBatch();
@@ -80,7 +92,7 @@ public final class ColumnarSplits {
         List<Block> blocks = new ArrayList<>();
         long offset = 0;
         long blockOffset = 0;
-        for (Block block : FileBlocks.listContentBlocks(loadBlocks(file.getPath()))) {
+        for (Block block : fileBlocks) {
             long end = blockOffset + block.getLength();
             if (end <= split.getStart()) {
                 offset = end;
@@ -137,9 +149,7 @@ public final class ColumnarSplits {
                 ? configuration.getTrimmed(mapperSetting, "")
                 : TaggedSplits.findLineMapper(split);
         MapperTraits traits = mappers.get(name);
-        // Under MultipleInputs, a mapper that asks for its split gets a tagged one.
         return traits == null
-                        || (!traits.getDeterministic() && !split.getClassName().isEmpty())
                 ? null
                 : jobsByMapper.computeIfAbsent(name, _ -> {
                     JobConf copy = JobConfigurations.copy(configuration, configuration.getClassLoader());

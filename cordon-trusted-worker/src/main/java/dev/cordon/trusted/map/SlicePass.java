@@ -46,6 +46,9 @@ final class SlicePass {
     private final int sliceIndex;
     private final @Nullable SanitizedMapResult untrusted;
     private final @Nullable HeldResult held;
+    /** Whether the block is the first of a rewritten mapper, which is always compared with the unmodified classes. */
+    private final boolean checksRewrite;
+
     private final EmissionBatch batch = BatchPool.acquireBatch();
     private final BlockMapper mapper;
     private final BlockPass<MapSummary, ?> pass;
@@ -82,6 +85,9 @@ final class SlicePass {
         if (held != null) {
             writer.expectHeldPartial();
         }
+        boolean isRewritten = untrusted != null || (plan.getRewriteMapper() && !delegate.getRunsUnmodified());
+        checksRewrite = isRewritten
+                && (sliceIndex == 0 || (task.getOffsetInFile() == 0 && plan.containsMapperIndexes(task.getPath())));
         mapper = runtime.acquireMapper();
         if (untrusted != null) {
             pass = mapper.beginCompletion(
@@ -90,7 +96,7 @@ final class SlicePass {
                     Residues.decodeWithTexts(
                             untrusted.getResidue(), writer.getJob().getPlan().getAliasedTextsList()),
                     batch);
-        } else if (plan.getRewriteMapper() && !delegate.getRunsUnmodified()) {
+        } else if (isRewritten) {
             pass = mapper.beginOriginal(block.view(), location, batch);
         } else {
             pass = mapper.beginUnmodified(block.view(), block.bytes(), location, batch);
@@ -105,7 +111,7 @@ final class SlicePass {
         return pass.getOutputBytes();
     }
 
-    /** With {@code verifies}, first compares an untrusted result with this worker's own. */
+    /** With {@code verifies}, first compares an untrusted result with this worker's own, as it does a mapper's first block. */
     MapSummary finish(boolean verifies, @Nullable CachedSlice cached) throws Exception {
         try {
             return addToStore(verifies, cached);
@@ -138,9 +144,10 @@ final class SlicePass {
         if (summary.rowsDeferred() > 0) {
             reasons = explainResult();
         }
-        if (verifies && untrusted != null) {
+        if (checksRewrite || (verifies && untrusted != null)) {
             long startNanos = ThreadCpuTime.readNanos();
-            verifyResult(held != null ? held.reproducePartial(block.view()) : partial, summary);
+            Shuffle.Partial untrustedPart = held != null ? held.reproducePartial(block.view()) : partial;
+            verifyResult(untrusted == null ? new Shuffle.Emissions(new EmissionBatch()) : untrustedPart, summary);
             verificationCpuNanos = ThreadCpuTime.readNanos() - startNanos;
         }
         if (held != null) {
@@ -206,22 +213,23 @@ final class SlicePass {
 
     private void verifyResult(Shuffle.@Nullable Partial partial, MapSummary summary) throws Exception {
         EmissionBatch expected = new EmissionBatch();
-        MapSummary expectedSummary = task.getVerifiesWithRewrite()
+        boolean usesRewrite = task.getVerifiesWithRewrite() && !checksRewrite;
+        MapSummary expectedSummary = usesRewrite
                 ? mapRewritten(expected)
                 : VerifyingMapper.mapBlock(runtime.getJob(), block, location, expected);
-        wasCompared = true;
+        wasCompared = untrusted != null;
         if (partial == null
                 || !expectedSummary.counters().hasSameValues(summary.counters())
                 || !runtime.getShuffle().matches(sliceIndex, partial, batch, expected)) {
-            boolean isWorkerFaulty = isWorkerFaulty(partial);
+            boolean isWorkerFaulty = untrusted != null && isWorkerFaulty(partial);
             if (!isWorkerFaulty && writer.getJob().getPlan().getHasVolatileRows()) {
                 throw new SplitsRequiredException("the mapper's output depends on the clock or on randomness");
             }
             throw new TaskException(
                     isWorkerFaulty ? FailureKind.FAILURE_KIND_MISMATCH : FailureKind.FAILURE_KIND_REWRITE_MISMATCH,
-                    "The untrusted result of slice " + sliceIndex + " differs from that of the trusted pool");
+                    "The result of slice " + sliceIndex + " differs from the one that the trusted pool expects");
         }
-        if (!task.getVerifiesWithRewrite()
+        if (!usesRewrite
                 && writer.getJob().getPlan().getReplay().getMayBeSampled()
                 && job.findReplay() instanceof ReplayStage replay) {
             ReplayCheck.verifyBlock(job, replay, block, location);

@@ -20,7 +20,6 @@ import dev.cordon.runtime.hadoop.TaskCounters;
 import dev.cordon.runtime.shuffle.Shuffle;
 import dev.cordon.runtime.shuffle.StatefulSorter;
 import dev.cordon.trusted.TaskException;
-import dev.cordon.trusted.input.ClusterFiles;
 import dev.cordon.trusted.job.Attempt;
 import dev.cordon.trusted.job.AttemptOutput;
 import dev.cordon.trusted.job.HadoopTask;
@@ -39,7 +38,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import org.apache.hadoop.mapred.JobConf;
-import org.apache.hadoop.mapreduce.InputSplit;
 import org.apache.hadoop.mapreduce.TaskCounter;
 import org.apache.hadoop.mapreduce.TaskType;
 import org.jspecify.annotations.Nullable;
@@ -172,7 +170,7 @@ public final class SplitMapping extends Task {
         JobResources job = attempt.getResources();
         Split split = getSplit(job);
         TaskCounters columnarCounters = job.getColumnarSplits()
-                .tryMapSplit(split, settings -> describeTask(attempt, split, settings), batch -> {
+                .tryMapSplit(split, SplitComparison::verifyBlock, batch -> {
                     attempt.recordProgress();
                     captureOutput(batch);
                     writer.openBuffer(job.getRuntime().getShuffle())
@@ -226,18 +224,6 @@ public final class SplitMapping extends Task {
         } finally {
             JobClassLoaders.releaseLoader(configuration);
         }
-    }
-
-    private static InputSplit describeTask(Attempt attempt, Split split, JobConf configuration) {
-        HadoopTask.describeTask(attempt, configuration, TaskType.MAP, split.getTaskIndex());
-        String path = attempt.getResources()
-                .getSpec()
-                .getInputFiles(split.getFileIndex())
-                .getPath();
-        InputSplit fileSplit = SplitMapper.createFileSplit(
-                configuration, ClusterFiles.qualifyPath(path), split.getStart(), split.getLength());
-        SplitMapper.describeSplit(configuration, fileSplit);
-        return fileSplit;
     }
 
     private interface MapperRun {

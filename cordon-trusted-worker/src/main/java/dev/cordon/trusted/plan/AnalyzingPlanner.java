@@ -406,12 +406,12 @@ public final class AnalyzingPlanner implements JobPlanner {
             return true;
         }
 
-        /** A split that fails over columns is mapped again, so only a mapper without side effects qualifies. */
+        /** Only a deterministic mapper can be compared with its unmodified classes, and mapped again if it fails. */
         private void checkColumnarMapper(String name) {
             MapperTraits traits =
                     analyzer.analyzeMapper(wiring.createSubject(name)).traits();
             if (code.findClassFile(name.replace('.', '/')) != null
-                    && (traits.getDeterministic() || !analyzer.mayHaveSideEffects(name))
+                    && traits.getDeterministic()
                     && findRewriteObstacle(code, wiring, name).isEmpty()) {
                 plan.putColumnarMappers(
                         name, traits.toBuilder().clearFirstRecordFlags().build());

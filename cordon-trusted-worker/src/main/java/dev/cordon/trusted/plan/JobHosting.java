@@ -6,16 +6,24 @@ import dev.cordon.jvm.HadoopClassPath;
 import dev.cordon.jvm.JvmOptions;
 import dev.cordon.protocol.JobPlans;
 import dev.cordon.protocol.job.JobSpec;
+import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.protocol.task.Isolation;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.runtime.job.ComputeEnvironment;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.hadoop.mapred.JobConf;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /** Decides which JVMs may run a job. */
 public final class JobHosting {
@@ -27,7 +35,7 @@ public final class JobHosting {
 
     private JobHosting() {}
 
-    /** Adds the planning worker's environment, and gives the job its own process if its JVM options need one. */
+    /** Adds the planning worker's environment, and gives the job its own process if its JVM options or its use of interned strings need one. */
     public static JobPlan addToPlan(JobPlan plan, JobSpec spec, JobCode code, JobConf configuration) {
         JobPlan described = plan.toBuilder()
                 .putAllEnvironment(ComputeEnvironment.describe(code))
@@ -37,15 +45,49 @@ public final class JobHosting {
         Optional<String> option = JvmOptions.forMapTasks(configuration)
                 .findUnsharedOption(mayReadProperty)
                 .or(() -> JvmOptions.forReduceTasks(configuration).findUnsharedOption(mayReadProperty));
-        if (option.isEmpty()) {
+        Optional<PlacementReason> reason = option.flatMap(name -> Reasons.create(
+                        "the job runs in a process of its own, because it sets " + name + " for its tasks",
+                        "remove the option, or make the time zone, locale or charset the cluster's"))
+                .or(() -> (!plan.getMapperTraits().getDeterministic() || plan.getTrapReasonsCount() > 0)
+                                && testsStringPool(code)
+                        ? Reasons.create(
+                                "the job runs in a process of its own, because it compares a string with the result of its intern",
+                                "keep the strings that the mapper has seen in a HashSet")
+                        : Optional.empty());
+        if (reason.isEmpty()) {
             return described;
         }
         JobPlan.Builder isolated = JobPlans.isolate(described, spec, Isolation.ISOLATION_PROCESS).toBuilder();
-        Reasons.create(
-                        "the job runs in a process of its own, because it sets " + option.get() + " for its tasks",
-                        "remove the option, or make the time zone, locale or charset the cluster's")
-                .ifPresent(isolated.getExplanationBuilder()::addReasons);
+        isolated.getExplanationBuilder().addReasons(reason.get());
         return isolated.build();
+    }
+
+    /** Whether a method interns a local variable and compares it by identity, which shows what other jobs have interned. */
+    private static boolean testsStringPool(JobCode code) {
+        return code.getHierarchy().listClassesWith("intern").stream()
+                .flatMap(node -> node.methods.stream())
+                .anyMatch(JobHosting::testsStringPool);
+    }
+
+    private static boolean testsStringPool(MethodNode method) {
+        Set<Integer> interned = new HashSet<>();
+        Set<Integer> compared = new HashSet<>();
+        for (AbstractInsnNode instruction : method.instructions) {
+            if (instruction instanceof MethodInsnNode call
+                    && (call.owner + "." + call.name).equals("java/lang/String.intern")
+                    && call.getPrevious() instanceof VarInsnNode receiver) {
+                interned.add(receiver.var);
+            } else if (instruction.getOpcode() == Opcodes.IF_ACMPEQ || instruction.getOpcode() == Opcodes.IF_ACMPNE) {
+                // Each operand is a variable, or a call on one.
+                AbstractInsnNode second = instruction.getPrevious();
+                AbstractInsnNode first =
+                        (second instanceof MethodInsnNode ? second.getPrevious() : second).getPrevious();
+                Stream.of(first, second)
+                        .filter(VarInsnNode.class::isInstance)
+                        .forEach(operand -> compared.add(((VarInsnNode) operand).var));
+            }
+        }
+        return !Collections.disjoint(interned, compared);
     }
 
     private static boolean readsProperties(JobCode code) {

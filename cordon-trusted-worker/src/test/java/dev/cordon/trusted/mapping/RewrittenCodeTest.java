@@ -114,7 +114,7 @@ class RewrittenCodeTest {
 
     private static ColumnarSplitMapper mapSplit(BlockRunner runner) throws IOException {
         TestTable table = TestTable.createRegular(directory).mergeSplits();
-        ColumnarSplitMapper mapper = new ColumnarSplitMapper(runner.job, null);
+        ColumnarSplitMapper mapper = new ColumnarSplitMapper(runner.job);
         long offset = 0;
         for (var block : table.blocks()) {
             long length = block.block().getLength();

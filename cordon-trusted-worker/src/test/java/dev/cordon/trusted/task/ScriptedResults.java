@@ -89,7 +89,7 @@ final class ScriptedResults extends ResultServiceGrpc.ResultServiceImplBase {
     }
 
     /** Serves one result of each of {@code kinds}, and returns the definition of their jobs, without an ID. */
-    JobDefinition.Builder prepareResults(Path directory, List<Kind> kinds) throws IOException {
+    JobDefinition.Builder prepareResults(Path directory, int sliceIndex, List<Kind> kinds) throws IOException {
         Path jar = writeJar(directory.resolve("job.jar"));
         JobCode code = JobCode.readJars(List.of(jar), false);
         Map<String, String> settings = new HashMap<>(SETTINGS);
@@ -103,7 +103,7 @@ final class ScriptedResults extends ResultServiceGrpc.ResultServiceImplBase {
             ByteString residue = runtime.acquireMapper()
                     .mapSanitized(SanitizedBlock.open(ingestBlock().sanitizedBytes()), batch);
             batch.resize(batch.getSize() - (kind == Kind.WRONG ? 1 : 0));
-            ByteString partial = runtime.getShuffle().encodePartial(0, batch);
+            ByteString partial = runtime.getShuffle().encodePartial(sliceIndex, batch);
             results.addResults(SanitizedMapResult.newBuilder()
                     .setFailed(kind == Kind.FAILED)
                     .setResidue(residue)

@@ -349,13 +349,14 @@ class TaskRunnerTest {
             boolean usesRewrite,
             @TempDir Path directory)
             throws Exception {
-        JobDefinition.Builder definition = results.prepareResults(directory, List.of(chosen, next));
+        JobDefinition.Builder definition = results.prepareResults(directory, 1, List.of(chosen, next));
         MapTask.Builder task = results.createTask(files).setVerifiesWithRewrite(usesRewrite);
         for (int index = 0; index < 2; index++) {
             workers[0].send(WorkerCommand.newBuilder().setDefineJob(definition.setJobId(++jobId)));
             task.addJobs(JobSlice.newBuilder()
                     .setJobId(jobId)
                     .setStoreId(1)
+                    .setSliceIndex(1)
                     .setResultIndex(index)
                     .setVerify(index == 0));
         }
@@ -377,6 +378,37 @@ class TaskRunnerTest {
         }
         assertThat(finished.getFaultyWorkerId())
                 .isEqualTo(expectedFailure == FailureKind.FAILURE_KIND_MISMATCH ? "untrusted-1" : "");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, true, RIGHT, ", "0, true, UNSTABLE, FAILURE_KIND_REWRITE_MISMATCH", "1, true, UNSTABLE, ",
+        "0, false, RIGHT, ", "0, false, UNSTABLE, FAILURE_KIND_REWRITE_MISMATCH", "1, false, UNSTABLE, "
+    })
+    void firstSliceIsComparedWithUnmodifiedClassesInEitherPool(
+            int sliceIndex,
+            boolean isOffloaded,
+            ScriptedResults.Kind kind,
+            FailureKind expectedFailure,
+            @TempDir Path directory)
+            throws Exception {
+        workers[0].send(WorkerCommand.newBuilder()
+                .setDefineJob(results.prepareResults(directory, sliceIndex, List.of(kind))
+                        .setJobId(++jobId)));
+        MapTask.Builder task = results.createTask(files)
+                .addJobs(JobSlice.newBuilder().setJobId(jobId).setStoreId(1).setSliceIndex(sliceIndex));
+        if (!isOffloaded) {
+            task.clearUntrustedResult();
+        }
+
+        SliceOutcome outcome = workers[0]
+                .runTask(WorkerCommand.newBuilder().setMap(task))
+                .getMapFinished()
+                .getOutcomes(0);
+
+        assertThat(outcome.hasFailure() ? outcome.getFailure().getKind() : null)
+                .as("%s", outcome)
+                .isEqualTo(expectedFailure);
     }
 
     /** Returns the number of splits. */
