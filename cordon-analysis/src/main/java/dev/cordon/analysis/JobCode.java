@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -63,8 +62,8 @@ public final class JobCode {
     public static JobCode readJars(List<Path> jars, boolean prefersJobClasses) throws IOException {
         Map<String, byte[]> classFiles = new HashMap<>();
         for (Path path : jars) {
-            try (JarFile jar = new JarFile(path.toFile())) {
-                for (JarEntry entry : Collections.list(jar.entries())) {
+            try (JarFile jar = new JarFile(path.toFile(), true, JarFile.OPEN_READ, JarFile.runtimeVersion())) {
+                for (JarEntry entry : jar.versionedStream().toList()) {
                     String name = entry.getName();
                     if (name.endsWith(CLASS_SUFFIX) && !name.startsWith("META-INF/")) {
                         try (InputStream input = jar.getInputStream(entry)) {

@@ -47,6 +47,12 @@ public final class ProcessStateRewriter extends MethodVisitor implements Opcodes
                 callGuard(name, "(Ljava/lang/Runtime;Ljava/lang/Thread;)V");
                 return;
             }
+            case "java/sql/DriverManager.getConnection",
+                    "java/sql/DriverManager.getDriver",
+                    "java/sql/DriverManager.getDrivers",
+                    "java/sql/DriverManager.drivers" ->
+                super.visitMethodInsn(
+                        INVOKESTATIC, Type.getInternalName(JdbcDrivers.class), "registerDrivers", "()V", false);
             case "java/util/TimeZone.setDefault", "java/util/Locale.setDefault" ->
                 callGuard("beforeSetDefault", "(Ljava/lang/Object;)V", DUP);
             case "java/lang/System.setProperty" ->

@@ -153,6 +153,7 @@ public final class CatalogClient {
                 .setPath(path)
                 .setIncludeBlocks(includeBlocks)
                 .setJobId(writer.getJobId())
+                .setAttempt(writer.getAttempt())
                 .build();
         return call(stub -> stub.getStatus(request));
     }
@@ -173,6 +174,7 @@ public final class CatalogClient {
                 .setRecursive(recursive)
                 .setIncludeBlocks(includeBlocks)
                 .setJobId(writer.getJobId())
+                .setAttempt(writer.getAttempt())
                 .build());
     }
 

@@ -1,5 +1,6 @@
 package dev.cordon.client.driver;
 
+import dev.cordon.api.ZstdCodec;
 import dev.cordon.jvm.HadoopClassPath;
 import java.io.IOException;
 import java.net.URL;
@@ -7,6 +8,7 @@ import java.net.URLClassLoader;
 import java.security.CodeSigner;
 import java.security.CodeSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +20,9 @@ public final class DriverClassLoader extends URLClassLoader {
 
     private final JobJar jar;
     private final DriverEnvironment environment;
-    private final HadoopResources resources;
+    /** Replaced once the jar's providers are known, whose constructors may already read settings. */
+    private volatile HadoopResources resources;
+
     private final CompletableFuture<Integer> exitStatus = new CompletableFuture<>();
 
     DriverClassLoader(JobJar jar, DriverEnvironment environment) throws IOException {
@@ -26,6 +30,10 @@ public final class DriverClassLoader extends URLClassLoader {
         this.jar = jar;
         this.environment = environment;
         resources = new HadoopResources(environment.getSiteSettings());
+        BundledServices.loadSharedCodecs();
+        Map<String, String> settings = BundledServices.createSettings(this, ZstdCodec.class.getName());
+        settings.putAll(environment.getSiteSettings());
+        resources = new HadoopResources(settings);
     }
 
     /** Returns {@code loader} or its nearest ancestor that belongs to a driver. */

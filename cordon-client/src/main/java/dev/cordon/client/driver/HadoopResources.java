@@ -3,7 +3,6 @@ package dev.cordon.client.driver;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.xml.XmlEscapers;
-import dev.cordon.api.ZstdCodec;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,7 +14,6 @@ import java.net.URLStreamHandler;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.CommonConfigurationKeys;
 import org.apache.hadoop.mapreduce.util.ConfigUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +31,7 @@ public final class HadoopResources {
     private final URL siteUrl;
 
     HadoopResources(Map<String, String> siteSettings) {
-        Map<String, String> settings = new HashMap<>(siteSettings);
-        settings.putIfAbsent(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, ZstdCodec.class.getName());
-        siteUrl = createUrl("site.xml", settings);
+        siteUrl = createUrl("site.xml", siteSettings);
     }
 
     /** Returns the unexpanded built-in default of a setting. */

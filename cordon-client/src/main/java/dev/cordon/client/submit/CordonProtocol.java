@@ -33,7 +33,7 @@ final class CordonProtocol extends TasklessProtocol {
     @Override
     public JobStatus submitJob(JobID jobId, String submitDirectory, Credentials credentials) throws IOException {
         String directory = new Path(submitDirectory).toUri().getPath();
-        return new ReportedStatus(jobId, session.submitJob(jobId, directory, configuration));
+        return new ReportedStatus(jobId, session.submitJob(jobId, directory, configuration, credentials));
     }
 
     @Override

@@ -1,5 +1,9 @@
 package dev.cordon.client.submit;
 
+import java.util.UUID;
+import dev.cordon.client.driver.BundledServices;
+import com.google.common.hash.Hashing;
+import org.apache.hadoop.security.Credentials;
 import com.google.common.base.Splitter;
 import dev.cordon.client.driver.Driver;
 import dev.cordon.client.driver.DriverClassLoader;
@@ -70,7 +74,10 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     private final Map<String, Long> versionsByPath = new ConcurrentHashMap<>();
     private final Map<JobID, JobReport> reports = new ConcurrentSkipListMap<>();
     private final Map<JobID, SplitListing> listingsByJob = new ConcurrentHashMap<>();
-    private final AtomicInteger lastJobNumber = new AtomicInteger();
+    /** Unique, but the same in each resume, which may reuse the files that tasks have named after their job. */
+private final String jobIdPrefix;
+
+private final AtomicInteger lastJobNumber = new AtomicInteger();
     private final ThreadLocal<DirectoryPrefetcher> prefetchers = ThreadLocal.withInitial(this::createPrefetcher);
     private final ExternalAccesses external = new ExternalAccesses(this::checkExternalWrite);
     /** The submissions for which a running job was adopted. Its tasks may yet read a file that has changed. */
@@ -92,7 +99,9 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     DriverSession(ClusterRunner runner, Driver driver) throws IOException {
         this.runner = runner;
         this.driver = driver;
-        knowledge = new DriverKnowledge(driver.arguments());
+knowledge = new DriverKnowledge(driver.arguments());
+String runId = runner.getOptions().runId();
+jobIdPrefix = Long.toUnsignedString(Hashing.sha256().hashUnencodedChars(runId.isEmpty() ? UUID.randomUUID().toString() : runId + driver.name()).asLong());
         files = CordonFileSystem.create(runner.getStorage(), this);
         readSet = new ReadSet(runner.getStorage().catalog());
         inputs = new DriverInputs(runner.getStorage().catalog(), versionsByPath);
@@ -233,7 +242,8 @@ final class DriverSession implements DriverEnvironment, AccessListener {
 
     /** Hadoop asks for the ID just before it computes the job's splits. */
     JobID createJobId(Configuration configuration) {
-        JobID jobId = new JobID(FRAMEWORK_NAME, lastJobNumber.incrementAndGet());
+        JobID jobId = new JobID(jobIdPrefix, lastJobNumber.incrementAndGet());
+BundledServices.addCodecs(configuration);
         listingsByJob.put(jobId, new SplitListing(configuration));
         discardPrefetchedListings();
         return jobId;
@@ -338,8 +348,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
      * Submits the job that Hadoop has staged in {@code directory}. If its input has changed since it was listed, the
      * splits are computed again, so the job reads the version that is current at its submission.
      */
-    JobReport submitJob(JobID jobId, String directory, Configuration driverConfiguration) throws IOException {
-        SplitListing listing = Objects.requireNonNull(listingsByJob.get(jobId));
+    JobReport submitJob(JobID jobId, String directory, Configuration driverConfiguration, Credentials credentials) throws IOException { SplitListing listing = Objects.requireNonNull(listingsByJob.get(jobId));
         try {
             OutputRule outputRule = null;
             for (int attempt = 1; ; attempt++) {
@@ -349,8 +358,8 @@ final class DriverSession implements DriverEnvironment, AccessListener {
                     InputManifest manifest = listing.endDeferral()
                             ? staged.loadCachedSplits(listing)
                             : staged.readSplits(jobId, listing, attempt > 1);
-                    JobSpec spec = staged.createSpec(jobId, manifest, outputRule);
-                    return submitSpec(jobId, knowledge.withholdSettings(spec), manifest, driverConfiguration);
+JobSpec spec = staged.createSpec(jobId, manifest, outputRule, credentials);
+return submitSpec(jobId, knowledge.withholdSettings(spec), manifest, driverConfiguration);
                 } catch (VersionConflictException e) {
                     if (attempt == MAX_SUBMISSION_ATTEMPTS) {
                         throw new IOException(

@@ -72,6 +72,10 @@ final class SplitListing {
         return directories.stream().anyMatch(directory -> directory.entryPaths().contains(path));
     }
 
+    synchronized List<String> listFilePaths() {
+        return firstVersionsByPath.keySet().stream().sorted().toList();
+    }
+
     synchronized void clear() {
         firstVersionsByPath.clear();
         changedPaths.clear();

@@ -52,10 +52,10 @@ final class SplitReader {
                 : org.apache.hadoop.mapred.FileSplit.class;
     }
 
-    /** Returns the splits in input order, and the files that they read. */
-    InputManifest readSplits(ByteSource splitFile) throws IOException {
+    /** Returns the splits in input order, and the files that they read. A split of an unknown class may read any of {@code listedPaths}. */
+    InputManifest readSplits(ByteSource splitFile, List<String> listedPaths) throws IOException {
         try {
-            return createManifest(parse(splitFile.read()));
+            return createManifest(parse(splitFile.read()), listedPaths);
         } catch (ReflectiveOperationException e) {
             throw new IOException("Cannot read the job's input splits: " + e, e);
         }
@@ -78,10 +78,10 @@ final class SplitReader {
         for (int index = 0; index < tasks.size(); index++) {
             tasks.get(index).split().setTaskIndex(index);
         }
-        return createManifest(splits);
+        return createManifest(splits, List.of());
     }
 
-    private InputManifest createManifest(List<PositionedSplit> splits) throws IOException {
+    private InputManifest createManifest(List<PositionedSplit> splits, List<String> listedPaths) throws IOException {
         JobSpec.Builder spec = JobSpec.newBuilder();
         splits.sort(Comparator.comparing(
                 PositionedSplit::extent,
@@ -106,6 +106,13 @@ final class SplitReader {
                     .setFileIndex(fileIndex)
                     .setStart(extent.start())
                     .setLength(extent.length()));
+        }
+        if (splits.stream().anyMatch(split -> split.extent().paths().isEmpty())) {
+            for (String path : listedPaths) {
+                if (!fileIndexes.containsKey(path)) {
+                    addInputFile(path, spec);
+                }
+            }
         }
         return InputManifest.extract(spec.build());
     }

@@ -6,6 +6,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import dev.cordon.api.RowInputFormat;
 import dev.cordon.client.driver.HadoopResources;
 import dev.cordon.client.driver.JobJar;
@@ -32,6 +33,8 @@ import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.io.Text;
+import org.apache.hadoop.io.WritableUtils;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.JobContext;
 import org.apache.hadoop.mapreduce.JobID;
@@ -41,17 +44,19 @@ import org.apache.hadoop.mapreduce.lib.input.FileSplit;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.protocol.ClientProtocol;
 import org.apache.hadoop.mapreduce.task.JobContextImpl;
+import org.apache.hadoop.security.Credentials;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
 
 /** Turns the files that Hadoop's submitter has staged into a {@link JobSpec}, and uploads the job's jars and files. */
 final class StagedJob {
-    /** Prefixes of the settings that describe this client or the staging area, and mean nothing to a task. */
+    /** The settings that describe this client or the staging area, and mean nothing to a task. A final dot marks a prefix. */
     private static final List<String> CLIENT_SETTINGS = List.of(
             MRJobConfig.JAR,
             MRJobConfig.MAPREDUCE_JOB_DIR,
             MRJobConfig.JOB_SUBMITHOST,
             MRJobConfig.JOB_SUBMITHOSTADDR,
             MRJobConfig.CLASSPATH_FILES,
+            MRJobConfig.CLASSPATH_ARCHIVES,
             MRJobConfig.CACHE_FILES + ".",
             MRJobConfig.CACHE_ARCHIVES + ".",
             "hadoop.http.filter.initializers",
@@ -83,7 +88,8 @@ final class StagedJob {
             session.discardPrefetchedListings();
             recomputeSplits(jobId, listing.getRequestedMapCount());
         }
-        InputManifest manifest = new SplitReader(session, job).readSplits(readStagedFile(MRJobConfig.JOB_SPLIT));
+        InputManifest manifest = new SplitReader(session, job)
+                .readSplits(readStagedFile(MRJobConfig.JOB_SPLIT), listing.listFilePaths());
         listing.checkUnchanged(manifest.getFiles(), session.createPrefetcher());
         return manifest;
     }
@@ -151,12 +157,14 @@ final class StagedJob {
         return output == null ? "" : getClusterPath(session, new Path(output));
     }
 
-    JobSpec createSpec(JobID jobId, InputManifest manifest, OutputRule outputRule) throws IOException {
+    JobSpec createSpec(JobID jobId, InputManifest manifest, OutputRule outputRule, Credentials credentials)
+            throws IOException {
         RunOptions options = session.getOptions();
         JobSpec.Builder spec = JobSpec.newBuilder()
                 .setName(job.get(MRJobConfig.JOB_NAME, session.getDriver().name()))
                 .addAllJarPaths(uploadJars())
                 .setReduceCount(job.getInt(MRJobConfig.NUM_REDUCES, 1))
+                .setCredentials(encodeCredentials(credentials))
                 .setOutputPath(getOutputPath());
         recordLocalFiles();
         uploadCacheFiles(MRJobConfig.CACHE_FILES);
@@ -178,6 +186,7 @@ final class StagedJob {
                 .setSubmissionId(UUID.randomUUID().toString())
                 .setReplaceOutput(options.replacesOutput())
                 .setOutputRule(outputRule)
+                .setHadoopJobId(jobId.toString())
                 .setPlacement(options.placement())
                 .setAllowsReuse(options.allowsReuse())
                 .setPriority(session.getDriver().priority())
@@ -195,13 +204,25 @@ final class StagedJob {
         return session.getFiles().resolveCatalogPath(new Path(uri));
     }
 
+    /** Leaves out the random keys that Hadoop's submitter adds for its own shuffle. */
+    private static ByteString encodeCredentials(Credentials submitted) {
+        Credentials credentials = new Credentials(submitted);
+        credentials.removeSecretKey(new Text("MapReduceShuffleToken"));
+        credentials.removeSecretKey(new Text("MapReduceEncryptedSpillKey"));
+        return credentials.numberOfSecretKeys() + credentials.numberOfTokens() == 0
+                ? ByteString.EMPTY
+                : ByteString.copyFrom(WritableUtils.toByteArray(credentials));
+    }
+
     private Map<String, String> collectSettings() {
         Map<String, String> settings = new TreeMap<>();
         for (Map.Entry<String, String> setting : job) {
             String name = setting.getKey();
             if (!setting.getValue().equals(HadoopResources.getDefault(name))
                     && !DriverSession.SITE_SETTINGS.containsKey(name)
-                    && CLIENT_SETTINGS.stream().noneMatch(name::startsWith)) {
+                    && CLIENT_SETTINGS.stream()
+                            .noneMatch(
+                                    client -> client.endsWith(".") ? name.startsWith(client) : name.equals(client))) {
                 settings.put(name, setting.getValue());
             }
         }
@@ -226,6 +247,12 @@ final class StagedJob {
         }
         for (String libraryJar : job.getStringCollection(MRJobConfig.CLASSPATH_FILES)) {
             jarPaths.add(uploader.uploadJar(read(new Path(libraryJar))));
+        }
+        for (String archive : job.getStringCollection(MRJobConfig.CLASSPATH_ARCHIVES)) {
+            if (!archive.matches("(?i).*\\.(jar|zip)")) {
+                throw new IOException("The class path archive " + archive + " must be a jar or zip file");
+            }
+            jarPaths.add(uploader.uploadJar(read(new Path(archive))));
         }
         jarPaths.add(uploader.uploadLocalJar(driverJar.getCopy()));
         return jarPaths;

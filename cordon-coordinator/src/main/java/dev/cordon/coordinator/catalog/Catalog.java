@@ -152,7 +152,7 @@ public final class Catalog {
                                 record.toBuilder().mergeFrom(whole).build()))
                         .orElse(LogResult.getDefaultInstance());
             }
-            case JOB_READ -> jobs.recordRead(record.getJobRead());
+            case JOB_READ -> jobs.recordRead(record.getJobRead(), timeMillis);
             case PADDING -> {}
             case RECORD_NOT_SET ->
                 throw new IllegalStateException("A log record has a type that this release does not know");
@@ -163,7 +163,7 @@ public final class Catalog {
     private ChangeResult applyChange(Change change, long timeMillis, String user) {
         ChangeResult.Builder result = ChangeResult.newBuilder();
         if (change.hasAttempt()) {
-            jobs.admitAttempt(change.getJobId(), change.getAttempt());
+            jobs.admitAttempt(change.getJobId(), change.getAttempt(), timeMillis);
         } else if (change.hasRunClient()) {
             runs.admitClient(
                     change.getRunClient().getRunId(), change.getRunClient().getClientId());
@@ -185,7 +185,15 @@ public final class Catalog {
                 namespace.createDirectories(change.getMakeDirectory().getPath(), timeMillis, user);
             }
             case DELETE -> result.setFileCount(namespace.deletePath(change.getDelete(), timeMillis));
-            case RENAME -> result.setFileCount(namespace.renamePath(change.getRename(), timeMillis));
+            case RENAME -> {
+                result.setFileCount(namespace.renamePath(change.getRename(), timeMillis));
+                if (change.hasAttempt()) {
+                    jobs.recordRename(
+                            change.getJobId(),
+                            change.getAttempt(),
+                            change.getRename().getTarget());
+                }
+            }
             case SET_HELD -> result.setFileCount(namespace.setHeld(change.getSetHeld()));
             case PURGE -> result = purgePath(change.getPurge().getPath(), timeMillis);
             case DECLARE_INGEST -> publisher.declareIngest(change.getDeclareIngest(), timeMillis);
@@ -400,8 +408,8 @@ public final class Catalog {
         return jobs.getManifest(jobId).getCompressedManifest();
     }
 
-    public boolean isUnrecorded(JobRead read) {
-        return jobs.isUnrecorded(read);
+    public boolean needsRecord(JobRead read) {
+        return jobs.needsRecord(read);
     }
 
     public List<PathState> listPathStates(long jobId) {

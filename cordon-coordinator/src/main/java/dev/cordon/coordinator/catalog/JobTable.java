@@ -94,7 +94,10 @@ final class JobTable {
                 .setStageName(spec.getStageName())
                 .setPriority(spec.getPriority())
                 .setDeadlineMillis(spec.getDeadlineMillis())
-                .addAllInputPaths(pins.inputs.getSummarizedPaths()));
+                .addAllInputPaths(pins.inputs.getSummarizedPaths())
+                .addAllInputPaths(StoredJobs.listSideFilePaths(spec).stream()
+                        .filter(path -> !CatalogPaths.isWithin(path, INTERNAL_DIRECTORY))
+                        .toList()));
         addRunningJob(job, pins);
         return job.getReport();
     }
@@ -192,15 +195,36 @@ final class JobTable {
                 .map(JobReport::getUser);
     }
 
-    void admitAttempt(long jobId, TaskAttempt attempt) {
+    /** A retry starts from the state that the first attempt found, as far as their own files go. */
+    void admitAttempt(long jobId, TaskAttempt attempt, long timeMillis) {
         if (!isRunning(jobId)) {
             throw reject(Status.ABORTED, "job %d has ended, so its tasks can change nothing", jobId);
         }
-        getPins(jobId).accesses.admitAttempt(attempt);
+        TaskAccesses accesses = getPins(jobId).accesses;
+        if (accesses.isRetry(attempt)) {
+            namespace.getHistory().setWriter(jobId);
+            new SideOutputs(namespace).rollBackFiles(jobId, accesses, attempt.getTaskId()::equals, timeMillis);
+        }
+        accesses.admitAttempt(attempt);
+    }
+
+    void recordRename(long jobId, TaskAttempt attempt, String target) {
+        if (namespace.findNode(target) instanceof PathNode.Directory) {
+            getPins(jobId).accesses.recordRenamedDirectory(target, attempt);
+        }
+    }
+
+    /** Whether {@code read} must be applied before it is answered. */
+    boolean needsRecord(JobRead read) {
+        return isUnrecorded(read) || isRetry(read);
+    }
+
+    private boolean isRetry(JobRead read) {
+        return isRunning(read.getJobId()) && getPins(read.getJobId()).accesses.isRetry(read.getAttempt());
     }
 
     /** Whether a resume would miss a change of what {@code read} is about to show. */
-    boolean isUnrecorded(JobRead read) {
+    private boolean isUnrecorded(JobRead read) {
         long jobId = read.getJobId();
         return isRunning(jobId)
                 && !getJob(jobId).getSpec().getClientId().isEmpty()
@@ -209,7 +233,10 @@ final class JobTable {
                 && !getPins(jobId).accesses.hasRead(read.getPath(), read.getDepth());
     }
 
-    void recordRead(JobRead read) {
+    void recordRead(JobRead read, long timeMillis) {
+        if (isRetry(read)) {
+            admitAttempt(read.getJobId(), read.getAttempt(), timeMillis);
+        }
         if (isUnrecorded(read)) {
             getPins(read.getJobId()).accesses.recordRead(read.getPath(), read.getDepth());
         }
@@ -331,7 +358,7 @@ final class JobTable {
             }
         }
         if (finalReport.getState() != JobState.JOB_STATE_SUCCEEDED) {
-            new SideOutputs(namespace).rollBackFiles(jobId, timeMillis);
+            new SideOutputs(namespace).rollBackFiles(jobId, getPins(jobId).accesses, _ -> true, timeMillis);
         } else if (!spec.getClientId().isEmpty()) {
             ended.addAllPathStates(listPathStates(job));
         }
@@ -463,6 +490,12 @@ final class JobTable {
                     Objects.requireNonNull(filesByVersion.get(job.getJarVersions(index))));
         }
         namespace.getHistory().restoreOwnPaths(job.getReport().getId(), job.getOwnPathsList());
-        addRunningJob(job.toBuilder().clearOwnPaths().clearPathStates().clearAttemptNumbersByTask(), pins);
+        addRunningJob(
+                job.toBuilder()
+                        .clearOwnPaths()
+                        .clearPathStates()
+                        .clearAttemptNumbersByTask()
+                        .clearTaskIdsByRenamedDirectory(),
+                pins);
     }
 }

@@ -5,8 +5,9 @@ import dev.cordon.protocol.files.FileEntry;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
-/** The files that tasks publish outside their job's output directory. A job that does not succeed leaves none. */
+/** The files that tasks publish outside their job's output directory. Those of a lost attempt or a failed job are removed. */
 record SideOutputs(Namespace namespace) {
     /** Notes in each file its job, and the version that the path had before the job wrote it. */
     Publish markFiles(Publish request, long jobId) {
@@ -22,14 +23,20 @@ record SideOutputs(Namespace namespace) {
         return marked.build();
     }
 
-    /** Removes the running job's files, and restores the raw files that they replaced. */
-    void rollBackFiles(long jobId, long timeMillis) {
+    /** Removes the files of the running job's selected tasks, and restores the raw files that they replaced. */
+    void rollBackFiles(long jobId, TaskAccesses accesses, Predicate<String> isSelectedTask, long timeMillis) {
         Map<Long, String> pathsByReplacedVersion = new HashMap<>();
         for (String path : namespace.getHistory().listOwnPaths(jobId)) {
             if (namespace.findNode(path) instanceof FileVersion file
-                    && file.getMetadata().getCreatorJobId() == jobId) {
+                    && file.getMetadata().getCreatorJobId() == jobId
+                    && isSelectedTask.test(file.getMetadata().getCreator())) {
                 namespace.removeSubtree(path, Set.of(), timeMillis);
                 pathsByReplacedVersion.put(file.getMetadata().getReplacedVersion(), path);
+            }
+        }
+        for (String directory : accesses.takeRenamedDirectories(isSelectedTask)) {
+            if (namespace.streamCurrentFiles(directory).findAny().isEmpty()) {
+                namespace.removeSubtree(directory, Set.of(), timeMillis);
             }
         }
         pathsByReplacedVersion.remove(0L);
@@ -41,7 +48,10 @@ record SideOutputs(Namespace namespace) {
             if (pathsByReplacedVersion.get(replaced.getVersion()) instanceof String path
                     && !replaced.getMetadata().hasTable()) {
                 namespace.addFile(
-                        replaced.getEntry().toBuilder().setPath(path).build(),
+                        replaced.getEntry().toBuilder()
+                                .setPath(path)
+                                .clearCreator()
+                                .build(),
                         timeMillis,
                         replaced.getMetadata().getOwner());
             }

@@ -3,6 +3,7 @@ package dev.cordon.coordinator.catalog;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.catalog.PathState;
 import dev.cordon.protocol.catalog.PathStatus;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** What one running job's tasks have done with cluster paths other than its input files and its output directory. */
@@ -25,6 +27,25 @@ final class TaskAccesses {
 
     private final Map<String, PathDepth> depthsByPath = new TreeMap<>();
     private final Map<String, Long> attemptNumbersByTask = new HashMap<>();
+    private final Map<String, String> taskIdsByRenamedDirectory = new TreeMap<>();
+
+    /** Whether an earlier attempt of the same task has made a change, which is not yet undone. */
+    boolean isRetry(TaskAttempt attempt) {
+        return attemptNumbersByTask.getOrDefault(attempt.getTaskId(), Long.MAX_VALUE) < attempt.getNumber();
+    }
+
+    void recordRenamedDirectory(String target, TaskAttempt attempt) {
+        taskIdsByRenamedDirectory.put(target, attempt.getTaskId());
+    }
+
+    /** Forgets and returns the directories that the selected tasks have renamed into place. */
+    List<String> takeRenamedDirectories(Predicate<String> isSelectedTask) {
+        Set<String> selected = Maps.filterValues(taskIdsByRenamedDirectory, isSelectedTask::test)
+                .keySet();
+        List<String> paths = List.copyOf(selected);
+        selected.clear();
+        return paths;
+    }
 
     /** Refuses an attempt once a later one of its task has made a change. */
     void admitAttempt(TaskAttempt attempt) {
@@ -91,11 +112,13 @@ final class TaskAccesses {
     StoredJob.Builder writeSnapshot(StoredJob.Builder job) {
         depthsByPath.forEach(
                 (path, depth) -> job.addPathStatesBuilder().setPath(path).setDepth(depth));
-        return job.putAllAttemptNumbersByTask(attemptNumbersByTask);
+        return job.putAllAttemptNumbersByTask(attemptNumbersByTask)
+                .putAllTaskIdsByRenamedDirectory(taskIdsByRenamedDirectory);
     }
 
     void restoreSnapshot(StoredJob job) {
         job.getPathStatesList().forEach(state -> depthsByPath.put(state.getPath(), state.getDepth()));
         attemptNumbersByTask.putAll(job.getAttemptNumbersByTaskMap());
+        taskIdsByRenamedDirectory.putAll(job.getTaskIdsByRenamedDirectoryMap());
     }
 }

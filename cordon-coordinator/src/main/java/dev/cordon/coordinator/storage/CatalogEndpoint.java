@@ -42,6 +42,7 @@ import dev.cordon.protocol.catalog.RenewLeaseRequest;
 import dev.cordon.protocol.catalog.RenewLeaseResponse;
 import dev.cordon.protocol.catalog.ReplicaCounts;
 import dev.cordon.protocol.catalog.SanitizedIdBatch;
+import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.catalog.WorkerStatuses;
 import dev.cordon.protocol.cataloglog.JobRead;
 import dev.cordon.protocol.cataloglog.LogRecord;
@@ -97,7 +98,7 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
     @Override
     public void getStatus(GetStatusRequest request, StreamObserver<PathStatus> response) {
         sendResponse(response, () -> {
-            recordJobRead(request.getJobId(), request.getPath(), PathDepth.PATH_DEPTH_STATUS);
+            recordJobRead(request.getJobId(), request.getAttempt(), request.getPath(), PathDepth.PATH_DEPTH_STATUS);
             PathStatus status = catalog.read(state -> state.getStatus(request)).join();
             accessLog.recordReads(Identity.getCaller(), List.of(status));
             return status;
@@ -109,6 +110,7 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
         sendResponses(response, () -> {
             recordJobRead(
                     request.getJobId(),
+                    request.getAttempt(),
                     request.getPath(),
                     request.getRecursive() ? PathDepth.PATH_DEPTH_TREE : PathDepth.PATH_DEPTH_LISTING);
             return discloseStatuses(
@@ -116,14 +118,17 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
         });
     }
 
-    /** A resume reuses a job only if all that its tasks read is unchanged, so a task sees nothing before that is recorded. */
-    private void recordJobRead(long jobId, String path, PathDepth depth) {
+    /** A resume reuses a job only if all that its tasks read is unchanged, so a task sees nothing before that is recorded.
+     * Nor does it before the files of its earlier attempts are removed.
+     */
+    private void recordJobRead(long jobId, TaskAttempt attempt, String path, PathDepth depth) {
         JobRead read = JobRead.newBuilder()
                 .setJobId(jobId)
+                .setAttempt(attempt)
                 .setPath(path)
                 .setDepth(depth)
                 .build();
-        if (jobId != 0 && catalog.read(state -> state.isUnrecorded(read)).join()) {
+        if (jobId != 0 && catalog.read(state -> state.needsRecord(read)).join()) {
             catalog.appendRecord(LogRecord.newBuilder().setJobRead(read)).join();
         }
     }

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cordon.protocol.catalog.Change;
 import dev.cordon.protocol.catalog.Delete;
 import dev.cordon.protocol.catalog.ExistingFileRule;
+import dev.cordon.protocol.catalog.ListStatusRequest;
 import dev.cordon.protocol.catalog.Publish;
+import dev.cordon.protocol.catalog.Rename;
 import dev.cordon.protocol.catalog.RunClient;
 import dev.cordon.protocol.catalog.TaskAttempt;
+import dev.cordon.protocol.cataloglog.JobRead;
 import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.cataloglog.LogResult;
 import dev.cordon.protocol.files.FileEntry;
@@ -64,6 +67,31 @@ class WriterFencingTest {
     }
 
     @Test
+    void retrySeesNoneOfTheFilesAndRenamedDirectoriesOfItsEarlierAttempt() {
+        long jobId = driver.submitJob(driver.createJob("/out")).getJobReport().getId();
+        driver.applyChange(createWrite(jobId, "reduce-1", 1, "/reports/other"));
+        driver.applyChange(createWrite(jobId, "reduce-0", 2, "/reports/temporary/rows"));
+        driver.applyChange(createWrite(jobId, "reduce-0", 2, "/")
+                .setRename(Rename.newBuilder().setSource("/reports/temporary").setTarget("/reports/final")));
+        JobRead read = JobRead.newBuilder()
+                .setJobId(jobId)
+                .setPath("/reports")
+                .setAttempt(TaskAttempt.newBuilder().setTaskId("reduce-0").setNumber(3))
+                .build();
+
+        assertThat(driver.catalog.needsRecord(read)).isTrue();
+        driver.apply(LogRecord.newBuilder().setJobRead(read));
+
+        assertThat(driver.catalog.listStatus(ListStatusRequest.newBuilder()
+                        .setPath("/reports")
+                        .setJobId(jobId)
+                        .build()))
+                .extracting(status -> status.getEntry().getPath())
+                .containsExactly("/reports/other");
+        assertThat(driver.catalog.needsRecord(read)).isFalse();
+    }
+
+    @Test
     void replacedClientChangesNothingAndItsUnadoptedJobsEndWithTheResume() {
         startRun("alice", "first");
         long adoptedId =
@@ -109,7 +137,7 @@ class WriterFencingTest {
                 .setAttempt(TaskAttempt.newBuilder().setTaskId(taskId).setNumber(attemptNumber))
                 .setPublish(Publish.newBuilder()
                         .setExistingFileRule(ExistingFileRule.EXISTING_FILE_RULE_REPLACE)
-                        .addFiles(driver.createFile(path, "")));
+                        .addFiles(driver.createFile(path, "").toBuilder().setCreator(taskId)));
     }
 
     private Change.Builder createClientChange(String clientId) {

@@ -56,12 +56,12 @@ public class CordonFileSystem extends ClusterFileSystem {
 
     private record Installation(StorageClient storage, AccessListener listener) {}
 
-    /** The task attempt that changes files. It throws instead once it may change nothing more. */
+    /** The task attempt that uses files. It throws instead once it is aborted. */
     public interface AttemptWriter {
         TaskAttempt identifyAttempt() throws IOException;
     }
 
-    /** Returns this job view for one attempt. A file that another attempt of the same task wrote does not count as existing. */
+    /** Returns this job view for one attempt. It shows no file that an earlier attempt of the same task wrote. */
     public CordonFileSystem getAttemptView(AttemptWriter writer) throws IOException {
         CordonFileSystem view = new CordonFileSystem();
         view.initialize(ROOT_URI, getConf());
@@ -104,11 +104,8 @@ public class CordonFileSystem extends ClusterFileSystem {
     }
 
     private CatalogClient getCatalog() throws IOException {
-        return getInstallation().storage.catalog().getJobView(jobId);
-    }
-
-    private CatalogClient getWritingCatalog() throws IOException {
-        return attempt == null ? getCatalog() : getCatalog().getAttemptView(attempt.identifyAttempt());
+        CatalogClient view = getInstallation().storage.catalog().getJobView(jobId);
+        return attempt == null ? view : view.getAttemptView(attempt.identifyAttempt());
     }
 
     @Override
@@ -206,22 +203,7 @@ public class CordonFileSystem extends ClusterFileSystem {
 
     @Override
     protected FSDataOutputStream createOutput(Path path, boolean overwrite) throws IOException {
-        if (attempt == null) {
-            return createOutput(path, overwrite, "");
-        }
-        TaskAttempt writer = attempt.identifyAttempt();
-        String taskId = writer.getTaskId();
-        String creator = taskId + "/" + writer.getNumber();
-        boolean isRetry = !overwrite
-                && getCatalog()
-                        .findStatus(resolveCatalogPath(path))
-                        .map(status -> status.getEntry().getCreator())
-                        .filter(existing -> existing.startsWith(taskId + "/") && !existing.equals(creator))
-                        .isPresent();
-        return createOutput(path, overwrite || isRetry, creator);
-    }
-
-    private FSDataOutputStream createOutput(Path path, boolean overwrite, String creator) throws IOException {
+        String creator = attempt == null ? "" : attempt.identifyAttempt().getTaskId();
         StorageClient storage = getInstallation().storage;
         String catalogPath = resolveCatalogPath(path);
         Optional<PathStatus> existing = getCatalog().findStatus(catalogPath);
@@ -245,7 +227,7 @@ public class CordonFileSystem extends ClusterFileSystem {
                         if (!closed) {
                             closed = true;
                             try (blobs) {
-                                getWritingCatalog()
+                                getCatalog()
                                         .publishFiles(
                                                 List.of(blobs.finishFile(catalogPath).toBuilder()
                                                         .setCreator(creator)
@@ -289,7 +271,7 @@ public class CordonFileSystem extends ClusterFileSystem {
     }
 
     private void renamePath(String source, String target, boolean replace) throws IOException {
-        getWritingCatalog().renamePath(source, target, replace);
+        getCatalog().renamePath(source, target, replace);
         getInstallation().listener.onPathChanged(source);
         getInstallation().listener.onPathChanged(target);
     }
@@ -297,7 +279,7 @@ public class CordonFileSystem extends ClusterFileSystem {
     @Override
     public boolean delete(Path path, boolean recursive) throws IOException {
         try {
-            getWritingCatalog().deletePath(resolveCatalogPath(path), recursive);
+            getCatalog().deletePath(resolveCatalogPath(path), recursive);
             getInstallation().listener.onPathChanged(resolveCatalogPath(path));
             return true;
         } catch (FileNotFoundException e) {
@@ -307,7 +289,7 @@ public class CordonFileSystem extends ClusterFileSystem {
 
     @Override
     public boolean mkdirs(Path path, FsPermission permission) throws IOException {
-        getWritingCatalog().makeDirectory(resolveCatalogPath(path));
+        getCatalog().makeDirectory(resolveCatalogPath(path));
         return true;
     }
 

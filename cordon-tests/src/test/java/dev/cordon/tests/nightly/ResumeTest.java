@@ -146,11 +146,8 @@ class ResumeTest {
         putFile("adopted/rates/rate", "7\n");
 
         RunningCommand resumed = cordon.startCommand("batch", "--resume", runId, manifest);
-        try (Transport transport = Transport.open(cordon.getCluster().getDirectory())) {
-            JobClient jobs = new JobClient(transport.getCoordinator());
-            waitUntil(() -> jobs.listJobs(runId).getFirst().getAdopted()
-                    || jobs.listJobs(runId).size() > 1);
-        }
+        waitUntil(() -> cordon.run("audit", "--access", "--path=/adopted/days").assertSuccess().output().lines()
+.filter(line -> line.contains(" job ")).count() > 1);
         gate.open();
 
         resumed.result().join().assertSuccess();

@@ -22,6 +22,7 @@ public final class Attempt {
     private final JobExecution execution;
     private final AtomicReference<@Nullable TaskException> abortReason = new AtomicReference<>();
     private volatile long number;
+    private volatile String kind = "";
     private volatile String taskId = "";
     private volatile WritePermit writePermit = new WritePermit();
     /** The wait for another job is not the task's own lack of progress. */
@@ -48,8 +49,9 @@ public final class Attempt {
         return resources;
     }
 
-    /** {@code number} is the scheduler's task ID, which is higher for a later attempt. */
-    void setNumber(long number) {
+    /** {@code number} is the scheduler's task ID, which is higher for a later attempt. A reduce task may act as a map task, to commit a job. */
+    void setTask(Task.Kind kind, long number) {
+        this.kind = kind.name();
         this.number = number;
     }
 
@@ -58,7 +60,10 @@ public final class Attempt {
         if (abortReason.get() != null) {
             throw new InterruptedIOException("The attempt was aborted, so it changes no file");
         }
-        return TaskAttempt.newBuilder().setTaskId(taskId).setNumber(number).build();
+        return TaskAttempt.newBuilder()
+                .setTaskId(kind + " " + taskId)
+                .setNumber(number)
+                .build();
     }
 
     void setTaskId(String taskId) {

@@ -20,6 +20,7 @@ import org.apache.hadoop.mapred.JobContextImpl;
 import org.apache.hadoop.mapred.TaskAttemptContextImpl;
 import org.apache.hadoop.mapred.TaskAttemptID;
 import org.apache.hadoop.mapreduce.Counter;
+import org.apache.hadoop.mapreduce.JobID;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.OutputCommitter;
 import org.apache.hadoop.mapreduce.OutputFormat;
@@ -75,7 +76,10 @@ public final class HadoopTask extends TaskReporter {
 
     /** Adds the settings that identify a task to {@code configuration}. */
     public static TaskAttemptID describeTask(Attempt attempt, JobConf configuration, TaskType type, int taskIndex) {
-        TaskAttemptID id = new TaskAttemptID("0", (int) attempt.getResources().getJobId(), type, taskIndex, 0);
+        JobResources job = attempt.getResources();
+        String name = job.getSpec().getHadoopJobId();
+        JobID jobId = name.isEmpty() ? new JobID("0", (int) job.getJobId()) : JobID.forName(name);
+        TaskAttemptID id = new TaskAttemptID(jobId.getJtIdentifier(), jobId.getId(), type, taskIndex, 0);
         attempt.setTaskId(id.getTaskID().toString());
         configuration.set(MRJobConfig.ID, id.getJobID().toString());
         configuration.set(MRJobConfig.TASK_ID, id.getTaskID().toString());

@@ -25,6 +25,7 @@ import dev.cordon.trusted.input.ColumnarSplits;
 import dev.cordon.trusted.input.JobInput;
 import dev.cordon.trusted.input.SideFiles;
 import java.io.Closeable;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -41,6 +42,7 @@ import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRConfig;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
+import org.apache.hadoop.security.Credentials;
 import org.jspecify.annotations.Nullable;
 
 /** What a job's tasks on one worker share, once its code is downloaded. Thread-safe. */
@@ -74,6 +76,11 @@ public final class JobResources {
         JobConf configuration =
                 JobConfigurations.create(definition.getSpec().getSettingsMap(), JobClassLoaders.getSharedLoader(code));
         TaskFileSystem.SETTINGS.forEach(configuration::set);
+        if (!spec.getCredentials().isEmpty()) {
+            Credentials credentials = new Credentials();
+            credentials.readFields(new DataInputStream(spec.getCredentials().newInput()));
+            configuration.setCredentials(credentials);
+        }
         configuration.set("hadoop.tmp.dir", directory.toString());
         configuration.set(MRConfig.LOCAL_DIR, directory.toString());
         configuration.set(MRJobConfig.JOB_LOCAL_DIR, directory.toString());

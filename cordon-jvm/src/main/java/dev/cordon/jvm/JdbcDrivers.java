@@ -1,0 +1,36 @@
+package dev.cordon.jvm;
+
+import java.sql.Driver;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
+
+/** Registers the JDBC drivers that a job bundles. {@code DriverManager} looks for them only once in a JVM's life. */
+public final class JdbcDrivers {
+    private static final StackWalker WALKER = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+    private static final ClassValue<Boolean> IS_LOADED = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> caller) {
+            try {
+                ServiceLoader.load(Driver.class, caller.getClassLoader()).stream()
+                        .forEach(provider -> {
+                            // The guard refuses before the driver's initializer can fail, which would disable its
+                            // class.
+                            ProcessStateGuard.beforeCall("java/sql/DriverManager", "registerDriver");
+                            provider.get();
+                        });
+                return true;
+            } catch (ServiceConfigurationError e) {
+                // DriverManager ignores such a provider, and those after it.
+                return false;
+            }
+        }
+    };
+
+    private JdbcDrivers() {}
+
+    /** Precedes each call by which job code asks {@code DriverManager} for a driver. */
+    public static void registerDrivers() {
+        IS_LOADED.get(WALKER.getCallerClass());
+    }
+}
