@@ -1,5 +1,8 @@
 package dev.cordon.cli;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.time.Instant;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.cordon.cli.status.RunHistory;
@@ -88,7 +91,7 @@ final class BatchCommand implements Callable<Integer> {
                         new Batch.Listener() {});
             }
             try (Transport transport = cluster.openTransport()) {
-                RunOptions runOptions = createRunOptions();
+                RunOptions runOptions = createRunOptions(transport, manifest);
                 JobProgress progress = new JobProgress(bar, manifest.entries().size());
                 ClusterRunner runner = new ClusterRunner(transport, runOptions, progress);
                 // This also reports an outage once, and before any driver starts.
@@ -160,12 +163,19 @@ final class BatchCommand implements Callable<Integer> {
         }
     }
 
-    private RunOptions createRunOptions() {
+    private RunOptions createRunOptions(Transport transport, Manifest manifest) throws IOException {
         if (resumedRunId == null) {
-            return options.createRunOptions(RunOptions.Mode.RUN, RunOptions.createRunId());
+            return options.createRunOptions(RunOptions.Mode.RUN, RunOptions.createRunId(), Instant.now());
         }
         RunOptions.checkRunId(resumedRunId);
-        return options.createRunOptions(RunOptions.Mode.RESUME, resumedRunId);
+        RunSummary run = RunHistory.fetchHistory(transport).findRun(resumedRunId)
+.orElseThrow(() -> new IOException("The cluster has no record of run " + resumedRunId + "; see 'cordon batch list', or start a new run with --replace-output"));
+Set<String> names = manifest.entries().stream().map(Manifest.Entry::name).collect(Collectors.toSet());
+String recordedPath = run.run().getManifestPath();
+if (!recordedPath.isEmpty() && run.run().getDriversList().stream().noneMatch(driver -> names.contains(driver.getName()))) {
+throw new IOException("Run " + resumedRunId + " of " + recordedPath + " has none of the jobs of " + manifestPath);
+}
+return options.createRunOptions(RunOptions.Mode.RESUME, resumedRunId, run.getStart());
     }
 
     private int runBatch(

@@ -1,5 +1,6 @@
 package dev.cordon.cli;
 
+import java.time.Instant;
 import dev.cordon.client.driver.Driver;
 import dev.cordon.client.driver.DriverResult;
 import dev.cordon.client.driver.DriverRunner;
@@ -50,7 +51,7 @@ final class JarCommand implements Callable<Integer> {
     private DriverResult runOnCluster(Driver driver) throws IOException, InterruptedException {
         try (Transport transport = cluster.openTransport();
                 ProgressBar bar = new ProgressBar()) {
-            RunOptions runOptions = options.createRunOptions(RunOptions.Mode.RUN, "");
+            RunOptions runOptions = options.createRunOptions(RunOptions.Mode.RUN, "", Instant.now());
             return new ClusterRunner(transport, runOptions, new JobProgress(bar, 1).listRunningJobsAtExit())
                     .run(driver);
         }

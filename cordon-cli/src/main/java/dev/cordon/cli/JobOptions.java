@@ -1,5 +1,7 @@
 package dev.cordon.cli;
 
+import java.time.ZoneId;
+import java.time.Instant;
 import dev.cordon.client.submit.RunOptions;
 import dev.cordon.protocol.job.Placement;
 import java.time.Duration;
@@ -48,7 +50,8 @@ final class JobOptions {
     @Nullable
     String deadline;
 
-    RunOptions createRunOptions(RunOptions.Mode runMode, String runId) {
+    /** A deadline without a date is the next such time after {@code start}. */
+RunOptions createRunOptions(RunOptions.Mode runMode, String runId, Instant start) {
         if (timeoutSeconds < 0) {
             throw new IllegalArgumentException("--timeout is " + timeoutSeconds + ", but must not be negative");
         }
@@ -60,7 +63,7 @@ final class JobOptions {
                 replacesOutput,
                 deadline == null
                         ? 0
-                        : Deadlines.parse(deadline, ZonedDateTime.now()).toEpochMilli(),
+                        : Deadlines.parse(deadline, start.atZone(ZoneId.systemDefault())).toEpochMilli(),
                 !disablesReuse);
     }
 }

@@ -1,5 +1,6 @@
 package dev.cordon.cli.status;
 
+import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.run.DriverState;
 import java.time.Duration;
 import java.time.Instant;
@@ -84,11 +85,10 @@ public record RunText(RunSummary summary, ZoneId zone) {
             case NO_DEADLINE -> "no deadline";
             case ON_TIME -> "on time";
             case LATE -> "LATE";
-            case UNKNOWN ->
-                summary.getState() == RunSummary.State.RUNNING
-                                && summary.countDrivers(DriverState.DRIVER_STATE_FAILED) == 0
-                        ? "unknown until every job is submitted"
-                        : "AT RISK";
+            case UNKNOWN -> {
+if (summary.getState() != RunSummary.State.RUNNING || !summary.listFailingDrivers().isEmpty()) { yield "AT RISK"; }
+yield summary.listRunningJobs().stream().anyMatch(JobReport::getProjectionExceeded) ? "unknown, because a task takes longer than projected" : "unknown until every job is submitted";
+}
         };
     }
 
@@ -101,8 +101,7 @@ public record RunText(RunSummary summary, ZoneId zone) {
                 + "` with the same options";
         return switch (summary.getState()) {
             case SUCCEEDED -> "";
-            case RUNNING ->
-                summary.countDrivers(DriverState.DRIVER_STATE_FAILED) == 0
+            case RUNNING -> summary.listFailingDrivers().isEmpty()
                         ? ""
                         : "Fix the cause, and when the run has ended, run " + resume + ".";
             case FAILED -> "Fix the cause, then run " + resume + ".";

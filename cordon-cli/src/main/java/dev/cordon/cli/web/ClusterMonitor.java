@@ -1,5 +1,7 @@
 package dev.cordon.cli.web;
 
+import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.node.Member;
 import com.google.common.collect.Maps;
 import dev.cordon.protocol.pool.LinkBytes;
 import dev.cordon.protocol.transport.Transport;
@@ -26,7 +28,8 @@ public final class ClusterMonitor {
     private final InstantSource clock;
     private final LoadHistory load = new LoadHistory();
     private @Nullable ClusterSnapshot snapshot;
-    private Instant leaderChangeTime = Instant.MIN;
+    private List<String> gatewayIds = List.of();
+private Instant leaderChangeTime = Instant.MIN;
 
     /**
      * Everything that one response shows.
@@ -36,7 +39,7 @@ public final class ClusterMonitor {
     record Status(
             ClusterSnapshot snapshot,
             List<LoadHistory.Sample> samples,
-            LinkBytes linkBytes,
+            @Nullable LinkBytes linkBytes,
             long linkBitsPerSecond,
             ZoneId zone) {}
 
@@ -49,8 +52,11 @@ public final class ClusterMonitor {
 
     /** Call once before the first request, and then periodically. */
     public void sampleCluster(Transport transport) throws IOException {
-        addSnapshot(ClusterSnapshot.fetchSnapshot(transport));
+        setGatewayIds(transport.getConfig().getMembers(Role.GATEWAY).stream().map(Member::id).toList());
+addSnapshot(ClusterSnapshot.fetchSnapshot(transport));
     }
+
+synchronized void setGatewayIds(List<String> ids) { gatewayIds = ids; }
 
     synchronized void addSnapshot(ClusterSnapshot next) {
         if (snapshot != null && !Objects.equals(snapshot.leaderId(), next.leaderId())) {
@@ -70,6 +76,6 @@ public final class ClusterMonitor {
                     new TreeMap<>(Maps.transformValues(last.statesByNode(), _ -> ClusterSnapshot.UNKNOWN)),
                     null);
         }
-        return new Status(last, load.listSamples(), load.sumLinkBytes(), linkRateSource.getAsLong(), zone);
+        return new Status(last, load.listSamples(), load.sumLinkBytes(gatewayIds), linkRateSource.getAsLong(), zone);
     }
 }

@@ -1,5 +1,6 @@
 package dev.cordon.cli.web;
 
+import java.util.stream.Stream;
 import static dev.cordon.cli.web.Html.render;
 
 import com.google.common.base.Splitter;
@@ -69,11 +70,10 @@ record JobView(JobReport job, ZoneId zone) {
                         job.getRowsMappedTrusted(),
                         job.getRowsDeferred(),
                         job.getRowsReused()));
-        fields.put(
+        List<String> reasons = Stream.concat(Stream.of(job.getMainReason()), job.getPlacementReasonsList().stream()).filter(reason -> !reason.isEmpty()).distinct().toList();
+fields.put(
                 "Kept inside because",
-                job.getPlacementReasonsCount() == 0
-                        ? "nothing in the code requires it"
-                        : renderList(job.getPlacementReasonsList()));
+                reasons.isEmpty() ? "nothing in the code requires it" : renderList(reasons));
         fields.put("Combiner", job.getReducerDecomposed() ? "derived from the reducer" : "none");
         fields.put(
                 "CPU time",
@@ -100,7 +100,7 @@ record JobView(JobReport job, ZoneId zone) {
 
     Html renderProblem() {
         String report = "`cordon job report " + job.getId() + "` prints the cause";
-        String rerun = job.getRunId().isEmpty() ? "run the job again." : "resume its run.";
+        String rerun = job.getRunId().isEmpty() ? "run the job again." : "resume its run, unless that was done: its page shows the driver's current state.";
         return switch (job.getState()) {
             case JOB_STATE_FAILED ->
                 Html.renderNotice(

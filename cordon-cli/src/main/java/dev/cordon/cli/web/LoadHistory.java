@@ -1,5 +1,6 @@
 package dev.cordon.cli.web;
 
+import org.jspecify.annotations.Nullable;
 import dev.cordon.local.ClusterHealth;
 import dev.cordon.protocol.job.ClusterLoad;
 import dev.cordon.protocol.pool.LinkBytes;
@@ -78,8 +79,9 @@ final class LoadHistory {
         return List.copyOf(samples);
     }
 
-    /** The sum of each gateway's last known totals. */
-    LinkBytes sumLinkBytes() {
+    /** The sum of each gateway's last known totals, or null if those of one of {@code gatewayIds} were never known. */
+@Nullable LinkBytes sumLinkBytes(List<String> gatewayIds) {
+if (!lastUsageByGateway.keySet().containsAll(gatewayIds)) { return null; }
         return ClusterHealth.sumLinkBytes(
                 PoolStatus.newBuilder().putAllUsageByGateway(lastUsageByGateway).build());
     }

@@ -1,5 +1,6 @@
 package dev.cordon.cli.web;
 
+import org.jspecify.annotations.Nullable;
 import dev.cordon.cli.status.RunSummary;
 import dev.cordon.cli.web.ClusterSnapshot.LeaderView;
 import dev.cordon.protocol.job.ClusterLoad;
@@ -36,7 +37,7 @@ final class PrometheusMetrics {
         return String.join("", metrics.textByName.values());
     }
 
-    private void addCluster(LeaderView view, LinkBytes linkBytes) {
+    private void addCluster(LeaderView view, @Nullable LinkBytes linkBytes) {
         for (JobState state : EnumSet.complementOf(EnumSet.of(JobState.UNRECOGNIZED))) {
             long jobCount = view.getJobs().stream()
                     .filter(job -> job.getState() == state)
@@ -51,8 +52,8 @@ final class PrometheusMetrics {
         addSample("cordon_threads", load.getUntrustedThreads(), "pool", "untrusted");
         addSample("cordon_busy_threads", load.getBusyTrustedThreads(), "pool", "trusted");
         addSample("cordon_busy_threads", load.getBusyUntrustedThreads(), "pool", "untrusted");
-        addSample("cordon_link_bytes_total", linkBytes.getToTrusted(), "to", "trusted");
-        addSample("cordon_link_bytes_total", linkBytes.getToUntrusted(), "to", "untrusted");
+        if (linkBytes != null) { addSample("cordon_link_bytes_total", linkBytes.getToTrusted(), "to", "trusted");
+        addSample("cordon_link_bytes_total", linkBytes.getToUntrusted(), "to", "untrusted"); }
         addSample("cordon_blocks_pending_upload", view.pool().getBlocksPendingUpload());
     }
 

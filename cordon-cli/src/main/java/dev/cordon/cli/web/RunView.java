@@ -142,7 +142,7 @@ record RunView(RunSummary summary, ZoneId zone) {
         if (nextStep.isEmpty()) {
             return Html.EMPTY;
         }
-        List<DriverStatus> failed = summary.listDrivers(DriverState.DRIVER_STATE_FAILED);
+        List<DriverStatus> failed = summary.listFailingDrivers();
         ListMultimap<String, JobReport> jobsByDriver = summary.indexJobsByDriver();
         Html failures = Html.join(failed.stream()
                 .limit(MAX_FAILURE_COUNT)
@@ -161,15 +161,16 @@ record RunView(RunSummary summary, ZoneId zone) {
                 Html.renderProse(nextStep));
     }
 
-    private static Html renderFailure(DriverStatus driver, List<JobReport> jobs) {
+    private Html renderFailure(DriverStatus driver, List<JobReport> jobs) {
         if (jobs.isEmpty()) {
             return render("<b>%s</b> failed before it submitted a job", driver.getName());
         }
-        return switch (jobs.getLast().getState()) {
-            case JOB_STATE_FAILED -> render("<b>%s</b> failed", JobView.renderLink(jobs.getLast()));
-            case JOB_STATE_KILLED -> render("<b>%s</b> was killed", JobView.renderLink(jobs.getLast()));
-            default -> render("<b>%s</b> failed in its driver", JobView.renderLink(jobs.getLast()));
-        };
+        JobReport job = summary.findFailedJob(jobs).orElse(jobs.getLast());
+return switch (job.getState()) {
+case JOB_STATE_FAILED -> render("<b>%s</b> failed", JobView.renderLink(job));
+case JOB_STATE_KILLED -> render("<b>%s</b> was killed", JobView.renderLink(job));
+default -> render("<b>%s</b> failed in its driver", JobView.renderLink(job));
+};
     }
 
     private Html renderDriver(

@@ -63,6 +63,7 @@ record WebPages(ClusterMonitor.Status status, Map<String, String> parameters) {
                         <title>Cordon</title><link rel='stylesheet' href='/page.css'><script src='/page.js' defer></script>
                         <nav><a href='/'><b>Cordon</b></a><a href='/runs'>Runs</a><a href='/jobs'>Jobs</a><small class='live' id='time'>As of %s</small></nav>
                         <div class='notice error' id='offline' hidden><b>Offline.</b> The <code>cordon web</code> command does not answer, so this page is out of date.</div>
+                <div class='notice error' id='refused' hidden><b>Log in again.</b> The password has changed, so this page is out of date.</div>
                         <div class='live' id='top'>%s</div><form id='form'>%s</form><div class='live' id='bottom'>%s</div></html>""",
                         RunText.formatTime(status.snapshot().time(), status.zone()),
                         page.top(),
@@ -207,7 +208,8 @@ record WebPages(ClusterMonitor.Status status, Map<String, String> parameters) {
                         .computeIfAbsent(state, _ -> new ArrayList<>())
                         .add(id));
         return render(
-                "<h2 id='nodes'>Nodes</h2>%s",
+                "<h2 id='nodes'>Nodes</h2>%s%s",
+status.snapshot().view() == null ? render("<p class='note'>A client learns of untrusted workers only from a leader.</p>") : Html.EMPTY,
                 Html.join(idsByState.entrySet().stream()
                         .map(group -> render(
                                 "<p>%s %d of %d%s</p>",

@@ -3,6 +3,7 @@
 
 const REFRESH_INTERVAL_MILLIS = 3000;
 const REQUEST_TIMEOUT_MILLIS = 10000;
+const HTTP_UNAUTHORIZED = 401;
 const form = document.getElementById("form");
 
 async function refreshPage() {
@@ -12,6 +13,11 @@ async function refreshPage() {
     const response = await fetch(location.origin + location.pathname + search, {
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
     });
+    document.getElementById("refused").hidden = response.status !== HTTP_UNAUTHORIZED;
+    if (response.status === HTTP_UNAUTHORIZED) {
+      document.getElementById("offline").hidden = true;
+      return;
+    }
     const next = new DOMParser().parseFromString(await response.text(), "text/html");
     if (search !== location.search) {
       return;

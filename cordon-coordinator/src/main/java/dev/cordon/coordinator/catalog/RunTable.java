@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.catalog;
 
+import dev.cordon.protocol.run.DriverState;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
 import dev.cordon.protocol.run.DriverStatus;
@@ -29,7 +30,7 @@ final class RunTable {
         }
         Run earlier = runsById.get(request.getId());
         Run.Builder run = request.toBuilder()
-                .setUser(user)
+                .setUser(user).setResumedMillis(wallMillis).setSucceededMillis(earlier == null ? 0 : earlier.getSucceededMillis())
                 .setStartedMillis(earlier == null ? wallMillis : earlier.getStartedMillis())
                 .setUpdatedMillis(wallMillis)
                 .setUpdatedCatalogMillis(catalogMillis);
@@ -62,8 +63,9 @@ final class RunTable {
         Map<String, DriverStatus> driversByName = new LinkedHashMap<>();
         run.getDriversList().forEach(driver -> driversByName.put(driver.getName(), driver));
         update.getDriversList().forEach(driver -> driversByName.replace(driver.getName(), driver));
-        addRun(run.toBuilder()
-                .clearDrivers()
+        boolean isFirstSuccess = run.getSucceededMillis() == 0
+&& driversByName.values().stream().allMatch(driver -> driver.getState() == DriverState.DRIVER_STATE_SUCCEEDED);
+addRun(run.toBuilder().setSucceededMillis(isFirstSuccess ? wallMillis : run.getSucceededMillis()).clearDrivers()
                 .addAllDrivers(driversByName.values())
                 .setEnded(update.getEnded())
                 .setUpdatedMillis(wallMillis)

@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.schedule;
 
+import java.util.stream.Collectors;
 import dev.cordon.coordinator.UntrustedPool;
 import java.util.Collection;
 import java.util.HashMap;
@@ -65,7 +66,10 @@ final class FinishEstimator {
     /** A map task's time counts when it ends, as its work does. */
     private Map<Long, MapSample> samplesByTaskId = new HashMap<>();
 
-    private double untrustedNanosSinceResult;
+    private Map<Long, Long> runningNanosByTaskId = Map.of();
+private long longestRunningNanos;
+
+private double untrustedNanosSinceResult;
     private long busyNanos;
     private long tickCount;
     private int trustedThreadCount = 1;
@@ -89,6 +93,7 @@ final class FinishEstimator {
         Map<Long, MapSample> endedSamples = samplesByTaskId;
         samplesByTaskId = new HashMap<>();
         sessions.forEach(session -> sampleThreads(session, elapsedNanos, endedSamples));
+measureRunningTasks(sessions, elapsedNanos);
         endedSamples.values().forEach(sample -> sample.ratio().threadNanos += sample.nanos());
         untrustedNanosSinceResult += (double) elapsedNanos
                 * Math.min(
@@ -122,7 +127,17 @@ final class FinishEstimator {
         return mapSeconds + reduceSeconds;
     }
 
-    String describeProjection() {
+    /** The model knows no single task's length, and one that has outlasted all projected work may take any time yet. */
+boolean isProjectionExceeded() { return longestRunningNanos > Math.max(MIN_WINDOW_NANOS, getRemainingSeconds() * 1e9); }
+
+private void measureRunningTasks(Collection<WorkerSession> sessions, long elapsedNanos) {
+Map<Long, Long> earlier = runningNanosByTaskId;
+runningNanosByTaskId = sessions.stream().flatMap(session -> session.tasks.keySet().stream().limit(session.threadCount))
+.collect(Collectors.toMap(taskId -> taskId, taskId -> earlier.getOrDefault(taskId, 0L) + elapsedNanos, Math::max));
+longestRunningNanos = runningNanosByTaskId.values().stream().reduce(0L, Math::max);
+}
+
+String describeProjection() {
         return String.format(
                 Locale.ROOT,
                 "%.0f (map %.0f, reduce %.0f; thread time over modeled work %.2f whole, %.2f completion, %.2f untrusted, %.2f reduce)",

@@ -1,5 +1,8 @@
 package dev.cordon.coordinator.schedule;
 
+import java.util.Comparator;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.base.Preconditions;
 import dev.cordon.coordinator.JobCatalog.RunningJob;
 import dev.cordon.coordinator.block.CompactFile;
@@ -102,7 +105,10 @@ final class ScheduledJob {
     @Nullable
     Runnable deferredEnd;
 
-    private int consecutiveFailureCount;
+    /** Why each block that the code would have let leave was mapped whole. */
+final Multiset<String> wholeBlockReasons = LinkedHashMultiset.create();
+
+private int consecutiveFailureCount;
     private long retryAtNanos = Long.MIN_VALUE;
 
     ScheduledJob(RunningJob job, JobQueue.Share share, long nowNanos) {
@@ -276,7 +282,10 @@ final class ScheduledJob {
                     .setRowsReused(built.getRowsReused() + store.rowsReused)
                     .setRowsDeferred(built.getRowsDeferred() + store.rowsDeferred);
         }
-        if (plan.getPartitionCount() > 0) {
+        if (built.getRowsMappedTrusted() > 2 * built.getRowsDeferred()) {
+wholeBlockReasons.entrySet().stream().max(Comparator.comparingInt(Multiset.Entry::getCount)).ifPresent(reason -> built.setMainReason(reason.getElement()));
+}
+if (plan.getPartitionCount() > 0) {
             built.setMapProgress(1 - (double) ledger.getUnstoredCount() / Math.max(1, scan.getSliceCount()))
                     .setReduceProgress(1 - (double) reduces.getUnfinishedCount() / plan.getPartitionCount());
         }

@@ -63,6 +63,7 @@ final class SliceLedger {
     private final BitSet taken = new BitSet();
     /** The pending slices whose untrusted result was unusable. They stay in {@code taken}. */
     private final RoaringBitmap pendingTrustedOnly = new RoaringBitmap();
+private final RoaringBitmap trustedOnly = new RoaringBitmap();
     /** For each location's sorted slices, an index before which none is pending. */
     private final Map<int[], int[]> cursors = new IdentityHashMap<>();
 
@@ -158,7 +159,11 @@ final class SliceLedger {
         requeue(RoaringBitmap.bitmapOf(slice));
     }
 
-    void requeueTrustedOnly(int slice) {
+    /** Whether the slice was ever barred from the untrusted pool. */
+boolean isTrustedOnly(int slice) { return trustedOnly.contains(slice); }
+
+void requeueTrustedOnly(int slice) {
+trustedOnly.add(slice);
         pendingTrustedOnly.add(slice);
         pendingCount++;
     }

@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.schedule;
 
+import dev.cordon.protocol.job.Placement;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.protocol.job.JobExplanation;
 import dev.cordon.protocol.job.JobState;
@@ -31,6 +32,7 @@ final class TaskOutcomes {
     private final VerificationSampler sampler;
     private final WorkerAvoidance avoidance;
     private final UntrustedPool pool;
+private final WorkerGroups groups;
     private final Scheduler.Environment environment;
 
     TaskOutcomes(
@@ -39,8 +41,8 @@ final class TaskOutcomes {
             ReuseDispatcher reuse,
             VerificationSampler sampler,
             WorkerAvoidance avoidance,
-            UntrustedPool pool,
-            Scheduler.Environment environment) {
+            UntrustedPool pool, WorkerGroups groups, Scheduler.Environment environment) {
+this.groups = groups;
         this.jobs = jobs;
         this.lifecycle = lifecycle;
         this.reuse = reuse;
@@ -325,12 +327,7 @@ final class TaskOutcomes {
         }
         if (offload == null) {
             job.costs.recordTrusted(cpuNanos, length);
-            if (job.plan.getExplanation().getMapsUntrusted()
-                    && job.scan.isOfBlocks()
-                    && !job.scan.isResident(task.slice())) {
-                job.addReason(
-                        "blocks stay inside that no reachable untrusted worker holds: they are not uploaded yet, held, or withdrawn until 'cordon relabel'");
-            }
+            if (job.plan.getExplanation().getMapsUntrusted() && job.scan.isOfBlocks()) { explainWholeBlock(job, task.slice()); }
             return;
         }
         String workerId = offload.result().getUntrustedWorkerId();
@@ -345,7 +342,27 @@ final class TaskOutcomes {
         }
     }
 
-    /** When both attempts have stored the slice, the speculative store is dropped, whichever was faster. */
+    private void explainWholeBlock(ScheduledJob job, int slice) {
+String reason;
+if (job.spec.getPlacement() == Placement.PLACEMENT_TRUSTED) {
+reason = "it was submitted with --placement trusted";
+} else if (!job.mayOffload() || job.ledger.isTrustedOnly(slice)) {
+// The restart or the failed result has added its own reason.
+job.wholeBlockReasons.add("blocks were mapped inside after their untrusted attempts failed or were rejected");
+return;
+} else if (groups.getThreadCount() == 0) {
+reason = "blocks stay inside while no untrusted worker is reachable: the link is down or closed, or the pool is suspended or absent";
+} else if (!job.scan.isResident(slice)) {
+reason = "blocks stay inside that no reachable untrusted worker holds: they are not uploaded yet, held, or withdrawn until 'cordon relabel'";
+} else {
+job.wholeBlockReasons.add("the code may leave, but placement or reuse kept most rows inside");
+return;
+}
+job.addReason(reason);
+job.wholeBlockReasons.add(reason);
+}
+
+/** When both attempts have stored the slice, the speculative store is dropped, whichever was faster. */
     private void onSupersededSlice(
             WorkerSession session, Task.Map task, Task.Assignment assignment, SliceOutcome outcome) {
         ScheduledJob job = assignment.job();

@@ -1,5 +1,9 @@
 package dev.cordon.tests.nightly;
 
+import java.time.temporal.ChronoUnit;
+import java.time.ZoneId;
+import java.time.LocalTime;
+import java.time.Instant;
 import static dev.cordon.tests.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -129,9 +133,9 @@ class ResumeTest {
 
         for (int round = 0; round < 2; round++) {
             cordon.run("batch", "--resume", runId, manifest).assertSuccess();
-            assertThat(List.of(countRows("reload"), countRows("append"))).containsExactly(1, 1);
-            assertThat(listStates(runId)).containsExactly("SUCCEEDED", "SUCCEEDED", "SUCCEEDED");
-        }
+            assertThat(listStates(runId)).containsExactly("SUCCEEDED", "SUCCEEDED", "SUCCEEDED"); }
+// This changes the time of the embedded database's file, which a driver has read.
+assertThat(List.of(countRows("reload"), countRows("append"))).containsExactly(1, 1);
     }
 
     @Test
@@ -222,6 +226,24 @@ class ResumeTest {
     }
 
     @Test
+void resumeKeepsAMissedDeadlineAndRefusesAnotherRunOrManifest() throws Exception {
+Path manifest = writeManifest(describeJob("job", "plain, /late"));
+String runId = getRunId(cordon.run("batch", manifest));
+cordon.run("batch", "--resume", "20270101-000000-00000000", manifest).assertFailure(1, "no record of run");
+cordon.run("batch", "--resume", runId, writeManifest(describeJob("other", "plain, /late"))).assertFailure(1, "none of the jobs");
+createInput("late");
+// The first whole minute after the run's start has passed before the resume.
+Instant deadline = Instant.now().truncatedTo(ChronoUnit.MINUTES).plusSeconds(60);
+waitUntil(() -> Instant.now().isAfter(deadline));
+ZoneId zone;
+try (Transport transport = Transport.open(cordon.getCluster().getDirectory())) { zone = transport.getConfig().regionalSettings().timeZone(); }
+
+cordon.run("batch", "--resume", runId, "--deadline=" + LocalTime.ofInstant(deadline, zone), manifest).assertSuccess();
+
+assertThat(cordon.run("batch", "status", "--json", runId).parseJson().get("verdict").asText()).isEqualTo("LATE");
+}
+
+@Test
     void jobWithoutFileOutputKeepsTheDirectoryThatItsSettingsName() throws IOException {
         createInput("count");
         runDriver("--replace-output", "count", "/count").assertSuccess();
