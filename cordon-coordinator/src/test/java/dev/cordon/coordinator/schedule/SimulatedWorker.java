@@ -1,6 +1,7 @@
 package dev.cordon.coordinator.schedule;
 
 import com.google.common.collect.Iterables;
+import dev.cordon.protocol.job.JobExplanation;
 import dev.cordon.protocol.Bitmaps;
 import dev.cordon.protocol.CacheNames;
 import dev.cordon.protocol.task.FailureKind;
@@ -400,7 +401,7 @@ final class SimulatedWorker {
             plan.setReplay(ReplayPlan.getDefaultInstance()).setReducerDecomposed(false);
         }
         if (model.kind().mayLeave()) {
-            plan.setUntrustedCode(SealedCode.getDefaultInstance());
+            plan.setExplanation(JobExplanation.newBuilder().setMapsUntrusted(true)).setUntrustedCode(SealedCode.getDefaultInstance());
         }
         return PlanFinished.newBuilder()
                 .setTaskId(command.getPlan().getTaskId())
