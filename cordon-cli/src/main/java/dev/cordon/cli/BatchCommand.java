@@ -1,8 +1,5 @@
 package dev.cordon.cli;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.time.Instant;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.cordon.cli.status.RunHistory;
@@ -21,13 +18,16 @@ import dev.cordon.storage.CatalogClient;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -168,14 +168,19 @@ final class BatchCommand implements Callable<Integer> {
             return options.createRunOptions(RunOptions.Mode.RUN, RunOptions.createRunId(), Instant.now());
         }
         RunOptions.checkRunId(resumedRunId);
-        RunSummary run = RunHistory.fetchHistory(transport).findRun(resumedRunId)
-.orElseThrow(() -> new IOException("The cluster has no record of run " + resumedRunId + "; see 'cordon batch list', or start a new run with --replace-output"));
-Set<String> names = manifest.entries().stream().map(Manifest.Entry::name).collect(Collectors.toSet());
-String recordedPath = run.run().getManifestPath();
-if (!recordedPath.isEmpty() && run.run().getDriversList().stream().noneMatch(driver -> names.contains(driver.getName()))) {
-throw new IOException("Run " + resumedRunId + " of " + recordedPath + " has none of the jobs of " + manifestPath);
-}
-return options.createRunOptions(RunOptions.Mode.RESUME, resumedRunId, run.getStart());
+        RunSummary run = RunHistory.fetchHistory(transport)
+                .findRun(resumedRunId)
+                .orElseThrow(() -> new IOException("The cluster has no record of run " + resumedRunId
+                        + "; see 'cordon batch list', or start a new run with --replace-output"));
+        Set<String> names =
+                manifest.entries().stream().map(Manifest.Entry::name).collect(Collectors.toSet());
+        String recordedPath = run.run().getManifestPath();
+        if (!recordedPath.isEmpty()
+                && run.run().getDriversList().stream().noneMatch(driver -> names.contains(driver.getName()))) {
+            throw new IOException(
+                    "Run " + resumedRunId + " of " + recordedPath + " has none of the jobs of " + manifestPath);
+        }
+        return options.createRunOptions(RunOptions.Mode.RESUME, resumedRunId, run.getStart());
     }
 
     private int runBatch(

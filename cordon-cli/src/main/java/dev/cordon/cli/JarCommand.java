@@ -1,6 +1,5 @@
 package dev.cordon.cli;
 
-import java.time.Instant;
 import dev.cordon.client.driver.Driver;
 import dev.cordon.client.driver.DriverResult;
 import dev.cordon.client.driver.DriverRunner;
@@ -10,6 +9,7 @@ import dev.cordon.client.submit.RunOptions;
 import dev.cordon.protocol.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;

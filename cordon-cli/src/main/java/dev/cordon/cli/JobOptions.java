@@ -1,11 +1,10 @@
 package dev.cordon.cli;
 
-import java.time.ZoneId;
-import java.time.Instant;
 import dev.cordon.client.submit.RunOptions;
 import dev.cordon.protocol.job.Placement;
 import java.time.Duration;
-import java.time.ZonedDateTime;
+import java.time.Instant;
+import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -51,7 +50,7 @@ final class JobOptions {
     String deadline;
 
     /** A deadline without a date is the next such time after {@code start}. */
-RunOptions createRunOptions(RunOptions.Mode runMode, String runId, Instant start) {
+    RunOptions createRunOptions(RunOptions.Mode runMode, String runId, Instant start) {
         if (timeoutSeconds < 0) {
             throw new IllegalArgumentException("--timeout is " + timeoutSeconds + ", but must not be negative");
         }
@@ -63,7 +62,8 @@ RunOptions createRunOptions(RunOptions.Mode runMode, String runId, Instant start
                 replacesOutput,
                 deadline == null
                         ? 0
-                        : Deadlines.parse(deadline, start.atZone(ZoneId.systemDefault())).toEpochMilli(),
+                        : Deadlines.parse(deadline, start.atZone(ZoneId.systemDefault()))
+                                .toEpochMilli(),
                 !disablesReuse);
     }
 }

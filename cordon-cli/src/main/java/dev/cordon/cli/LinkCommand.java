@@ -30,7 +30,7 @@ final class LinkCommand extends PoolModeCommand {
             printUsage(gatewayId, "uploads", usage.getUploads());
             printUsage(gatewayId, "control", usage.getControl());
         });
-System.err.println("A gateway that has been down since the last leader change is not listed.");
+        System.err.println("A gateway that has been down since the last leader change is not listed.");
     }
 
     private static void printUsage(String gatewayId, String purpose, LinkBytes bytes) {

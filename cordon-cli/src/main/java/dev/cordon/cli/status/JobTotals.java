@@ -79,8 +79,10 @@ public record JobTotals(List<JobReport> jobs) {
         if (job.getRowsDeferred() > job.getRowsMappedUntrusted()) {
             return "most rows need a withheld field";
         }
-        if (!job.getMainReason().isEmpty()) { return job.getMainReason(); }
-if (job.getPlacementReasonsCount() > 0) {
+        if (!job.getMainReason().isEmpty()) {
+            return job.getMainReason();
+        }
+        if (job.getPlacementReasonsCount() > 0) {
             return CODE_LOCATION.matcher(job.getPlacementReasons(0)).replaceFirst("");
         }
         if (job.getRowsMappedTrusted() + job.getRowsMappedUntrusted() == 0) {

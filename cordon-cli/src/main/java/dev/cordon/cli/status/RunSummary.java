@@ -102,24 +102,29 @@ public record RunSummary(Run run, List<JobReport> jobs, boolean lacksTrustedWork
     }
 
     /** The drivers that have failed, and the running ones that will, because one of their jobs has. */
-public List<DriverStatus> listFailingDrivers() {
-ListMultimap<String, JobReport> jobsByDriver = indexJobsByDriver();
-return run.getDriversList().stream()
-.filter(driver -> driver.getState() == DriverState.DRIVER_STATE_FAILED
-|| (driver.getState() == DriverState.DRIVER_STATE_RUNNING && findFailedJob(jobsByDriver.get(driver.getName())).isPresent()))
-.toList();
-}
+    public List<DriverStatus> listFailingDrivers() {
+        ListMultimap<String, JobReport> jobsByDriver = indexJobsByDriver();
+        return run.getDriversList().stream()
+                .filter(driver -> driver.getState() == DriverState.DRIVER_STATE_FAILED
+                        || (driver.getState() == DriverState.DRIVER_STATE_RUNNING
+                                && findFailedJob(jobsByDriver.get(driver.getName()))
+                                        .isPresent()))
+                .toList();
+    }
 
-/** The last of {@code driverJobs} that the latest batch command submitted or adopted, and that has failed or was killed. */
-public Optional<JobReport> findFailedJob(List<JobReport> driverJobs) {
-return driverJobs.reversed().stream()
-.filter(job -> job.getState() == JobState.JOB_STATE_FAILED || job.getState() == JobState.JOB_STATE_KILLED)
-.filter(job -> job.getSubmittedMillis() >= run.getResumedMillis()
-|| (job.getAdopted() && job.getState() == JobState.JOB_STATE_FAILED && JobTotals.getEndMillis(job) >= run.getResumedMillis()))
-.findFirst();
-}
+    /** The last of {@code driverJobs} that the latest batch command submitted or adopted, and that has failed or was killed. */
+    public Optional<JobReport> findFailedJob(List<JobReport> driverJobs) {
+        return driverJobs.reversed().stream()
+                .filter(job ->
+                        job.getState() == JobState.JOB_STATE_FAILED || job.getState() == JobState.JOB_STATE_KILLED)
+                .filter(job -> job.getSubmittedMillis() >= run.getResumedMillis()
+                        || (job.getAdopted()
+                                && job.getState() == JobState.JOB_STATE_FAILED
+                                && JobTotals.getEndMillis(job) >= run.getResumedMillis()))
+                .findFirst();
+    }
 
-public Instant getStart() {
+    public Instant getStart() {
         return Instant.ofEpochMilli(run.getStartedMillis());
     }
 
@@ -131,7 +136,9 @@ public Instant getStart() {
         long lastJobMillis =
                 jobs.stream().mapToLong(JobTotals::getEndMillis).max().orElse(run.getUpdatedMillis());
         return Instant.ofEpochMilli(
-                getState() == State.SUCCEEDED ? Math.max(lastJobMillis, run.getSucceededMillis()) : Math.max(lastJobMillis, run.getUpdatedMillis()));
+                getState() == State.SUCCEEDED
+                        ? Math.max(lastJobMillis, run.getSucceededMillis())
+                        : Math.max(lastJobMillis, run.getUpdatedMillis()));
     }
 
     /** When the running jobs are expected to end. Empty when there are none, or when they make no progress. */
@@ -163,7 +170,8 @@ public Instant getStart() {
         boolean isFullyProjected = getState() == State.RUNNING
                 && findProjectedFinish().isPresent()
                 && countUnsubmittedDrivers() == 0
-                && listRunningJobs().stream().noneMatch(JobReport::getProjectionExceeded) && listFailingDrivers().isEmpty();
+                && listRunningJobs().stream().noneMatch(JobReport::getProjectionExceeded)
+                && listFailingDrivers().isEmpty();
         return isFullyProjected ? Verdict.ON_TIME : Verdict.UNKNOWN;
     }
 }

@@ -86,9 +86,14 @@ public record RunText(RunSummary summary, ZoneId zone) {
             case ON_TIME -> "on time";
             case LATE -> "LATE";
             case UNKNOWN -> {
-if (summary.getState() != RunSummary.State.RUNNING || !summary.listFailingDrivers().isEmpty()) { yield "AT RISK"; }
-yield summary.listRunningJobs().stream().anyMatch(JobReport::getProjectionExceeded) ? "unknown, because a task takes longer than projected" : "unknown until every job is submitted";
-}
+                if (summary.getState() != RunSummary.State.RUNNING
+                        || !summary.listFailingDrivers().isEmpty()) {
+                    yield "AT RISK";
+                }
+                yield summary.listRunningJobs().stream().anyMatch(JobReport::getProjectionExceeded)
+                        ? "unknown, because a task takes longer than projected"
+                        : "unknown until every job is submitted";
+            }
         };
     }
 
@@ -101,7 +106,8 @@ yield summary.listRunningJobs().stream().anyMatch(JobReport::getProjectionExceed
                 + "` with the same options";
         return switch (summary.getState()) {
             case SUCCEEDED -> "";
-            case RUNNING -> summary.listFailingDrivers().isEmpty()
+            case RUNNING ->
+                summary.listFailingDrivers().isEmpty()
                         ? ""
                         : "Fix the cause, and when the run has ended, run " + resume + ".";
             case FAILED -> "Fix the cause, then run " + resume + ".";

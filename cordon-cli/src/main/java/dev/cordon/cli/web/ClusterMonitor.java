@@ -1,8 +1,8 @@
 package dev.cordon.cli.web;
 
-import dev.cordon.protocol.node.Role;
-import dev.cordon.protocol.node.Member;
 import com.google.common.collect.Maps;
+import dev.cordon.protocol.node.Member;
+import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.pool.LinkBytes;
 import dev.cordon.protocol.transport.Transport;
 import java.io.IOException;
@@ -29,7 +29,7 @@ public final class ClusterMonitor {
     private final LoadHistory load = new LoadHistory();
     private @Nullable ClusterSnapshot snapshot;
     private List<String> gatewayIds = List.of();
-private Instant leaderChangeTime = Instant.MIN;
+    private Instant leaderChangeTime = Instant.MIN;
 
     /**
      * Everything that one response shows.
@@ -52,11 +52,15 @@ private Instant leaderChangeTime = Instant.MIN;
 
     /** Call once before the first request, and then periodically. */
     public void sampleCluster(Transport transport) throws IOException {
-        setGatewayIds(transport.getConfig().getMembers(Role.GATEWAY).stream().map(Member::id).toList());
-addSnapshot(ClusterSnapshot.fetchSnapshot(transport));
+        setGatewayIds(transport.getConfig().getMembers(Role.GATEWAY).stream()
+                .map(Member::id)
+                .toList());
+        addSnapshot(ClusterSnapshot.fetchSnapshot(transport));
     }
 
-synchronized void setGatewayIds(List<String> ids) { gatewayIds = ids; }
+    synchronized void setGatewayIds(List<String> ids) {
+        gatewayIds = ids;
+    }
 
     synchronized void addSnapshot(ClusterSnapshot next) {
         if (snapshot != null && !Objects.equals(snapshot.leaderId(), next.leaderId())) {

@@ -1,6 +1,5 @@
 package dev.cordon.cli.web;
 
-import java.util.stream.Stream;
 import static dev.cordon.cli.web.Html.render;
 
 import com.google.common.base.Splitter;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Renders one job. */
 record JobView(JobReport job, ZoneId zone) {
@@ -70,10 +70,11 @@ record JobView(JobReport job, ZoneId zone) {
                         job.getRowsMappedTrusted(),
                         job.getRowsDeferred(),
                         job.getRowsReused()));
-        List<String> reasons = Stream.concat(Stream.of(job.getMainReason()), job.getPlacementReasonsList().stream()).filter(reason -> !reason.isEmpty()).distinct().toList();
-fields.put(
-                "Kept inside because",
-                reasons.isEmpty() ? "nothing in the code requires it" : renderList(reasons));
+        List<String> reasons = Stream.concat(Stream.of(job.getMainReason()), job.getPlacementReasonsList().stream())
+                .filter(reason -> !reason.isEmpty())
+                .distinct()
+                .toList();
+        fields.put("Kept inside because", reasons.isEmpty() ? "nothing in the code requires it" : renderList(reasons));
         fields.put("Combiner", job.getReducerDecomposed() ? "derived from the reducer" : "none");
         fields.put(
                 "CPU time",
@@ -100,7 +101,9 @@ fields.put(
 
     Html renderProblem() {
         String report = "`cordon job report " + job.getId() + "` prints the cause";
-        String rerun = job.getRunId().isEmpty() ? "run the job again." : "resume its run, unless that was done: its page shows the driver's current state.";
+        String rerun = job.getRunId().isEmpty()
+                ? "run the job again."
+                : "resume its run, unless that was done: its page shows the driver's current state.";
         return switch (job.getState()) {
             case JOB_STATE_FAILED ->
                 Html.renderNotice(

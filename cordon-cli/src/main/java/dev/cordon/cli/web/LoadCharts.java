@@ -70,8 +70,9 @@ record LoadCharts(ClusterMonitor.Status status, ClusterSnapshot.LeaderView view)
 
     private Html renderPoolChart(String title, int threadCount, ToDoubleFunction<Sample> getShare) {
         DoubleFunction<String> format = share -> Math.round(100 * share) + "%";
-        String caption =
-                threadCount == 0 ? "no thread is reachable" : format.apply(getShare.applyAsDouble(status.samples().getLast())) + " of " + threadCount + " threads";
+        String caption = threadCount == 0
+                ? "no thread is reachable"
+                : format.apply(getShare.applyAsDouble(status.samples().getLast())) + " of " + threadCount + " threads";
         return renderChart(title, caption, getShare, 1, format);
     }
 

@@ -1,6 +1,5 @@
 package dev.cordon.cli.web;
 
-import org.jspecify.annotations.Nullable;
 import dev.cordon.local.ClusterHealth;
 import dev.cordon.protocol.job.ClusterLoad;
 import dev.cordon.protocol.pool.LinkBytes;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The pools' and the link's load over the last hour. Not thread-safe. */
 final class LoadHistory {
@@ -80,8 +80,11 @@ final class LoadHistory {
     }
 
     /** The sum of each gateway's last known totals, or null if those of one of {@code gatewayIds} were never known. */
-@Nullable LinkBytes sumLinkBytes(List<String> gatewayIds) {
-if (!lastUsageByGateway.keySet().containsAll(gatewayIds)) { return null; }
+    @Nullable
+    LinkBytes sumLinkBytes(List<String> gatewayIds) {
+        if (!lastUsageByGateway.keySet().containsAll(gatewayIds)) {
+            return null;
+        }
         return ClusterHealth.sumLinkBytes(
                 PoolStatus.newBuilder().putAllUsageByGateway(lastUsageByGateway).build());
     }

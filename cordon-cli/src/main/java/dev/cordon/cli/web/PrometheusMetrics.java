@@ -1,6 +1,5 @@
 package dev.cordon.cli.web;
 
-import org.jspecify.annotations.Nullable;
 import dev.cordon.cli.status.RunSummary;
 import dev.cordon.cli.web.ClusterSnapshot.LeaderView;
 import dev.cordon.protocol.job.ClusterLoad;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster's status in Prometheus's text format. A value that is unknown has no sample, and never reads as zero. */
 final class PrometheusMetrics {
@@ -52,8 +52,10 @@ final class PrometheusMetrics {
         addSample("cordon_threads", load.getUntrustedThreads(), "pool", "untrusted");
         addSample("cordon_busy_threads", load.getBusyTrustedThreads(), "pool", "trusted");
         addSample("cordon_busy_threads", load.getBusyUntrustedThreads(), "pool", "untrusted");
-        if (linkBytes != null) { addSample("cordon_link_bytes_total", linkBytes.getToTrusted(), "to", "trusted");
-        addSample("cordon_link_bytes_total", linkBytes.getToUntrusted(), "to", "untrusted"); }
+        if (linkBytes != null) {
+            addSample("cordon_link_bytes_total", linkBytes.getToTrusted(), "to", "trusted");
+            addSample("cordon_link_bytes_total", linkBytes.getToUntrusted(), "to", "untrusted");
+        }
         addSample("cordon_blocks_pending_upload", view.pool().getBlocksPendingUpload());
     }
 

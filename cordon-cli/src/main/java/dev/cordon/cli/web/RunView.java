@@ -166,11 +166,11 @@ record RunView(RunSummary summary, ZoneId zone) {
             return render("<b>%s</b> failed before it submitted a job", driver.getName());
         }
         JobReport job = summary.findFailedJob(jobs).orElse(jobs.getLast());
-return switch (job.getState()) {
-case JOB_STATE_FAILED -> render("<b>%s</b> failed", JobView.renderLink(job));
-case JOB_STATE_KILLED -> render("<b>%s</b> was killed", JobView.renderLink(job));
-default -> render("<b>%s</b> failed in its driver", JobView.renderLink(job));
-};
+        return switch (job.getState()) {
+            case JOB_STATE_FAILED -> render("<b>%s</b> failed", JobView.renderLink(job));
+            case JOB_STATE_KILLED -> render("<b>%s</b> was killed", JobView.renderLink(job));
+            default -> render("<b>%s</b> failed in its driver", JobView.renderLink(job));
+        };
     }
 
     private Html renderDriver(

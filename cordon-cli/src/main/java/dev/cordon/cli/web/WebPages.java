@@ -209,7 +209,9 @@ record WebPages(ClusterMonitor.Status status, Map<String, String> parameters) {
                         .add(id));
         return render(
                 "<h2 id='nodes'>Nodes</h2>%s%s",
-status.snapshot().view() == null ? render("<p class='note'>A client learns of untrusted workers only from a leader.</p>") : Html.EMPTY,
+                status.snapshot().view() == null
+                        ? render("<p class='note'>A client learns of untrusted workers only from a leader.</p>")
+                        : Html.EMPTY,
                 Html.join(idsByState.entrySet().stream()
                         .map(group -> render(
                                 "<p>%s %d of %d%s</p>",

@@ -1,6 +1,5 @@
 package dev.cordon.cli.status;
 
-import java.time.ZoneOffset;
 import static dev.cordon.protocol.run.DriverState.DRIVER_STATE_FAILED;
 import static dev.cordon.protocol.run.DriverState.DRIVER_STATE_RUNNING;
 import static dev.cordon.protocol.run.DriverState.DRIVER_STATE_SUCCEEDED;
@@ -17,6 +16,7 @@ import dev.cordon.protocol.run.DriverState;
 import dev.cordon.protocol.run.Run;
 import dev.cordon.protocol.run.Runs;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -63,26 +63,42 @@ class RunSummaryTest {
     }
 
     @Test
-void runIsLateIfItsDriversSucceededAfterTheDeadlineAlthoughItsJobsDidBefore() {
-JobReport.Builder job = createJob(0).setState(JobState.JOB_STATE_SUCCEEDED).setElapsedSeconds(1);
-assertSummary(createRun(DRIVER_STATE_SUCCEEDED).setDeadlineMillis(2_000).setSucceededMillis(3_000), job, State.SUCCEEDED, Verdict.LATE);
-}
+    void runIsLateIfItsDriversSucceededAfterTheDeadlineAlthoughItsJobsDidBefore() {
+        JobReport.Builder job =
+                createJob(0).setState(JobState.JOB_STATE_SUCCEEDED).setElapsedSeconds(1);
+        assertSummary(
+                createRun(DRIVER_STATE_SUCCEEDED).setDeadlineMillis(2_000).setSucceededMillis(3_000),
+                job,
+                State.SUCCEEDED,
+                Verdict.LATE);
+    }
 
-@Test
-void exceededProjectionIsNoEvidence() {
-assertSummary(createRun(DRIVER_STATE_RUNNING), createJob(0).setProjectionExceeded(true), State.RUNNING, Verdict.UNKNOWN);
-}
+    @Test
+    void exceededProjectionIsNoEvidence() {
+        assertSummary(
+                createRun(DRIVER_STATE_RUNNING),
+                createJob(0).setProjectionExceeded(true),
+                State.RUNNING,
+                Verdict.UNKNOWN);
+    }
 
-@Test
-void failedJobOfARunningDriverPutsTheRunAtRiskUntilItIsResumed() {
-List<JobReport> jobs = List.of(createJob(0).setState(JobState.JOB_STATE_FAILED).setSubmittedMillis(5).build(), createJob(10).build());
-Instant now = Instant.ofEpochMilli(NOW_MILLIS);
-Run.Builder run = createRun(DRIVER_STATE_RUNNING);
-assertThat(new RunText(new RunSummary(run.build(), jobs, false, now), ZoneOffset.UTC).describeVerdict()).isEqualTo("AT RISK");
-assertThat(new RunSummary(run.setResumedMillis(6).build(), jobs, false, now).getVerdict()).isEqualTo(Verdict.ON_TIME);
-}
+    @Test
+    void failedJobOfARunningDriverPutsTheRunAtRiskUntilItIsResumed() {
+        List<JobReport> jobs = List.of(
+                createJob(0)
+                        .setState(JobState.JOB_STATE_FAILED)
+                        .setSubmittedMillis(5)
+                        .build(),
+                createJob(10).build());
+        Instant now = Instant.ofEpochMilli(NOW_MILLIS);
+        Run.Builder run = createRun(DRIVER_STATE_RUNNING);
+        assertThat(new RunText(new RunSummary(run.build(), jobs, false, now), ZoneOffset.UTC).describeVerdict())
+                .isEqualTo("AT RISK");
+        assertThat(new RunSummary(run.setResumedMillis(6).build(), jobs, false, now).getVerdict())
+                .isEqualTo(Verdict.ON_TIME);
+    }
 
-@Test
+    @Test
     void laterBatchDoesNotHideTheActiveRun() {
         Runs runs = Runs.newBuilder()
                 .setNowMillis(NOW_MILLIS)

@@ -98,21 +98,21 @@ class WebServerTest {
     }
 
     @Test
-void linkTotalsHaveNoSampleUntilEveryGatewayHasReported() throws Exception {
-monitor.setGatewayIds(List.of("gateway-1", "gateway-2"));
-assertThat(getBody("/metrics")).contains("cordon_threads").doesNotContain("cordon_link_bytes_total");
-addSnapshot("coordinator-1", Map.of("gateway-2", 7L));
-assertThat(getBody("/metrics")).contains("cordon_link_bytes_total{to=\"trusted\"} 7");
-}
+    void linkTotalsHaveNoSampleUntilEveryGatewayHasReported() throws Exception {
+        monitor.setGatewayIds(List.of("gateway-1", "gateway-2"));
+        assertThat(getBody("/metrics")).contains("cordon_threads").doesNotContain("cordon_link_bytes_total");
+        addSnapshot("coordinator-1", Map.of("gateway-2", 7L));
+        assertThat(getBody("/metrics")).contains("cordon_link_bytes_total{to=\"trusted\"} 7");
+    }
 
-@Test
-void poolWithoutThreadsShowsNoBusyShare() throws Exception {
-now = now.plusSeconds(5);
-addSnapshot("coordinator-1", Map.of());
-assertThat(getBody("/")).contains("no thread is reachable").doesNotContain("of 0 threads");
-}
+    @Test
+    void poolWithoutThreadsShowsNoBusyShare() throws Exception {
+        now = now.plusSeconds(5);
+        addSnapshot("coordinator-1", Map.of());
+        assertThat(getBody("/")).contains("no thread is reachable").doesNotContain("of 0 threads");
+    }
 
-private void addSnapshot(String leaderId, Map<String, Long> bytesByGateway) {
+    private void addSnapshot(String leaderId, Map<String, Long> bytesByGateway) {
         JobReport.Builder job = JobReport.newBuilder()
                 .setName("<b id>")
                 .setStageName("<b id>/1")

@@ -4,11 +4,14 @@ import dev.cordon.protocol.catalog.PathDepth;
 import java.io.File;
 import java.net.URL;
 import java.nio.file.FileSystems;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.RawLocalFileSystem;
@@ -117,8 +120,21 @@ public final class DriverCalls {
                 accesses.recordUnverifiableRead();
             }
         } else {
-            recordFiles(accesses, method, listLocalPaths(method, operands));
+            List<String> paths = listLocalPaths(method, operands);
+            recordFiles(accesses, method, paths);
+            if (operands.stream().anyMatch(DriverCalls::isWriteMode)) {
+                paths.forEach(accesses::recordFileWrite);
+            }
         }
+    }
+
+    private static boolean isWriteMode(@Nullable Object operand) {
+        return switch (operand) {
+            case String mode -> mode.matches("rw[sd]?");
+            case Set<?> options -> options.stream().anyMatch(option -> option == StandardOpenOption.WRITE);
+            case OpenOption[] options -> List.of(options).contains(StandardOpenOption.WRITE);
+            case null, default -> false;
+        };
     }
 
     private static void recordStatement(ExternalAccesses accesses, String statement) {

@@ -130,7 +130,10 @@ public final class ExternalAccesses {
             default -> Stream.of(root);
         };
         return files.sorted()
-                .map(file -> file + (file.isDirectory() ? "/" : " " + file.length() + " " + file.lastModified()))
+                .map(file -> file
+                        + (file.isDirectory() || (depth == PathDepth.PATH_DEPTH_LISTING && !file.equals(root))
+                                ? ""
+                                : " " + file.length() + " " + file.lastModified()))
                 .collect(Collectors.joining("\n"));
     }
 }

@@ -1,10 +1,8 @@
 package dev.cordon.client.submit;
 
-import java.util.UUID;
-import dev.cordon.client.driver.BundledServices;
-import com.google.common.hash.Hashing;
-import org.apache.hadoop.security.Credentials;
 import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
+import dev.cordon.client.driver.BundledServices;
 import dev.cordon.client.driver.Driver;
 import dev.cordon.client.driver.DriverClassLoader;
 import dev.cordon.client.driver.DriverEnvironment;
@@ -35,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -45,6 +44,7 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.JobID;
 import org.apache.hadoop.mapreduce.MRConfig;
+import org.apache.hadoop.security.Credentials;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one driver on a cluster: what it has seen and read, and the jobs that it has submitted. */
@@ -75,9 +75,9 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     private final Map<JobID, JobReport> reports = new ConcurrentSkipListMap<>();
     private final Map<JobID, SplitListing> listingsByJob = new ConcurrentHashMap<>();
     /** Unique, but the same in each resume, which may reuse the files that tasks have named after their job. */
-private final String jobIdPrefix;
+    private final String jobIdPrefix;
 
-private final AtomicInteger lastJobNumber = new AtomicInteger();
+    private final AtomicInteger lastJobNumber = new AtomicInteger();
     private final ThreadLocal<DirectoryPrefetcher> prefetchers = ThreadLocal.withInitial(this::createPrefetcher);
     private final ExternalAccesses external = new ExternalAccesses(this::checkExternalWrite);
     /** The submissions for which a running job was adopted. Its tasks may yet read a file that has changed. */
@@ -99,9 +99,11 @@ private final AtomicInteger lastJobNumber = new AtomicInteger();
     DriverSession(ClusterRunner runner, Driver driver) throws IOException {
         this.runner = runner;
         this.driver = driver;
-knowledge = new DriverKnowledge(driver.arguments());
-String runId = runner.getOptions().runId();
-jobIdPrefix = Long.toUnsignedString(Hashing.sha256().hashUnencodedChars(runId.isEmpty() ? UUID.randomUUID().toString() : runId + driver.name()).asLong());
+        knowledge = new DriverKnowledge(driver.arguments());
+        String runId = runner.getOptions().runId();
+        jobIdPrefix = Long.toUnsignedString(Hashing.sha256()
+                .hashUnencodedChars(runId.isEmpty() ? UUID.randomUUID().toString() : runId + driver.name())
+                .asLong());
         files = CordonFileSystem.create(runner.getStorage(), this);
         readSet = new ReadSet(runner.getStorage().catalog());
         inputs = new DriverInputs(runner.getStorage().catalog(), versionsByPath);
@@ -243,7 +245,7 @@ jobIdPrefix = Long.toUnsignedString(Hashing.sha256().hashUnencodedChars(runId.is
     /** Hadoop asks for the ID just before it computes the job's splits. */
     JobID createJobId(Configuration configuration) {
         JobID jobId = new JobID(jobIdPrefix, lastJobNumber.incrementAndGet());
-BundledServices.addCodecs(configuration);
+        BundledServices.addCodecs(configuration);
         listingsByJob.put(jobId, new SplitListing(configuration));
         discardPrefetchedListings();
         return jobId;
@@ -348,7 +350,9 @@ BundledServices.addCodecs(configuration);
      * Submits the job that Hadoop has staged in {@code directory}. If its input has changed since it was listed, the
      * splits are computed again, so the job reads the version that is current at its submission.
      */
-    JobReport submitJob(JobID jobId, String directory, Configuration driverConfiguration, Credentials credentials) throws IOException { SplitListing listing = Objects.requireNonNull(listingsByJob.get(jobId));
+    JobReport submitJob(JobID jobId, String directory, Configuration driverConfiguration, Credentials credentials)
+            throws IOException {
+        SplitListing listing = Objects.requireNonNull(listingsByJob.get(jobId));
         try {
             OutputRule outputRule = null;
             for (int attempt = 1; ; attempt++) {
@@ -358,8 +362,8 @@ BundledServices.addCodecs(configuration);
                     InputManifest manifest = listing.endDeferral()
                             ? staged.loadCachedSplits(listing)
                             : staged.readSplits(jobId, listing, attempt > 1);
-JobSpec spec = staged.createSpec(jobId, manifest, outputRule, credentials);
-return submitSpec(jobId, knowledge.withholdSettings(spec), manifest, driverConfiguration);
+                    JobSpec spec = staged.createSpec(jobId, manifest, outputRule, credentials);
+                    return submitSpec(jobId, knowledge.withholdSettings(spec), manifest, driverConfiguration);
                 } catch (VersionConflictException e) {
                     if (attempt == MAX_SUBMISSION_ATTEMPTS) {
                         throw new IOException(

@@ -1,8 +1,8 @@
 package dev.cordon.coordinator.catalog;
 
-import dev.cordon.protocol.run.DriverState;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
+import dev.cordon.protocol.run.DriverState;
 import dev.cordon.protocol.run.DriverStatus;
 import dev.cordon.protocol.run.Run;
 import io.grpc.Status;
@@ -30,7 +30,9 @@ final class RunTable {
         }
         Run earlier = runsById.get(request.getId());
         Run.Builder run = request.toBuilder()
-                .setUser(user).setResumedMillis(wallMillis).setSucceededMillis(earlier == null ? 0 : earlier.getSucceededMillis())
+                .setUser(user)
+                .setResumedMillis(wallMillis)
+                .setSucceededMillis(earlier == null ? 0 : earlier.getSucceededMillis())
                 .setStartedMillis(earlier == null ? wallMillis : earlier.getStartedMillis())
                 .setUpdatedMillis(wallMillis)
                 .setUpdatedCatalogMillis(catalogMillis);
@@ -64,8 +66,11 @@ final class RunTable {
         run.getDriversList().forEach(driver -> driversByName.put(driver.getName(), driver));
         update.getDriversList().forEach(driver -> driversByName.replace(driver.getName(), driver));
         boolean isFirstSuccess = run.getSucceededMillis() == 0
-&& driversByName.values().stream().allMatch(driver -> driver.getState() == DriverState.DRIVER_STATE_SUCCEEDED);
-addRun(run.toBuilder().setSucceededMillis(isFirstSuccess ? wallMillis : run.getSucceededMillis()).clearDrivers()
+                && driversByName.values().stream()
+                        .allMatch(driver -> driver.getState() == DriverState.DRIVER_STATE_SUCCEEDED);
+        addRun(run.toBuilder()
+                .setSucceededMillis(isFirstSuccess ? wallMillis : run.getSucceededMillis())
+                .clearDrivers()
                 .addAllDrivers(driversByName.values())
                 .setEnded(update.getEnded())
                 .setUpdatedMillis(wallMillis)

@@ -1,12 +1,12 @@
 package dev.cordon.coordinator.schedule;
 
-import java.util.stream.Collectors;
 import dev.cordon.coordinator.UntrustedPool;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Projects the time until every running job has ended. The jobs' {@link CostModel}s say how the remaining work compares
@@ -67,9 +67,9 @@ final class FinishEstimator {
     private Map<Long, MapSample> samplesByTaskId = new HashMap<>();
 
     private Map<Long, Long> runningNanosByTaskId = Map.of();
-private long longestRunningNanos;
+    private long longestRunningNanos;
 
-private double untrustedNanosSinceResult;
+    private double untrustedNanosSinceResult;
     private long busyNanos;
     private long tickCount;
     private int trustedThreadCount = 1;
@@ -93,7 +93,7 @@ private double untrustedNanosSinceResult;
         Map<Long, MapSample> endedSamples = samplesByTaskId;
         samplesByTaskId = new HashMap<>();
         sessions.forEach(session -> sampleThreads(session, elapsedNanos, endedSamples));
-measureRunningTasks(sessions, elapsedNanos);
+        measureRunningTasks(sessions, elapsedNanos);
         endedSamples.values().forEach(sample -> sample.ratio().threadNanos += sample.nanos());
         untrustedNanosSinceResult += (double) elapsedNanos
                 * Math.min(
@@ -128,16 +128,20 @@ measureRunningTasks(sessions, elapsedNanos);
     }
 
     /** The model knows no single task's length, and one that has outlasted all projected work may take any time yet. */
-boolean isProjectionExceeded() { return longestRunningNanos > Math.max(MIN_WINDOW_NANOS, getRemainingSeconds() * 1e9); }
+    boolean isProjectionExceeded() {
+        return longestRunningNanos > Math.max(MIN_WINDOW_NANOS, getRemainingSeconds() * 1e9);
+    }
 
-private void measureRunningTasks(Collection<WorkerSession> sessions, long elapsedNanos) {
-Map<Long, Long> earlier = runningNanosByTaskId;
-runningNanosByTaskId = sessions.stream().flatMap(session -> session.tasks.keySet().stream().limit(session.threadCount))
-.collect(Collectors.toMap(taskId -> taskId, taskId -> earlier.getOrDefault(taskId, 0L) + elapsedNanos, Math::max));
-longestRunningNanos = runningNanosByTaskId.values().stream().reduce(0L, Math::max);
-}
+    private void measureRunningTasks(Collection<WorkerSession> sessions, long elapsedNanos) {
+        Map<Long, Long> earlier = runningNanosByTaskId;
+        runningNanosByTaskId = sessions.stream()
+                .flatMap(session -> session.tasks.keySet().stream().limit(session.threadCount))
+                .collect(Collectors.toMap(
+                        taskId -> taskId, taskId -> earlier.getOrDefault(taskId, 0L) + elapsedNanos, Math::max));
+        longestRunningNanos = runningNanosByTaskId.values().stream().reduce(0L, Math::max);
+    }
 
-String describeProjection() {
+    String describeProjection() {
         return String.format(
                 Locale.ROOT,
                 "%.0f (map %.0f, reduce %.0f; thread time over modeled work %.2f whole, %.2f completion, %.2f untrusted, %.2f reduce)",

@@ -1,9 +1,8 @@
 package dev.cordon.coordinator.schedule;
 
-import java.util.Comparator;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.base.Preconditions;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.cordon.coordinator.JobCatalog.RunningJob;
 import dev.cordon.coordinator.block.CompactFile;
 import dev.cordon.protocol.job.JobReport;
@@ -14,6 +13,7 @@ import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.SealedCode;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -106,9 +106,9 @@ final class ScheduledJob {
     Runnable deferredEnd;
 
     /** Why each block that the code would have let leave was mapped whole. */
-final Multiset<String> wholeBlockReasons = LinkedHashMultiset.create();
+    final Multiset<String> wholeBlockReasons = LinkedHashMultiset.create();
 
-private int consecutiveFailureCount;
+    private int consecutiveFailureCount;
     private long retryAtNanos = Long.MIN_VALUE;
 
     ScheduledJob(RunningJob job, JobQueue.Share share, long nowNanos) {
@@ -283,9 +283,11 @@ private int consecutiveFailureCount;
                     .setRowsDeferred(built.getRowsDeferred() + store.rowsDeferred);
         }
         if (built.getRowsMappedTrusted() > 2 * built.getRowsDeferred()) {
-wholeBlockReasons.entrySet().stream().max(Comparator.comparingInt(Multiset.Entry::getCount)).ifPresent(reason -> built.setMainReason(reason.getElement()));
-}
-if (plan.getPartitionCount() > 0) {
+            wholeBlockReasons.entrySet().stream()
+                    .max(Comparator.comparingInt(Multiset.Entry::getCount))
+                    .ifPresent(reason -> built.setMainReason(String.valueOf(reason.getElement())));
+        }
+        if (plan.getPartitionCount() > 0) {
             built.setMapProgress(1 - (double) ledger.getUnstoredCount() / Math.max(1, scan.getSliceCount()))
                     .setReduceProgress(1 - (double) reduces.getUnfinishedCount() / plan.getPartitionCount());
         }

@@ -126,7 +126,9 @@ public final class Scheduler implements UntrustedPool.Listener {
         lifecycle = new JobLifecycle(sessions, jobs, untrusted, reuse, sampler, catalog, pool, environment);
         permits = new WritePermits(lifecycle, catalog, environment);
         deaths = new WorkerDeaths(lifecycle);
-        outcomes = new TaskOutcomes(jobs, lifecycle, reuse, sampler, avoidance, pool, untrusted.getGroups(), environment); RangeTasks ranges = new RangeTasks(pool, newUntrustedId);
+        outcomes =
+                new TaskOutcomes(jobs, lifecycle, reuse, sampler, avoidance, pool, untrusted.getGroups(), environment);
+        RangeTasks ranges = new RangeTasks(pool, newUntrustedId);
         merges = new MergeScheduler(jobs, sessions, lifecycle, sampler, ranges, newId, environment);
         finish = new FinishEstimator(untrusted);
         recoveryEndNanos = nowNanos + RECONNECT_NANOS;
@@ -238,7 +240,8 @@ public final class Scheduler implements UntrustedPool.Listener {
             return stored;
         }
         JobReport.Builder report = job.buildReport(environment.getCurrentMillis())
-                .setProjectedRemainingSeconds(finish.getRemainingSeconds()).setProjectionExceeded(finish.isProjectionExceeded());
+                .setProjectedRemainingSeconds(finish.getRemainingSeconds())
+                .setProjectionExceeded(finish.isProjectionExceeded());
         if (sessions.size() < MIN_OUTPUT_REPLICAS) {
             report.setWaitingReason("the output needs " + MIN_OUTPUT_REPLICAS + " trusted workers, and "
                     + sessions.size() + " can be reached"

@@ -63,7 +63,8 @@ final class SliceLedger {
     private final BitSet taken = new BitSet();
     /** The pending slices whose untrusted result was unusable. They stay in {@code taken}. */
     private final RoaringBitmap pendingTrustedOnly = new RoaringBitmap();
-private final RoaringBitmap trustedOnly = new RoaringBitmap();
+
+    private final RoaringBitmap trustedOnly = new RoaringBitmap();
     /** For each location's sorted slices, an index before which none is pending. */
     private final Map<int[], int[]> cursors = new IdentityHashMap<>();
 
@@ -160,10 +161,12 @@ private final RoaringBitmap trustedOnly = new RoaringBitmap();
     }
 
     /** Whether the slice was ever barred from the untrusted pool. */
-boolean isTrustedOnly(int slice) { return trustedOnly.contains(slice); }
+    boolean isTrustedOnly(int slice) {
+        return trustedOnly.contains(slice);
+    }
 
-void requeueTrustedOnly(int slice) {
-trustedOnly.add(slice);
+    void requeueTrustedOnly(int slice) {
+        trustedOnly.add(slice);
         pendingTrustedOnly.add(slice);
         pendingCount++;
     }

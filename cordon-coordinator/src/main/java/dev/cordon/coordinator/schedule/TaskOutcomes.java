@@ -1,9 +1,9 @@
 package dev.cordon.coordinator.schedule;
 
-import dev.cordon.protocol.job.Placement;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.protocol.job.JobExplanation;
 import dev.cordon.protocol.job.JobState;
+import dev.cordon.protocol.job.Placement;
 import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.Isolation;
@@ -32,7 +32,7 @@ final class TaskOutcomes {
     private final VerificationSampler sampler;
     private final WorkerAvoidance avoidance;
     private final UntrustedPool pool;
-private final WorkerGroups groups;
+    private final WorkerGroups groups;
     private final Scheduler.Environment environment;
 
     TaskOutcomes(
@@ -41,8 +41,10 @@ private final WorkerGroups groups;
             ReuseDispatcher reuse,
             VerificationSampler sampler,
             WorkerAvoidance avoidance,
-            UntrustedPool pool, WorkerGroups groups, Scheduler.Environment environment) {
-this.groups = groups;
+            UntrustedPool pool,
+            WorkerGroups groups,
+            Scheduler.Environment environment) {
+        this.groups = groups;
         this.jobs = jobs;
         this.lifecycle = lifecycle;
         this.reuse = reuse;
@@ -327,7 +329,9 @@ this.groups = groups;
         }
         if (offload == null) {
             job.costs.recordTrusted(cpuNanos, length);
-            if (job.plan.getExplanation().getMapsUntrusted() && job.scan.isOfBlocks()) { explainWholeBlock(job, task.slice()); }
+            if (job.plan.getExplanation().getMapsUntrusted() && job.scan.isOfBlocks()) {
+                explainWholeBlock(job, task.slice());
+            }
             return;
         }
         String workerId = offload.result().getUntrustedWorkerId();
@@ -343,26 +347,29 @@ this.groups = groups;
     }
 
     private void explainWholeBlock(ScheduledJob job, int slice) {
-String reason;
-if (job.spec.getPlacement() == Placement.PLACEMENT_TRUSTED) {
-reason = "it was submitted with --placement trusted";
-} else if (!job.mayOffload() || job.ledger.isTrustedOnly(slice)) {
-// The restart or the failed result has added its own reason.
-job.wholeBlockReasons.add("blocks were mapped inside after their untrusted attempts failed or were rejected");
-return;
-} else if (groups.getThreadCount() == 0) {
-reason = "blocks stay inside while no untrusted worker is reachable: the link is down or closed, or the pool is suspended or absent";
-} else if (!job.scan.isResident(slice)) {
-reason = "blocks stay inside that no reachable untrusted worker holds: they are not uploaded yet, held, or withdrawn until 'cordon relabel'";
-} else {
-job.wholeBlockReasons.add("the code may leave, but placement or reuse kept most rows inside");
-return;
-}
-job.addReason(reason);
-job.wholeBlockReasons.add(reason);
-}
+        String reason;
+        if (job.spec.getPlacement() == Placement.PLACEMENT_TRUSTED) {
+            reason = "it was submitted with --placement trusted";
+        } else if (!job.mayOffload() || job.ledger.isTrustedOnly(slice)) {
+            // The restart or the failed result has added its own reason.
+            job.wholeBlockReasons.add(
+                    "blocks were mapped inside after their untrusted attempts failed or were rejected");
+            return;
+        } else if (groups.getThreadCount() == 0) {
+            reason =
+                    "blocks stay inside while no untrusted worker is reachable: the link is down or closed, or the pool is suspended or absent";
+        } else if (!job.scan.isResident(slice)) {
+            reason =
+                    "blocks stay inside that no reachable untrusted worker holds: they are not uploaded yet, held, or withdrawn until 'cordon relabel'";
+        } else {
+            job.wholeBlockReasons.add("the code may leave, but placement or reuse kept most rows inside");
+            return;
+        }
+        job.addReason(reason);
+        job.wholeBlockReasons.add(reason);
+    }
 
-/** When both attempts have stored the slice, the speculative store is dropped, whichever was faster. */
+    /** When both attempts have stored the slice, the speculative store is dropped, whichever was faster. */
     private void onSupersededSlice(
             WorkerSession session, Task.Map task, Task.Assignment assignment, SliceOutcome outcome) {
         ScheduledJob job = assignment.job();

@@ -20,9 +20,10 @@ final class UntrustedDispatcher {
     /** A task takes at most this share of the slower pool's remaining time, so that tasks shrink toward the end. */
     private static final double TASK_SHARE_OF_REMAINDER = 1.0 / 8;
 
-    private static final String FAILURE_REASON = "blocks are mapped inside, because untrusted workers failed or refused them; their node.log has the cause";
+    private static final String FAILURE_REASON =
+            "blocks are mapped inside, because untrusted workers failed or refused them; their node.log has the cause";
 
-private static final int TASKS_PER_THREAD = 2;
+    private static final int TASKS_PER_THREAD = 2;
 
     /** How long results may queue behind the link. */
     private static final double LINK_QUEUE_SECONDS = 1.5;
@@ -169,13 +170,13 @@ private static final int TASKS_PER_THREAD = 2;
                     part.ledger.requeue(task.slice);
                 }
                 job.addReason("blocks may stay inside, because an untrusted result exceeded the size limit");
-// Until the policy has seen the new size.
+                // Until the policy has seen the new size.
                 job.offloaded = false;
             } else if (part.isOpen()) {
                 part.close();
                 part.ledger.requeueTrustedOnly(task.slice);
                 job.costs.recordUnusableResult();
-job.addReason(FAILURE_REASON);
+                job.addReason(FAILURE_REASON);
                 job.addFailedAttempts(1);
             }
         }
@@ -215,7 +216,7 @@ job.addReason(FAILURE_REASON);
             part.job.addFailedAttempts(1);
             if (trustedOnly) {
                 part.ledger.requeueTrustedOnly(task.slice);
-part.job.addReason(FAILURE_REASON);
+                part.job.addReason(FAILURE_REASON);
             } else {
                 part.ledger.requeue(task.slice);
             }

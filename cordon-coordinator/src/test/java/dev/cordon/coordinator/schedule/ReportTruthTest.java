@@ -1,6 +1,7 @@
 package dev.cordon.coordinator.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.Placement;
 import java.util.ArrayList;
@@ -15,27 +16,39 @@ class ReportTruthTest {
 
     @Test
     void trustedPlacementIsAReason() {
-        assertThat(runJob(Placement.PLACEMENT_TRUSTED).getPlacementReasonsList()).singleElement().asString().contains("--placement trusted");
+        assertThat(runJob(Placement.PLACEMENT_TRUSTED).getPlacementReasonsList())
+                .singleElement()
+                .asString()
+                .contains("--placement trusted");
     }
 
     @Test
     void unreachablePoolIsNotBlamedOnUploads() {
         simulation.pool.loseGroup(0, 10_000);
-        assertThat(runJob(Placement.PLACEMENT_AUTO).getPlacementReasonsList()).singleElement().asString().contains("the link is down");
+        assertThat(runJob(Placement.PLACEMENT_AUTO).getPlacementReasonsList())
+                .singleElement()
+                .asString()
+                .contains("the link is down");
     }
 
     @Test
     void tasksThatThePoolGivesUpAreAReason() {
-        simulation.clock.repeat(0.01, () -> simulation.deliver(scheduler -> List.copyOf(simulation.pool.disclosedIds).forEach(scheduler::onTaskFailed)));
-        assertThat(runJob(Placement.PLACEMENT_UNTRUSTED).getPlacementReasonsList()).anyMatch(reason -> reason.contains("failed or refused"));
+        simulation.clock.repeat(
+                0.01,
+                () -> simulation.deliver(
+                        scheduler -> List.copyOf(simulation.pool.disclosedIds).forEach(scheduler::onTaskFailed)));
+        assertThat(runJob(Placement.PLACEMENT_UNTRUSTED).getPlacementReasonsList())
+                .anyMatch(reason -> reason.contains("failed or refused"));
     }
 
     @Test
     void longTaskExceedsTheProjection() {
-        long jobId = simulation.addJob(new JobModel(JobModel.Kind.TRUSTED_ONLY, 0.01, 0, _ -> 0, 48, 1), Placement.PLACEMENT_AUTO, 0, "night");
+        long jobId = simulation.addJob(
+                new JobModel(JobModel.Kind.TRUSTED_ONLY, 0.01, 0, _ -> 0, 48, 1), Placement.PLACEMENT_AUTO, 0, "night");
         simulation.runUntil(20);
         List<JobReport> reports = new ArrayList<>();
-        simulation.deliver(scheduler -> reports.add(scheduler.getLiveReport(JobReport.newBuilder().setId(jobId).build())));
+        simulation.deliver(scheduler -> reports.add(
+                scheduler.getLiveReport(JobReport.newBuilder().setId(jobId).build())));
         assertThat(reports.getFirst().getProjectionExceeded()).isTrue();
     }
 

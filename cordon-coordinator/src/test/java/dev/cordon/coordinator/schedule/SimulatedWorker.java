@@ -1,9 +1,9 @@
 package dev.cordon.coordinator.schedule;
 
 import com.google.common.collect.Iterables;
-import dev.cordon.protocol.job.JobExplanation;
 import dev.cordon.protocol.Bitmaps;
 import dev.cordon.protocol.CacheNames;
+import dev.cordon.protocol.job.JobExplanation;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.Heartbeat;
 import dev.cordon.protocol.task.HeldPartial;
@@ -401,7 +401,8 @@ final class SimulatedWorker {
             plan.setReplay(ReplayPlan.getDefaultInstance()).setReducerDecomposed(false);
         }
         if (model.kind().mayLeave()) {
-            plan.setExplanation(JobExplanation.newBuilder().setMapsUntrusted(true)).setUntrustedCode(SealedCode.getDefaultInstance());
+            plan.setExplanation(JobExplanation.newBuilder().setMapsUntrusted(true))
+                    .setUntrustedCode(SealedCode.getDefaultInstance());
         }
         return PlanFinished.newBuilder()
                 .setTaskId(command.getPlan().getTaskId())

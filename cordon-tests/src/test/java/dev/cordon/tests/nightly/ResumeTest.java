@@ -1,14 +1,9 @@
 package dev.cordon.tests.nightly;
 
-import java.time.temporal.ChronoUnit;
-import java.time.ZoneId;
-import java.time.LocalTime;
-import java.time.Instant;
 import static dev.cordon.tests.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.cordon.client.JobClient;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.hadoop.ReadSet;
@@ -28,6 +23,10 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Driver;
 import java.sql.ResultSet;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -133,9 +132,10 @@ class ResumeTest {
 
         for (int round = 0; round < 2; round++) {
             cordon.run("batch", "--resume", runId, manifest).assertSuccess();
-            assertThat(listStates(runId)).containsExactly("SUCCEEDED", "SUCCEEDED", "SUCCEEDED"); }
-// This changes the time of the embedded database's file, which a driver has read.
-assertThat(List.of(countRows("reload"), countRows("append"))).containsExactly(1, 1);
+            assertThat(listStates(runId)).containsExactly("SUCCEEDED", "SUCCEEDED", "SUCCEEDED");
+        }
+        // This changes the time of the embedded database's file, which a driver has read.
+        assertThat(List.of(countRows("reload"), countRows("append"))).containsExactly(1, 1);
     }
 
     @Test
@@ -150,8 +150,13 @@ assertThat(List.of(countRows("reload"), countRows("append"))).containsExactly(1,
         putFile("adopted/rates/rate", "7\n");
 
         RunningCommand resumed = cordon.startCommand("batch", "--resume", runId, manifest);
-        waitUntil(() -> cordon.run("audit", "--access", "--path=/adopted/days").assertSuccess().output().lines()
-.filter(line -> line.contains(" job ")).count() > 1);
+        waitUntil(() -> cordon.run("audit", "--access", "--path=/adopted/days")
+                        .assertSuccess()
+                        .output()
+                        .lines()
+                        .filter(line -> line.contains(" job "))
+                        .count()
+                > 1);
         gate.open();
 
         resumed.result().join().assertSuccess();
@@ -226,24 +231,32 @@ assertThat(List.of(countRows("reload"), countRows("append"))).containsExactly(1,
     }
 
     @Test
-void resumeKeepsAMissedDeadlineAndRefusesAnotherRunOrManifest() throws Exception {
-Path manifest = writeManifest(describeJob("job", "plain, /late"));
-String runId = getRunId(cordon.run("batch", manifest));
-cordon.run("batch", "--resume", "20270101-000000-00000000", manifest).assertFailure(1, "no record of run");
-cordon.run("batch", "--resume", runId, writeManifest(describeJob("other", "plain, /late"))).assertFailure(1, "none of the jobs");
-createInput("late");
-// The first whole minute after the run's start has passed before the resume.
-Instant deadline = Instant.now().truncatedTo(ChronoUnit.MINUTES).plusSeconds(60);
-waitUntil(() -> Instant.now().isAfter(deadline));
-ZoneId zone;
-try (Transport transport = Transport.open(cordon.getCluster().getDirectory())) { zone = transport.getConfig().regionalSettings().timeZone(); }
+    void resumeKeepsAMissedDeadlineAndRefusesAnotherRunOrManifest() throws Exception {
+        Path manifest = writeManifest(describeJob("job", "plain, /late"));
+        String runId = getRunId(cordon.run("batch", manifest));
+        cordon.run("batch", "--resume", "20270101-000000-00000000", manifest).assertFailure(1, "no record of run");
+        cordon.run("batch", "--resume", runId, writeManifest(describeJob("other", "plain, /late")))
+                .assertFailure(1, "none of the jobs");
+        createInput("late");
+        // The first whole minute after the run's start has passed before the resume.
+        Instant deadline = Instant.now().truncatedTo(ChronoUnit.MINUTES).plusSeconds(60);
+        waitUntil(() -> Instant.now().isAfter(deadline));
+        ZoneId zone;
+        try (Transport transport = Transport.open(cordon.getCluster().getDirectory())) {
+            zone = transport.getConfig().regionalSettings().timeZone();
+        }
 
-cordon.run("batch", "--resume", runId, "--deadline=" + LocalTime.ofInstant(deadline, zone), manifest).assertSuccess();
+        cordon.run("batch", "--resume", runId, "--deadline=" + LocalTime.ofInstant(deadline, zone), manifest)
+                .assertSuccess();
 
-assertThat(cordon.run("batch", "status", "--json", runId).parseJson().get("verdict").asText()).isEqualTo("LATE");
-}
+        assertThat(cordon.run("batch", "status", "--json", runId)
+                        .parseJson()
+                        .get("verdict")
+                        .asText())
+                .isEqualTo("LATE");
+    }
 
-@Test
+    @Test
     void jobWithoutFileOutputKeepsTheDirectoryThatItsSettingsName() throws IOException {
         createInput("count");
         runDriver("--replace-output", "count", "/count").assertSuccess();
@@ -422,7 +435,7 @@ assertThat(cordon.run("batch", "status", "--json", runId).parseJson().get("verdi
     }
 
     private static String getDatabaseUrl(String table) {
-        return "jdbc:h2:" + directory.resolve(table);
+        return "jdbc:h2:" + directory.resolve(table).resolve("database");
     }
 
     private static int countRows(String table) throws Exception {

@@ -2,6 +2,7 @@ package dev.cordon.tests.wiring;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.cordon.tests.TestCluster;
 import dev.cordon.tests.TestJars;
 import dev.cordon.tests.wiring.jobs.SubmissionJobs;
@@ -32,16 +33,31 @@ class SubmissionTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        try (FileSystem jar = FileSystems.newFileSystem(TestJars.writeJar(directory.resolve("jobs.jar"), SubmissionJobs.class))) {
-            Files.copy(Path.of("target/bundled-libraries/h2.jar"), Files.createDirectory(jar.getPath("lib")).resolve("h2.jar"));
+        try (FileSystem jar =
+                FileSystems.newFileSystem(TestJars.writeJar(directory.resolve("jobs.jar"), SubmissionJobs.class))) {
+            Files.copy(
+                    Path.of("target/bundled-libraries/h2.jar"),
+                    Files.createDirectory(jar.getPath("lib")).resolve("h2.jar"));
             writeEntry(jar, "META-INF/MANIFEST.MF", "Manifest-Version: 1.0\nMulti-Release: true\n");
-            writeEntry(jar, "META-INF/services/org.apache.hadoop.io.compress.CompressionCodec", SubmissionJobs.PackedCodec.class.getName());
+            writeEntry(
+                    jar,
+                    "META-INF/services/org.apache.hadoop.io.compress.CompressionCodec",
+                    SubmissionJobs.PackedCodec.class.getName());
             String versioned = SubmissionJobs.Versioned.class.getName().replace('.', '/') + ".class";
-            writeEntry(jar, "META-INF/versions/11/" + versioned, Files.readString(jar.getPath(versioned), ISO_8859_1).replace("base", "next"));
+            writeEntry(
+                    jar,
+                    "META-INF/versions/11/" + versioned,
+                    Files.readString(jar.getPath(versioned), ISO_8859_1).replace("base", "next"));
         }
         cordon = TestCluster.start(directory, 2, 1);
         Files.writeString(directory.resolve("policy.yaml"), "{format: csv, header: false, columns: {ward: public}}");
-        cordon.run("ingest", "--wait", "--policy=policy.yaml", Files.writeString(directory.resolve("wards.csv"), "w1\n"), "/wards").assertSuccess();
+        cordon.run(
+                        "ingest",
+                        "--wait",
+                        "--policy=policy.yaml",
+                        Files.writeString(directory.resolve("wards.csv"), "w1\n"),
+                        "/wards")
+                .assertSuccess();
     }
 
     @AfterAll
@@ -52,31 +68,45 @@ class SubmissionTest {
     @Test
     void tasksSeeTheDriversSecretKeysWhichStayInside() throws IOException {
         assertThat(runJob("secret", "/wards", "/secret")).isEqualTo("key-w1\n");
-        assertThat(cordon.run("job", "list", "--json").parseJson().findValuesAsText("rows_mapped_untrusted").getLast()).isEqualTo("0");
+        assertThat(cordon.run("job", "list", "--json")
+                        .parseJson()
+                        .findValuesAsText("rows_mapped_untrusted")
+                        .getLast())
+                .isEqualTo("0");
     }
 
     @Test
     void tasksSeeTheDriversJobIdWhichDoesNotRepeat() throws IOException {
-        String first = cordon.run("jar", "jobs.jar", JOBS, "id", "/wards", "/first").assertSuccess().output();
+        String first = cordon.run("jar", "jobs.jar", JOBS, "id", "/wards", "/first")
+                .assertSuccess()
+                .output();
         assertThat(cordon.run("fs", "-cat", "/first/part-*").output()).isEqualTo(first);
         assertThat(runJob("id", "/wards", "/second")).isNotEqualTo(first);
     }
 
     @Test
     void archiveIsOnTheClassPathAndInTheAccessLog() throws IOException {
-        try (FileSystem archive = FileSystems.newFileSystem(directory.resolve("archive.jar"), Map.of("create", "true"))) {
+        try (FileSystem archive =
+                FileSystems.newFileSystem(directory.resolve("archive.jar"), Map.of("create", "true"))) {
             writeEntry(archive, "archived.txt", "");
         }
         cordon.run("fs", "-put", "archive.jar", "/archive.jar").assertSuccess();
         assertThat(runJob("archive", "/wards", "/archive", "/archive.jar")).isEqualTo("true\n");
-        assertThat(cordon.run("job", "list", "--json").parseJson().findValues("input_paths").getLast().toString()).contains("/archive.jar");
+        assertThat(cordon.run("job", "list", "--json")
+                        .parseJson()
+                        .findValues("input_paths")
+                        .getLast()
+                        .toString())
+                .contains("/archive.jar");
     }
 
     @Test
     void everyJobAndDriverFindsItsJdbcDriverWithoutLoadingItsClass() throws IOException {
         String job = "- {name: %1$s, jar: jobs.jar, class: %2$s, args: [jdbc, /wards, /jdbc/%1$s], after: %3$s}\n";
-        Path manifest = Files.writeString(directory.resolve("night.yaml"),
-                "jobs:\n" + job.formatted("a", JOBS, List.of()) + job.formatted("b", JOBS, List.of("a")) + job.formatted("c", JOBS, List.of("b")));
+        Path manifest = Files.writeString(
+                directory.resolve("night.yaml"),
+                "jobs:\n" + job.formatted("a", JOBS, List.of()) + job.formatted("b", JOBS, List.of("a"))
+                        + job.formatted("c", JOBS, List.of("b")));
         cordon.run("batch", manifest).assertSuccess();
         assertThat(cordon.run("fs", "-cat", "/jdbc/*/part-*").output()).isEqualTo("H2\n".repeat(3));
     }
@@ -97,12 +127,14 @@ class SubmissionTest {
 
     @Test
     void splitsOfAnUnknownClassAreComputedAgainWhenTheirFileIsReplaced() throws IOException {
-        cordon.run("fs", "-put", Files.writeString(directory.resolve("pairs"), "a\t0\n"), "/pairs").assertSuccess();
+        cordon.run("fs", "-put", Files.writeString(directory.resolve("pairs"), "a\t0\n"), "/pairs")
+                .assertSuccess();
         assertThat(runJob("wrapped", "/pairs", "/wrapped")).isEqualTo("[1]\n[2]\n[3]\n[4]\n");
     }
 
     private static String runJob(String mode, String input, String output, String... more) throws IOException {
-        cordon.run("jar", "--placement=untrusted", "jobs.jar", JOBS, mode, input, output, String.join("", more)).assertSuccess();
+        cordon.run("jar", "--placement=untrusted", "jobs.jar", JOBS, mode, input, output, String.join("", more))
+                .assertSuccess();
         return cordon.run("fs", "-cat", output + "/part-*").assertSuccess().output();
     }
 

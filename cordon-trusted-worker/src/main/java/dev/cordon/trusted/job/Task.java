@@ -75,8 +75,8 @@ public abstract class Task {
     }
 
     public final <T> T callAttempt(Attempt attempt, Callable<T> body) {
-attempt.setTask(getKind(), getTaskId());
-attempt.setWritePermit(writePermit);
+        attempt.setTask(getKind(), getTaskId());
+        attempt.setWritePermit(writePermit);
         runningAttempt = attempt;
         try {
             throwIfCancelled();

@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.conf.Configured;
 import org.apache.hadoop.fs.FileSystem;
@@ -14,17 +15,16 @@ import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.NullWritable;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.io.compress.GzipCodec;
+import org.apache.hadoop.mapreduce.InputSplit;
 import org.apache.hadoop.mapreduce.Job;
 import org.apache.hadoop.mapreduce.JobContext;
 import org.apache.hadoop.mapreduce.Mapper;
-import org.apache.hadoop.mapreduce.InputSplit;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.input.KeyValueTextInputFormat;
 import org.apache.hadoop.mapreduce.lib.join.CompositeInputFormat;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.util.Tool;
 import org.apache.hadoop.util.ToolRunner;
-import java.util.List;
 
 /** Jobs whose tasks need more of the submission than settings and classes. Arguments: MODE INPUT OUTPUT [ARCHIVE]. */
 public final class SubmissionJobs extends Configured implements Tool {
@@ -58,7 +58,8 @@ public final class SubmissionJobs extends Configured implements Tool {
             Configuration configuration = context.getConfiguration();
             Object observed = switch (configuration.get("mode")) {
                 case "id" -> context.getJobID();
-                case "archive" -> configuration.getResource("archived.txt") != null && configuration.get("tmpfiles.dir") != null;
+                case "archive" ->
+                    configuration.getResource("archived.txt") != null && configuration.get("tmpfiles.dir") != null;
                 case "jdbc" -> queryProductName();
                 case "version" -> Versioned.getName();
                 default -> value;
@@ -83,7 +84,8 @@ public final class SubmissionJobs extends Configured implements Tool {
             List<InputSplit> splits = super.getSplits(job);
             if (!hasReplaced) {
                 hasReplaced = true;
-                try (OutputStream input = FileSystem.get(job.getConfiguration()).create(FileInputFormat.getInputPaths(job)[0])) {
+                try (OutputStream input =
+                        FileSystem.get(job.getConfiguration()).create(FileInputFormat.getInputPaths(job)[0])) {
                     input.write("a\t1\nb\t2\nc\t3\nd\t4\n".getBytes(StandardCharsets.UTF_8));
                 }
             }
@@ -118,7 +120,10 @@ public final class SubmissionJobs extends Configured implements Tool {
             case "jdbc" -> queryProductName();
             case "wrapped" -> {
                 job.setInputFormatClass(ReplacingFormat.class);
-                job.getConfiguration().set(CompositeInputFormat.JOIN_EXPR, CompositeInputFormat.compose("inner", KeyValueTextInputFormat.class, arguments[1]));
+                job.getConfiguration()
+                        .set(
+                                CompositeInputFormat.JOIN_EXPR,
+                                CompositeInputFormat.compose("inner", KeyValueTextInputFormat.class, arguments[1]));
             }
             default -> {}
         }
