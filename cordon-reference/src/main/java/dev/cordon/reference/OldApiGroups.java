@@ -65,7 +65,7 @@ final class OldApiGroups implements Iterator<Object> {
     @Override
     public Object next() {
         if (!recordIsInGroup) {
-            throw new NoSuchElementException("The group has no more values");
+            throw new NoSuchElementException("iterate past last value");
         }
         try {
             Object current = deserialize(valueDeserializer, input.getValue(), value);

@@ -18,6 +18,7 @@ import org.apache.hadoop.mapred.JobContextImpl;
 import org.apache.hadoop.mapreduce.Counters;
 import org.apache.hadoop.mapreduce.JobID;
 import org.apache.hadoop.mapreduce.JobStatus;
+import org.apache.hadoop.mapreduce.MRConfig;
 import org.apache.hadoop.mapreduce.OutputCommitter;
 import org.apache.hadoop.mapreduce.TaskAttemptID;
 import org.apache.hadoop.mapreduce.TaskID;
@@ -133,6 +134,8 @@ final class ReferenceJob {
             try (TaskScope scope = openScope(classPath, TaskType.REDUCE, partition);
                     RunMerger input =
                             new RunMerger(runs, partition, scope.getJobConf().getOutputKeyComparator())) {
+                // Hadoop spills marked values there, under a name that all jobs share.
+                scope.getJobConf().set(MRConfig.LOCAL_DIR, new File(directory, "local").getPath());
                 new ReduceTask(scope, input).runTask();
                 counters.incrAllCounters(scope.getCounters());
             }

@@ -8,6 +8,7 @@ import dev.cordon.protocol.task.StoreReference;
 import dev.cordon.protocol.task.TaskFailure;
 import dev.cordon.runtime.CombinerRejectedException;
 import dev.cordon.runtime.HeapShortageException;
+import dev.cordon.runtime.InconsistentOrderException;
 import dev.cordon.runtime.JobFailedException;
 import dev.cordon.runtime.ProcessRequiredException;
 import dev.cordon.runtime.SplitsRequiredException;
@@ -114,6 +115,7 @@ public final class TaskException extends RuntimeException {
     private static @Nullable FailureKind findKind(Throwable error) {
         return switch (error) {
             case CombinerRejectedException _ -> FailureKind.FAILURE_KIND_COMBINER_REJECTED;
+            case InconsistentOrderException _ -> FailureKind.FAILURE_KIND_INCONSISTENT_ORDER;
             case SplitsRequiredException _ -> FailureKind.FAILURE_KIND_NEEDS_SPLITS;
             case UnusableResultException _ -> FailureKind.FAILURE_KIND_RESULT_UNUSABLE;
             case InsufficientReplicasException _ -> FailureKind.FAILURE_KIND_REPLICAS_UNAVAILABLE;

@@ -9,8 +9,10 @@ import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.bytecode.JobMethod;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Calls a job class in the analysis as Hadoop does. One of the {@code call} methods is used for each instance. */
 final class EntryPoints {
@@ -22,6 +24,10 @@ final class EntryPoints {
             "Lorg/apache/hadoop/mapred/OutputCollector;Lorg/apache/hadoop/mapred/Reporter;)V";
     private static final String KEY_AND_VALUE = "(Ljava/lang/Object;Ljava/lang/Object;";
 
+    private static final Pattern HADOOP_COMPARATOR_METHODS =
+            Pattern.compile("org/apache/hadoop/io/(WritableComparator|(Text|\\w+Writable)\\$(Decreasing)?Comparator)"
+                    + "\\.(<init>|define|compare|getConf|setConf)");
+
     private final PointsToAnalysis analysis;
     private final ClassHierarchy hierarchy;
     private final List<String> outputTypes;
@@ -31,14 +37,14 @@ final class EntryPoints {
     final Site record;
     final Site cleanup;
     final Site codec;
-    /** Creates the key and the value that a reducer is given. */
+    /** Creates the key and the value that a reducer, a partitioner or a comparator is given, and must not change. */
     final Site reduceInput;
     /** Each record must replace all that any record writes, and write no static field. */
     boolean mustReplaceWrites;
     /** False for a Writable, whose fields are also read by code that is not analyzed. */
     boolean reachesAllReaders = true;
 
-    boolean acceptsUnprovenCalls;
+    private boolean isComparator;
     /** Null unless the subject is a mapper. */
     @Nullable
     HeapObject mapperObject;
@@ -91,16 +97,16 @@ final class EntryPoints {
 
     void callPartitioner() {
         ValueSet partitioner = createConfigured(setup, type);
-        ValueSet key = decodeOutput(codec, outputTypes.get(0));
-        ValueSet value = decodeOutput(codec, outputTypes.get(1));
+        ValueSet key = decodeOutput(reduceInput, outputTypes.get(0));
+        ValueSet value = decodeOutput(reduceInput, outputTypes.get(1));
         callEntry(record, "getPartition", KEY_AND_VALUE + "I)I", partitioner, key, value, ValueSet.UNKNOWN);
     }
 
     void callComparator() {
-        acceptsUnprovenCalls = true;
+        isComparator = true;
         reachesAllReaders = false;
         String keyType = outputTypes.get(0);
-        ValueSet key = decodeOutput(record, keyType);
+        ValueSet key = decodeOutput(reduceInput, keyType);
         if (type.equals(keyType)) {
             callIfDeclared("compareTo", "(Ljava/lang/Object;)I", key, key);
             return;
@@ -114,20 +120,25 @@ final class EntryPoints {
                 "compare", "(" + "Lorg/apache/hadoop/io/WritableComparable;".repeat(2) + ")I", comparator, key, key);
     }
 
+    /** Whether a comparator's {@code site} calls one of Hadoop's comparators, which reach only code that is analyzed anyway. */
+    boolean callsHadoopComparator(Site site) {
+        return isComparator
+                && site.instruction instanceof MethodInsnNode call
+                && HADOOP_COMPARATOR_METHODS
+                        .matcher(hierarchy.getLibrarySuperclass(call.owner) + "." + call.name)
+                        .matches();
+    }
+
     private void callIfDeclared(String name, String descriptor, ValueSet... arguments) {
         if (hierarchy.findOverride(type, name, descriptor) != null) {
             callEntry(record, name, descriptor, arguments);
         }
     }
 
-    void callReadFields() {
-        reachesAllReaders = false;
-        callEntry(record, "readFields", "(Ljava/io/DataInput;)V", createConfigured(setup, type), ValueSet.UNKNOWN);
-    }
-
     void callReplacingReadFields() {
         mustReplaceWrites = true;
-        callReadFields();
+        reachesAllReaders = false;
+        callEntry(record, "readFields", "(Ljava/io/DataInput;)V", createConfigured(setup, type), ValueSet.UNKNOWN);
     }
 
     void callReducer(Subject subject) {

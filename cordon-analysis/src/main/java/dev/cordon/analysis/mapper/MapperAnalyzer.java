@@ -112,7 +112,7 @@ public final class MapperAnalyzer {
 
     /**
      * As {@link #analyzeMapper}, where each call of a comparator, or of {@code compareTo} if the class is the key's, is a
-     * record. Library calls without a rule, such as that of an inherited {@code compare}, count as pure.
+     * record. It must not change the keys.
      */
     public synchronized MapperAnalysis analyzeComparator(Subject comparator) {
         return comparatorAnalyses.computeIfAbsent(
@@ -126,7 +126,7 @@ public final class MapperAnalyzer {
         return deserializationAnalyses.computeIfAbsent(
                 writable,
                 _ -> new SubjectAnalyzer(hierarchy, writable, DatePatterns.UNKNOWN)
-                        .analyze(EntryPoints::callReadFields));
+                        .analyze(EntryPoints::callReplacingReadFields));
     }
 
     /**

@@ -58,9 +58,7 @@ final class SubjectAnalyzer {
             }
             Set<Site> sites = listSites();
             reviewFindings(sites);
-            if (entryPoints.acceptsUnprovenCalls) {
-                findings.unprovenSites.clear();
-            }
+            findings.unprovenSites.keySet().removeIf(entryPoints::callsHadoopComparator);
             survivesDeferral = findings.unprovenSites.isEmpty() && findState(sites);
         } catch (RuntimeException | StackOverflowError e) {
             // Malformed class files surface as arbitrary exceptions from the bytecode library.
@@ -220,8 +218,8 @@ final class SubjectAnalyzer {
         Set<Location> partial = entryPoints.mustReplaceWrites ? flow.findPartialWrites(entryPoints.record) : Set.of();
         for (Location location : analysis.findings.recordWrites) {
             if (location.owner.equals(entryPoints.reduceInput.invocation.root)) {
-                reasons.add(
-                        entryPoints.record.createReason("the reducer may change its key or a value", "change a copy"));
+                reasons.add(entryPoints.record.createReason(
+                        "the code may change a key or a value that it is given", "change a copy"));
             } else if (partial.contains(location)
                     || (entryPoints.mustReplaceWrites && location.owner.phase() == Phase.STATIC)) {
                 reasons.add(entryPoints.record.createReason(

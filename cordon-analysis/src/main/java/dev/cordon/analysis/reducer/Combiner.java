@@ -1,15 +1,18 @@
 package dev.cordon.analysis.reducer;
 
+import dev.cordon.analysis.reducer.model.StreamModel;
 import dev.cordon.analysis.reducer.symbolic.Cell;
 import dev.cordon.analysis.reducer.symbolic.Location;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
 
 /**
  * How the trusted pool finishes a combined group: the reducer's own loop reads the values that were kept, and the sums
  * are added to its accumulators when that loop ends.
  *
+ * @param readSites the calls of {@code hasNext} and {@code next} that the proof covers; any other read is rejected
  * @param site the loop's call of {@code hasNext}, where the sums are added; null when there are none
  * @param sumsSkipFirstValue whether the sums are added once the first value is read, and so without its addends
  * @param requiresExhaustion whether a group that is read at all must be read to its end
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param countsReadValues whether the record counter counts the values that are read, and not all of them
  */
 public record Combiner(
+        List<Location> readSites,
         @Nullable Location site,
         List<Sum> sums,
         boolean sumsSkipFirstValue,
@@ -27,6 +31,20 @@ public record Combiner(
     /** Whether the loop is the JDK's {@code forEach} or {@code forEachRemaining}, which the values override. */
     public static boolean isForEach(Location site) {
         return site.className().equals("java/lang/Iterable") || site.className().equals("java/util/Iterator");
+    }
+
+    /** Whether the site stands for the JDK's loop over a stream of the values. */
+    public static boolean isStream(Location site) {
+        return site.className().equals(Type.getInternalName(StreamModel.class));
+    }
+
+    /** Lists the classes that {@link LoopRewriter} must rewrite. */
+    public List<String> listRewrittenClasses() {
+        return readSites.stream()
+                .filter(read -> !isForEach(read) && !isStream(read))
+                .map(Location::className)
+                .distinct()
+                .toList();
     }
 
     /** What a sum's accumulator holds. */

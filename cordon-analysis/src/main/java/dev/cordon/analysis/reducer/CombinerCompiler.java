@@ -66,6 +66,7 @@ final class CombinerCompiler {
                         .setBytecode(ByteString.copyFrom(bytecode))
                         .build(),
                 new Combiner(
+                        List.copyOf(plan.readSites),
                         plan.site,
                         sums,
                         plan.sumsSkipFirstValue,

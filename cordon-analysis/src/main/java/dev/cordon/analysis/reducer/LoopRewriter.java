@@ -7,6 +7,7 @@ import dev.cordon.bytecode.ClassFiles;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
@@ -16,31 +17,42 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
-/** Lets the iterator add a group's sums to the accumulators, just before the loop's {@code hasNext}. */
+/** Announces each predicted read to the iterator, and lets it add a group's sums just before the loop's {@code hasNext}. */
 public final class LoopRewriter implements Opcodes {
     private static final int HOOK_STACK_SIZE = 4;
 
     private LoopRewriter() {}
 
     /**
-     * Rewrites the class that holds {@code site}. For each sum, it calls a static method of {@code hookClass} with the
+     * Rewrites a class that holds some of the read sites. Before each, it calls {@code announceRead(Object)} of {@code
+     * hookClass} with the iterator. For each sum, it also calls a static method of {@code hookClass} with the
      * iterator, an accumulator and the sum's index: {@code T updateLocal(Iterator, T, int)}, where T is a primitive or
      * Object, or {@code void updateMember(Iterator, Object, int)} with the first object of the access path.
      */
-    public static byte[] rewriteClass(byte[] bytecode, Location site, Combiner combiner, Class<?> hookClass) {
+    public static byte[] rewriteClass(byte[] bytecode, Combiner combiner, Class<?> hookClass) {
         ClassNode node = new ClassNode();
         new ClassReader(bytecode).accept(node, 0);
-        MethodNode method = node.methods.stream()
-                .filter(candidate ->
-                        candidate.name.equals(site.methodName()) && candidate.desc.equals(site.descriptor()))
-                .findFirst()
-                .orElseThrow();
-        InsnList hooks = new InsnList();
-        for (int index = 0; index < combiner.sums().size(); index++) {
-            addHook(hooks, combiner.sums().get(index), index, Type.getInternalName(hookClass));
+        String hookName = Type.getInternalName(hookClass);
+        for (MethodNode method : node.methods) {
+            AbstractInsnNode[] instructions = method.instructions.toArray();
+            for (Location site : combiner.readSites()) {
+                if (site.className().equals(node.name)
+                        && site.methodName().equals(method.name)
+                        && site.descriptor().equals(method.desc)) {
+                    InsnList hooks = new InsnList();
+                    for (int index = 0;
+                            site.equals(combiner.site())
+                                    && index < combiner.sums().size();
+                            index++) {
+                        addHook(hooks, combiner.sums().get(index), index, hookName);
+                    }
+                    hooks.add(new InsnNode(DUP));
+                    hooks.add(new MethodInsnNode(INVOKESTATIC, hookName, "announceRead", "(Ljava/lang/Object;)V"));
+                    method.instructions.insertBefore(instructions[site.instructionIndex()], hooks);
+                    method.maxStack += HOOK_STACK_SIZE;
+                }
+            }
         }
-        method.instructions.insertBefore(method.instructions.get(site.instructionIndex()), hooks);
-        method.maxStack += HOOK_STACK_SIZE;
         return ClassFiles.writeClass(node);
     }
 

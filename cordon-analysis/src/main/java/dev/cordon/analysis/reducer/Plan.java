@@ -22,6 +22,8 @@ final class Plan {
     /** Collections that get their elements in another order than on the reference. */
     final Set<Cell> unorderedCells = new LinkedHashSet<>();
 
+    final List<Location> readSites = new ArrayList<>();
+
     @Nullable
     Location site;
 

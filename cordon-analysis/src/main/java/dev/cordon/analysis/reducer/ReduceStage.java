@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -45,6 +46,11 @@ record ReduceStage(
     private static final String WRITABLE = "org/apache/hadoop/io/Writable";
     private static final Set<String> CONTEXT_READERS =
             Set.of("nextKey", "nextKeyValue", "getCurrentValue", "getValues", "getCurrentKey");
+
+    /** Matches {@code owner.name} of the methods that show what a reused buffer held earlier. */
+    private static final Pattern BUFFER_READERS =
+            Pattern.compile("org/apache/hadoop/io/(Text|BytesWritable|BinaryComparable)\\.(getBytes|charAt|getCapacity)"
+                    + "|java/lang/StringBu(ilder|ffer)\\.capacity");
 
     static ReduceStage read(JobConf configuration) {
         boolean usesNewApi = configuration.getUseNewReducer();
@@ -106,17 +112,24 @@ record ReduceStage(
             throw new UnprovenException(
                     "the map output classes are not plain Writables", "Emit Writables from the mapper.");
         }
+        List<MemberUse> uses = Reachability.listUses(classes, List.of(reducerClass, valueClass));
         if (usesNewApi
                 && (!getMethod(classes, reducerClass, "run", "(L" + NEW_REDUCER + "$Context;)V")
                                 .owner()
                                 .equals(NEW_REDUCER)
-                        || streamCalls(classes)
-                                .anyMatch(call ->
-                                        call.owner.endsWith("Context") && CONTEXT_READERS.contains(call.name)))) {
+                        || uses.stream()
+                                .anyMatch(use -> use.owner().matches("org/apache/hadoop/.*(Reduce|Output).*Context")
+                                        && CONTEXT_READERS.contains(use.name())))) {
             throw new UnprovenException(
                     "the reducer reads its input through the context", "Read values only in reduce.");
         }
-        List<MemberUse> uses = Reachability.listUses(classes, List.of(reducerClass));
+        if (uses.stream()
+                .anyMatch(use ->
+                        BUFFER_READERS.matcher(use.owner() + "." + use.name()).matches())) {
+            throw new UnprovenException(
+                    "the reducer may read a reused buffer beyond its length, where earlier values have left bytes",
+                    "Use toString or copyBytes in place of getBytes and charAt.");
+        }
         for (MemberUse use : uses) {
             if (use.owner().matches("org/apache/hadoop/.*Counter")
                     && use.descriptor().equals("()J")) {
@@ -143,12 +156,15 @@ record ReduceStage(
                 classes,
                 reducerClass,
                 "reduce",
-                "(Ljava/lang/Object;" + (usesNewApi ? "Ljava/lang/Iterable;" : "Ljava/util/Iterator;"));
+                usesNewApi
+                        ? "(Ljava/lang/Object;Ljava/lang/Iterable;L" + NEW_REDUCER + "$Context;)V"
+                        : "(Ljava/lang/Object;Ljava/util/Iterator;Lorg/apache/hadoop/mapred/OutputCollector;"
+                                + "Lorg/apache/hadoop/mapred/Reporter;)V");
         if (!classes.isJobClass(reduce.owner())
                 && !reduce.owner().matches(NEW_REDUCER + "|.*/(Identity|IntSum|LongSum)Reducer")) {
             throw new UnprovenException("the library's reducer is not analyzed", "");
         }
-        if (!usesNewApi && KeyRetention.mayRetainKey(classes, reducerClass, reduce)) {
+        if (!usesNewApi && KeyRetention.mayRetainKey(classes, this, reduce)) {
             throw new UnprovenException(
                     "the reducer may keep its key, which Hadoop overwrites with each value",
                     "Copy the key before keeping it.");

@@ -159,7 +159,10 @@ public final class ReducerAnalyzer {
                             "Read all values.")
                     .locateAt(loops.getFirst().site());
         }
-        Plan plan = countsReadValues && !loops.isEmpty() ? null : findFold(loops);
+        // Under the new API, Hadoop also deserializes the values that the reducer does not read, which may throw.
+        List<LoopSummary> executedLoops =
+                loops.isEmpty() && stage.usesNewApi() ? exploration.summarizeDeserialization() : loops;
+        Plan plan = countsReadValues && !loops.isEmpty() ? null : findFold(executedLoops);
         isFold = plan != null;
         if (requiresFold && (!isFold || loops.isEmpty())) {
             throw new UnprovenException("the loop over the vectors computes more than sums, minima and maxima", "")
@@ -175,13 +178,14 @@ public final class ReducerAnalyzer {
             }
             exploration.requireSortedBeforeUse(plan.unorderedCells);
         }
-        if (readsFirstValue) {
+        if (readsFirstValue || exploration.assumesFirstValue()) {
             plan.selections.add(Selection.FIRST);
             plan.descriptions.add("keeps the first value");
         }
         if (retainsValue && (!loops.isEmpty() || stage.mayStoreReferences(classes))) {
             plan.selections.add(Selection.LAST);
         }
+        plan.readSites.addAll(exploration.listReadSites());
         plan.requiresExhaustion |= !stage.usesNewApi() && !countsReadValues;
         return CombinerCompiler.compile(
                 plan, ValueReader.isFixedWidth(stage.valueClass()), retainsValue, countsReadValues);

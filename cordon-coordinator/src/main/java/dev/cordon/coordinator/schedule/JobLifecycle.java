@@ -163,6 +163,18 @@ final class JobLifecycle {
         }
     }
 
+    /** Runs the job again with the reference's own sequence of comparisons. */
+    void restartSortingInMapTasks(ScheduledJob job, String reason) {
+        job.plan = job.plan.toBuilder()
+                .setSortsInMapTask(true)
+                .setSplitsReduce(false)
+                .setKeepsReduceKey(false)
+                .clearSplitCacheKey()
+                .clearReplay()
+                .build();
+        restartBySplit(job, reason);
+    }
+
     void restartBySplit(ScheduledJob job, String reason) {
         job.plan = job.plan.toBuilder()
                 .setSliceKind(SliceKind.SLICE_KIND_SPLIT)

@@ -441,6 +441,8 @@ final class TaskOutcomes {
         } else if (kind == FailureKind.FAILURE_KIND_ENVIRONMENT_DIFFERS) {
             job.addReason(failure.getMessage());
             lifecycle.excludeWorker(job, session);
+        } else if (kind == FailureKind.FAILURE_KIND_INCONSISTENT_ORDER && !job.plan.getSortsInMapTask()) {
+            lifecycle.restartSortingInMapTasks(job, failure.getMessage());
         } else if (kind == FailureKind.FAILURE_KIND_NEEDS_SPLITS
                 && (job.plan.getSliceKind() == SliceKind.SLICE_KIND_BLOCK
                         || job.plan.getReducerDecomposed()

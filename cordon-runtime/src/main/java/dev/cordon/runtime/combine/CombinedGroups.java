@@ -6,6 +6,7 @@ import dev.cordon.runtime.hadoop.EmissionCodec;
 import dev.cordon.runtime.hadoop.EntryRef;
 import dev.cordon.runtime.hadoop.InputBuffer;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
+import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.hadoop.KeyOrder;
 import dev.cordon.runtime.hadoop.Reducers;
 import dev.cordon.runtime.shuffle.MergedRecords;
@@ -15,6 +16,8 @@ import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.function.Consumer;
 import org.apache.hadoop.mapred.JobConf;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,8 @@ final class CombinedGroups implements Shuffle.ReduceInput, Iterator<Object> {
     private final boolean ownsLoader;
     private final Combiner combiner;
     private final boolean usesNewApi;
+    private final boolean predictsForEach;
+    private final boolean predictsStream;
     private final boolean hasValueSymbols;
     private final MergedRecords records;
     private final KeyCheck keyCheck;
@@ -53,6 +58,7 @@ final class CombinedGroups implements Shuffle.ReduceInput, Iterator<Object> {
     private boolean recordIsTaken;
     private boolean isGroupRead;
     private boolean isGroupExhausted;
+    private boolean isReadAnnounced;
     private long readValueCount;
 
     CombinedGroups(
@@ -71,6 +77,8 @@ final class CombinedGroups implements Shuffle.ReduceInput, Iterator<Object> {
         this.totalRecordCount = totalRecordCount;
         sums = new GroupSums(program, combiner, configuration.getClassLoader(), this::reject);
         usesNewApi = configuration.getUseNewReducer();
+        predictsForEach = combiner.readSites().stream().anyMatch(Combiner::isForEach);
+        predictsStream = combiner.readSites().stream().anyMatch(Combiner::isStream);
         hasValueSymbols = program.valueKind.hasSymbols();
         keyCheck = new KeyCheck(order);
         keyCodec = EmissionCodec.forKeys(configuration);
@@ -126,7 +134,7 @@ final class CombinedGroups implements Shuffle.ReduceInput, Iterator<Object> {
         }
         while (findValue()) {
             remainingRepeats = 0;
-            if (usesNewApi && combiner.retainsValue()) {
+            if (usesNewApi) {
                 value = valueCodec.decode(valueEntry, value);
             }
         }
@@ -188,8 +196,31 @@ final class CombinedGroups implements Shuffle.ReduceInput, Iterator<Object> {
         }
     }
 
+    void announceRead() {
+        isReadAnnounced = true;
+    }
+
+    /** After the last value, any read has the reference's result. */
+    private void checkRead() {
+        if (!isReadAnnounced && !isGroupExhausted && rejection == null) {
+            throw reject(
+                    "the reducer read its values in code that the analysis did not predict, or that was not rewritten");
+        }
+        isReadAnnounced = false;
+    }
+
     @Override
     public boolean hasNext() {
+        checkRead();
+        return hasNextValue();
+    }
+
+    boolean hasNextValue() {
+        if (rejection != null) {
+            // A reducer that has caught the rejection must still end.
+            return false;
+        }
+
         isGroupRead = true;
         try {
             if (remainingRepeats > 0 || findValue()) {
@@ -205,9 +236,11 @@ final class CombinedGroups implements Shuffle.ReduceInput, Iterator<Object> {
 
     @Override
     public Object next() {
-        if (!hasNext()) {
-            throw new NoSuchElementException("The group has no more values");
+        checkRead();
+        if (!hasNextValue()) {
+            throw new NoSuchElementException(PAST_LAST_VALUE);
         }
+        JobExecution.reportProgress();
         remainingRepeats--;
         readValueCount++;
         if (sums.awaitsFirstValue()) {
@@ -234,9 +267,11 @@ final class CombinedGroups implements Shuffle.ReduceInput, Iterator<Object> {
             for (int index = 0; index < hookCount; index++) {
                 LoopHooks.updateMember(this, action, index);
             }
+            isReadAnnounced = predictsForEach;
             if (!hasNext()) {
                 return;
             }
+            isReadAnnounced = predictsForEach;
             action.accept(next());
         }
     }
@@ -251,11 +286,40 @@ final class CombinedGroups implements Shuffle.ReduceInput, Iterator<Object> {
         public void forEach(Consumer<? super Object> action) {
             forEachRemaining(action);
         }
+
+        @Override
+        public Spliterator<Object> spliterator() {
+            return Spliterators.spliteratorUnknownSize(new StreamedValues(), 0);
+        }
+    }
+
+    private final class StreamedValues implements Iterator<Object> {
+        @Override
+        public boolean hasNext() {
+            isReadAnnounced = predictsStream;
+            return CombinedGroups.this.hasNext();
+        }
+
+        @Override
+        public Object next() {
+            isReadAnnounced = predictsStream;
+            return CombinedGroups.this.next();
+        }
     }
 
     @Override
-    public Object getKey() {
-        return Objects.requireNonNull(key);
+    public @Nullable Object getKey() {
+        return key;
+    }
+
+    @Override
+    public boolean nextRecord() {
+        throw reject("the reducer read a record through its context");
+    }
+
+    @Override
+    public Object getValue() {
+        throw reject("the reducer read a value through its context");
     }
 
     @Override
@@ -283,9 +347,10 @@ final class CombinedGroups implements Shuffle.ReduceInput, Iterator<Object> {
 
     @Override
     public void close() throws IOException {
-        records.close();
-        if (ownsLoader) {
-            JobClassLoaders.releaseLoader(configuration);
+        try (records) {
+            if (ownsLoader) {
+                JobClassLoaders.releaseLoader(configuration);
+            }
         }
         throwIfRejected();
     }

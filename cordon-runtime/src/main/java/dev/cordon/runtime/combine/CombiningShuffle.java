@@ -11,7 +11,7 @@ import dev.cordon.analysis.reducer.LoopRewriter;
 import dev.cordon.analysis.reducer.ReducerAnalysis;
 import dev.cordon.analysis.reducer.ReducerAnalyzer;
 import dev.cordon.analysis.reducer.ValueEvaluator;
-import dev.cordon.analysis.reducer.symbolic.Location;
+import dev.cordon.bytecode.LibraryRules;
 import dev.cordon.runtime.CombinerRejectedException;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.UnusableResultException;
@@ -58,21 +58,24 @@ public final class CombiningShuffle implements Shuffle {
     private final SummaryCodec codec;
     private final PartialCodec emissionCodec;
 
-    private record Rewrite(JobCode code, Location site, Combiner combiner) {
+    private record Rewrite(JobCode code, Combiner combiner) {
         JobClassLoader createLoader() {
+            List<String> classNames = combiner.listRewrittenClasses();
             JobClassLoader loader = new JobClassLoader(
                     code,
-                    (name, bytecode) -> name.equals(site.className())
-                            ? LoopRewriter.rewriteClass(bytecode, site, combiner, LoopHooks.class)
+                    (name, bytecode) -> classNames.contains(name)
+                            ? LoopRewriter.rewriteClass(bytecode, combiner, LoopHooks.class)
                             : bytecode);
-            if (code.findClassFile(site.className()) == null) {
-                // One of Hadoop's own reducers, which this copy hides.
-                try {
-                    byte[] bytecode = Resources.toByteArray(
-                            Resources.getResource(Reducer.class, "/" + site.className() + ".class"));
-                    loader.defineGeneratedClass(LoopRewriter.rewriteClass(bytecode, site, combiner, LoopHooks.class));
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
+            for (String className : classNames) {
+                if (code.findClassFile(className) == null && LibraryRules.isHadoopJobCode(className)) {
+                    // One of Hadoop's own reducers, which this copy hides.
+                    try {
+                        byte[] bytecode =
+                                Resources.toByteArray(Resources.getResource(Reducer.class, "/" + className + ".class"));
+                        loader.defineGeneratedClass(LoopRewriter.rewriteClass(bytecode, combiner, LoopHooks.class));
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
                 }
             }
             return loader;
@@ -262,9 +265,8 @@ public final class CombiningShuffle implements Shuffle {
         Combiner combiner = analyze(job).combiner();
         JobConf configuration = JobClassLoaders.createReduceConfiguration(job);
         boolean isShared = configuration.getClassLoader() == job.configuration().getClassLoader();
-        Location site = combiner.site();
-        if (site != null && !Combiner.isForEach(site)) {
-            Rewrite rewrite = new Rewrite(job.code(), site, combiner);
+        if (!combiner.listRewrittenClasses().isEmpty()) {
+            Rewrite rewrite = new Rewrite(job.code(), combiner);
             configuration.setClassLoader(isShared ? SHARED_LOADERS.get(rewrite) : rewrite.createLoader());
         }
         long recordCount =

@@ -6,12 +6,15 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.io.WritableComparator;
+import org.apache.hadoop.io.WritableFactories;
 import org.apache.hadoop.util.ReflectionUtils;
 
 /** Hadoop's static maps by class. They have no public removal, and would keep every task's static fields alive. */
 final class HadoopClassCaches {
     private static final List<Map<Class<?>, ?>> CACHES = List.of(
-            readCache(ReflectionUtils.class, "CONSTRUCTOR_CACHE"), readCache(WritableComparator.class, "comparators"));
+            readCache(ReflectionUtils.class, "CONSTRUCTOR_CACHE"),
+            readCache(WritableFactories.class, "CLASS_TO_FACTORY"),
+            readCache(WritableComparator.class, "comparators"));
 
     static {
         // Unlike a registered comparator, a constructor can be looked up again.

@@ -99,6 +99,7 @@ final class StaticState {
             // Only the first task runs the initializer, which must not fail or succeed for that job's own reasons.
             return !CLASS_LOOKUP_METHODS.contains(use.name())
                     && !readsClassesFromData(use.owner(), use.name())
+                    && !storesInLibrary(use)
                     && !REFLECTIVE_CLASS.matcher(use.owner()).matches()
                     && (!isInInitializer
                             || SELF_CONTAINED_CLASS.matcher(use.owner()).matches()
@@ -108,6 +109,16 @@ final class StaticState {
                 || (isInInitializer && use.owner().equals(use.method().owner()))
                 || (hierarchy.findField(use.owner(), use.name()) instanceof JobField field
                         && isConstant(Objects.requireNonNull(hierarchy.findClass(field.owner())), field.node()));
+    }
+
+    /** Whether the call may leave an object of the job in a static map of Hadoop's, from which every task would get it. */
+    private static boolean storesInLibrary(MemberUse use) {
+        // Any subclass of WritableComparator may be the owner of define.
+        return use.descriptor().matches("\\(Ljava/lang/Class;Lorg/apache/hadoop/io/Writable(Comparator|Factory);\\)V")
+                || (use.method().node().name.equals("<clinit>")
+                        && use.instruction().getOpcode() == Opcodes.INVOKESTATIC
+                        && use.owner().startsWith("org/apache/hadoop/")
+                        && use.descriptor().endsWith(")V"));
     }
 
     private static boolean hasNoVariable(ClassNode node) {
@@ -131,7 +142,11 @@ final class StaticState {
         boolean configuresObjectMapper = false;
         while (!pending.isEmpty()) {
             ClassNode node = Objects.requireNonNull(code.readClass(pending.remove()));
-            if (!hasNoVariable(node) || node.methods.stream().anyMatch(StaticState::looksUpClasses)) {
+            if (!hasNoVariable(node)
+                    || node.methods.stream().anyMatch(StaticState::looksUpClasses)
+                    || node.methods.stream()
+                            .flatMap(method -> MemberUse.listUses(new JobMethod(node.name, method)).stream())
+                            .anyMatch(StaticState::storesInLibrary)) {
                 return false;
             }
             boolean declaresObjectMapper = node.fields.stream()

@@ -1,31 +1,42 @@
 package dev.cordon.runtime.shuffle;
 
 import dev.cordon.runtime.EmissionBatch;
+import dev.cordon.runtime.EmissionColumn;
 import dev.cordon.runtime.hadoop.EmissionCodec;
 import dev.cordon.runtime.hadoop.EntryRef;
+import java.io.Closeable;
 import java.io.IOException;
 
-/** The values that a reducer has read since it marked its iterator, kept in memory so that it can read them again. */
-final class MarkedValues {
+/** The values that a reducer has read since it marked its iterator, so that it can read them again. They may spill. */
+final class MarkedValues implements Closeable {
     private final EmissionCodec codec;
-    private final EmissionBatch values = new EmissionBatch();
+    private final SpillSpace spillSpace;
+    private final EmissionBatch scratch = new EmissionBatch();
     private final EntryRef entry = new EntryRef();
-    private int markIndex;
-    private int nextIndex;
+    private EntryLog values;
+    private long markOffset;
+
+    /** The offset of the value that was returned last, or that of the mark after a reset. */
+    private long currentOffset;
+
+    private long nextOffset;
     private boolean cleared;
 
-    MarkedValues(EmissionCodec codec) {
+    MarkedValues(EmissionCodec codec, SpillSpace spillSpace) {
         this.codec = codec;
+        this.spillSpace = spillSpace;
+        values = new EntryLog(codec.getKind(), spillSpace);
     }
 
     /** Moves the mark to {@code current}, the value that was returned last. */
     void mark(Object current) throws IOException {
         cleared = false;
         if (hasNext()) {
-            markIndex = Math.max(markIndex, nextIndex - 1);
+            markOffset = currentOffset;
         } else {
-            values.clear();
-            markIndex = 0;
+            values.close();
+            values = new EntryLog(codec.getKind(), spillSpace);
+            markOffset = 0;
             append(current);
         }
     }
@@ -38,24 +49,33 @@ final class MarkedValues {
     /** Returns false when there is no mark. */
     boolean reset() {
         if (!cleared) {
-            nextIndex = markIndex;
+            currentOffset = markOffset;
+            nextOffset = markOffset;
         }
         return !cleared;
     }
 
     void append(Object value) throws IOException {
         if (!cleared) {
-            values.add(0, 0, codec.encode(value, values.getValues()));
-            nextIndex = values.getSize();
+            scratch.clear();
+            EmissionColumn column = scratch.getValues();
+            values.appendEntry(entry.set(codec.getKind(), codec.encode(value, column), column));
+            nextOffset = values.getLength();
         }
     }
 
     boolean hasNext() {
-        return nextIndex < values.getSize();
+        return nextOffset < values.getLength();
     }
 
     Object readNext(Object reused) throws IOException {
-        return codec.decode(
-                entry.set(codec.getKind(), values.getValues().getEntries()[nextIndex++], values.getValues()), reused);
+        currentOffset = nextOffset;
+        nextOffset = values.readEntry(currentOffset, entry);
+        return codec.decode(entry, reused);
+    }
+
+    @Override
+    public void close() throws IOException {
+        values.close();
     }
 }

@@ -26,6 +26,7 @@ public final class MergedRecords implements SortedRecords {
 
     private final EntryRef key = new EntryRef();
     private final KeyOrder.Grouping grouping;
+    private final OrderCheck orderCheck;
     private int heapSize;
     private long recordCount;
     private boolean repeatsKey;
@@ -40,6 +41,7 @@ public final class MergedRecords implements SortedRecords {
         this.log = log;
         this.order = order;
         grouping = order.createGrouping();
+        orderCheck = new OrderCheck(order);
         heap = new RunReader[runs.size()];
         for (ByteLog.Range run : runs) {
             RunReader reader = new RunReader(run, order, valueKind);
@@ -60,7 +62,7 @@ public final class MergedRecords implements SortedRecords {
         try {
             List<ShuffleKey> nextKeys = new ArrayList<>();
             List<ByteLog.Range> runs = listRuns(mapOutputs, nextKeys);
-            int fanIn = Math.clamp(spillSpace.getLimitBytes() / 8 / RunWriter.FRAME_TARGET_BYTES, 4, MAX_FAN_IN);
+            int fanIn = Math.clamp(spillSpace.getLimitBytes() / 8 / findLargestFrameBytes(runs), 4, MAX_FAN_IN);
             while (runs.size() > fanIn) {
                 List<ByteLog.Range> merged = runs.subList(0, Math.min(fanIn, runs.size() - fanIn + 1));
                 ByteLog.Range run = new MergedRecords(log, merged, order, valueKind).appendAsRun(valueKind);
@@ -78,6 +80,19 @@ public final class MergedRecords implements SortedRecords {
         }
     }
 
+    /** A reader holds one frame of its run, and a large record makes a large frame. */
+    private static long findLargestFrameBytes(List<ByteLog.Range> runs) {
+        long largestBytes = RunWriter.FRAME_TARGET_BYTES;
+        for (ByteLog.Range run : runs) {
+            for (long offset = 0; run.length() - offset > largestBytes; ) {
+                long frameBytes = RunReader.readFrameLength(run, offset);
+                largestBytes = Math.max(largestBytes, frameBytes);
+                offset += frameBytes;
+            }
+        }
+        return largestBytes;
+    }
+
     @Override
     public boolean next() throws IOException {
         // After one repeat that stays in its group, the grouping comparator has nothing more to say about the key.
@@ -90,9 +105,15 @@ public final class MergedRecords implements SortedRecords {
     }
 
     private boolean mergeNext() throws IOException {
+        if (orderCheck.hasFailed()) {
+            return false;
+        }
         if (!advance()) {
             checkRangeEnd();
             return false;
+        }
+        if (!repeatsKey) {
+            orderCheck.checkNextKey(key);
         }
         startsGroup = grouping.startsGroup(key, repeatsKey);
         return true;
@@ -118,10 +139,11 @@ public final class MergedRecords implements SortedRecords {
         return startsGroup;
     }
 
-    /** Throws when a key range ended within a group: the reducer could catch an exception from {@link #next}. */
+    /** Throws when the order was inconsistent, or a key range ended within a group: the reducer could catch an exception from {@link #next}. */
     @Override
     public void close() throws IOException {
         log.close();
+        orderCheck.throwIfFailed();
         if (endsWithinGroup) {
             throw new IOException("Under the job's comparators, a key range does not end between two groups");
         }

@@ -3,6 +3,7 @@ package dev.cordon.runtime.shuffle;
 import dev.cordon.runtime.hadoop.EmissionCodec;
 import dev.cordon.runtime.hadoop.EntryKind;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
+import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.hadoop.Reducers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,9 +56,9 @@ abstract sealed class OrderedGroups implements Shuffle.ReduceInput, Iterator<Obj
 
     void onFirstRecord() throws IOException {}
 
-    static OrderedGroups open(JobConf configuration, SortedRecords records) {
+    static OrderedGroups open(JobConf configuration, SortedRecords records, SpillSpace spillSpace) {
         return configuration.getUseNewReducer()
-                ? new NewApi(configuration, records)
+                ? new NewApi(configuration, records, spillSpace)
                 : new OldApi(configuration, records);
     }
 
@@ -78,8 +79,8 @@ abstract sealed class OrderedGroups implements Shuffle.ReduceInput, Iterator<Obj
     }
 
     @Override
-    public Object getKey() {
-        return Objects.requireNonNull(key);
+    public @Nullable Object getKey() {
+        return key;
     }
 
     @Override
@@ -94,18 +95,21 @@ abstract sealed class OrderedGroups implements Shuffle.ReduceInput, Iterator<Obj
 
     @Override
     public void close() throws IOException {
-        records.close();
-        JobClassLoaders.releaseLoader(configuration);
+        try (records) {
+            JobClassLoaders.releaseLoader(configuration);
+        }
     }
 
     /** Each record is read into the one key and the one value object, whether or not the reducer asks for it. */
     private static final class NewApi extends OrderedGroups implements ReduceContext.ValueIterator<Object> {
+        private final SpillSpace spillSpace;
         private @Nullable MarkedValues markedValues;
         private boolean hasUnreadFirstValue;
         private boolean skipsRepeatedKeys;
 
-        NewApi(JobConf configuration, SortedRecords records) {
+        NewApi(JobConf configuration, SortedRecords records, SpillSpace spillSpace) {
             super(configuration, records);
+            this.spillSpace = spillSpace;
         }
 
         @Override
@@ -113,7 +117,8 @@ abstract sealed class OrderedGroups implements Shuffle.ReduceInput, Iterator<Obj
             while (recordIsInGroup) {
                 nextRecord();
             }
-            return nextRecord();
+            readFirstRecord();
+            return hasRecord && nextRecord();
         }
 
         @Override
@@ -136,7 +141,10 @@ abstract sealed class OrderedGroups implements Shuffle.ReduceInput, Iterator<Obj
         @Override
         public boolean nextRecord() throws IOException {
             readFirstRecord();
+            JobExecution.reportProgress();
             if (!hasRecord) {
+                key = null;
+                value = null;
                 return false;
             }
             hasUnreadFirstValue = !recordIsInGroup;
@@ -151,7 +159,11 @@ abstract sealed class OrderedGroups implements Shuffle.ReduceInput, Iterator<Obj
         }
 
         @Override
-        public Object getValue() {
+        public @Nullable Object getValue() {
+            return value;
+        }
+
+        private Object getReadValue() {
             return Objects.requireNonNull(value);
         }
 
@@ -164,18 +176,19 @@ abstract sealed class OrderedGroups implements Shuffle.ReduceInput, Iterator<Obj
         public Object next() {
             try {
                 if (markedValues != null && markedValues.hasNext()) {
-                    value = markedValues.readNext(getValue());
+                    JobExecution.reportProgress();
+                    value = markedValues.readNext(getReadValue());
                 } else if (hasUnreadFirstValue) {
                     hasUnreadFirstValue = false;
                 } else if (!recordIsInGroup) {
-                    throw new NoSuchElementException("The group has no more values");
+                    throw new NoSuchElementException(PAST_LAST_VALUE);
                 } else {
                     nextRecord();
                     if (markedValues != null) {
-                        markedValues.append(getValue());
+                        markedValues.append(getReadValue());
                     }
                 }
-                return getValue();
+                return getReadValue();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -184,15 +197,15 @@ abstract sealed class OrderedGroups implements Shuffle.ReduceInput, Iterator<Obj
         @Override
         public void mark() throws IOException {
             if (markedValues == null) {
-                markedValues = new MarkedValues(valueCodec);
+                markedValues = new MarkedValues(valueCodec, spillSpace);
             }
-            markedValues.mark(getValue());
+            markedValues.mark(getReadValue());
         }
 
         @Override
         public void reset() throws IOException {
             if (markedValues == null || !markedValues.reset()) {
-                throw new IOException("The iterator was reset without a mark");
+                throw new IOException("Reset called without a previous mark");
             }
         }
 
@@ -204,8 +217,20 @@ abstract sealed class OrderedGroups implements Shuffle.ReduceInput, Iterator<Obj
         }
 
         @Override
-        public void resetBackupStore() {
-            markedValues = null;
+        public void resetBackupStore() throws IOException {
+            if (markedValues != null) {
+                markedValues.close();
+                markedValues = null;
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            try {
+                resetBackupStore();
+            } finally {
+                super.close();
+            }
         }
     }
 
@@ -246,8 +271,9 @@ abstract sealed class OrderedGroups implements Shuffle.ReduceInput, Iterator<Obj
         @Override
         public Object next() {
             if (!recordIsInGroup) {
-                throw new NoSuchElementException("The group has no more values");
+                throw new NoSuchElementException(PAST_LAST_VALUE);
             }
+            JobExecution.reportProgress();
             try {
                 Object decoded = valueCodec.decode(records.getValue(), value);
                 value = decoded;

@@ -114,7 +114,7 @@ public final class OrderedShuffle implements Shuffle {
         JobConf configuration = JobClassLoaders.createReduceConfiguration(job);
         MergedRecords records = MergedRecords.open(new KeyOrder(configuration), valueKind, mapOutputs, spillSpace);
         try {
-            return OrderedGroups.open(configuration, records);
+            return OrderedGroups.open(configuration, records, spillSpace);
         } catch (RuntimeException | Error e) {
             records.close();
             throw e;

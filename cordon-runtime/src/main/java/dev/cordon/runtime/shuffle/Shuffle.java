@@ -87,6 +87,8 @@ public interface Shuffle {
 
     /** The groups of one partition, with Hadoop's reuse of key and value objects. */
     interface ReduceInput extends Closeable {
+        /** Hadoop's message, which a reducer may catch. */
+        String PAST_LAST_VALUE = "iterate past last value";
         /**
          * The task's own configuration, whose class loader defines the reducer, keys and values. The caller adds the
          * task's settings before it calls {@link #createReducer}.
@@ -101,6 +103,8 @@ public interface Shuffle {
 
         boolean nextGroup() throws IOException;
 
+        /** Null before the first group. */
+        @Nullable
         Object getKey();
 
         Iterable<Object> getValues();
@@ -111,7 +115,7 @@ public interface Shuffle {
         }
 
         /** The current record's value; see {@link #nextRecord}. */
-        default Object getValue() {
+        default @Nullable Object getValue() {
             throw new UnsupportedOperationException("The input has no single records");
         }
 

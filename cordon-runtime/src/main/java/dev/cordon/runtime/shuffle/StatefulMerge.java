@@ -46,10 +46,13 @@ public final class StatefulMerge implements SortedRecords {
     }
 
     /** Reads what each {@link SortBuffer#writePartition} wrote for a whole partition. */
-    public static Shuffle.ReduceInput openPartition(LoadedJob job, List<ByteLog.Range> mapOutputs) throws IOException {
+    public static Shuffle.ReduceInput openPartition(
+            LoadedJob job, List<ByteLog.Range> mapOutputs, SpillSpace spillSpace) throws IOException {
         JobConf configuration = JobClassLoaders.createReduceConfiguration(job);
         return OrderedGroups.open(
-                configuration, new StatefulMerge(configuration, MergedRecords.listRuns(mapOutputs, new ArrayList<>())));
+                configuration,
+                new StatefulMerge(configuration, MergedRecords.listRuns(mapOutputs, new ArrayList<>())),
+                spillSpace);
     }
 
     @Override

@@ -83,7 +83,14 @@ record ReducerCase(String name, String valueClass, Set<String> options, String m
         return !options.contains("mapred");
     }
 
+    boolean isCompilableFor(int release) {
+        return release >= (options.contains("java21") ? 21 : options.contains("java17") ? 17 : 8);
+    }
+
     String getKeyClass() {
+        if (options.contains("nestedKey")) {
+            return "NestedKey";
+        }
         return options.contains("grouped") || options.contains("coarseKey") ? "Pair" : "Text";
     }
 

@@ -36,7 +36,7 @@ class ReducerDecompositionTest {
         List<DynamicTest> tests = new ArrayList<>();
         for (int release : List.of(8, 17, 25)) {
             List<ReducerCase> cases = ReducerCase.readCases().stream()
-                    .filter(reducer -> release > 8 || !reducer.options().contains("java17"))
+                    .filter(reducer -> reducer.isCompilableFor(release))
                     .toList();
             JobCode code = ReducerCase.compile(cases, release, directory.resolve("release" + release));
             for (ReducerCase reducer : cases) {

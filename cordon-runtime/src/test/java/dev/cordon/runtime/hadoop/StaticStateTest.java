@@ -18,6 +18,8 @@ import java.util.TimeZone;
 import java.util.function.IntSupplier;
 import org.apache.hadoop.io.ArrayWritable;
 import org.apache.hadoop.io.Text;
+import org.apache.hadoop.io.WritableComparator;
+import org.apache.hadoop.io.WritableFactories;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.objectweb.asm.Type;
@@ -48,7 +50,9 @@ class StaticStateTest {
                 InitializesFromFile.class,
                 InitializesFromClock.class,
                 ReadsClockInEnum.class,
-                InitializesThroughObject.class
+                InitializesThroughObject.class,
+                RegistersComparator.class,
+                RegistersFactory.class
             })
     void separatesClassesThatMayUseVariable(Class<?> root) throws IOException {
         assertThat(StaticState.isConstant(readCode(), Type.getInternalName(root)))
@@ -218,6 +222,18 @@ class StaticStateTest {
 
         long run() {
             return LENGTH;
+        }
+    }
+
+    static final class RegistersComparator extends WritableComparator {
+        static {
+            define(Text.class, new RegistersComparator());
+        }
+    }
+
+    static final class RegistersFactory {
+        void run() {
+            WritableFactories.setFactory(Text.class, Text::new);
         }
     }
 }

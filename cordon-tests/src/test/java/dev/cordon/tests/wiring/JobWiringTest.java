@@ -116,6 +116,8 @@ class JobWiringTest {
                         "caught-partitioner-by-split",
                         "enum-hash",
                         "truncated-field",
+                        "never-equal",
+                        "unpredicted-read",
                         "pinned-order",
                         "running-count")
                 .forEach(name -> jobs.add(name, jar, ShuffleJobs.class.getName(), name + " IN OUT"));

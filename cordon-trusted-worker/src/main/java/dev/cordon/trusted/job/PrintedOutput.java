@@ -93,7 +93,7 @@ public final class PrintedOutput {
             HadoopTask task = new HadoopTask(attempt, configuration, TaskType.MAP, taskIndex);
             task.setUpTask();
             try (RecordSink sink = task.openOutput(TaskCounter.MAP_OUTPUT_RECORDS)) {
-                if (hasGroup && ((IntWritable) input.getKey()).get() == taskIndex) {
+                if (hasGroup && input.getKey() instanceof IntWritable key && key.get() == taskIndex) {
                     writeRecords(input.getValues(), EmissionCodec.forValues(configuration), sink);
                     hasGroup = input.nextGroup();
                 }

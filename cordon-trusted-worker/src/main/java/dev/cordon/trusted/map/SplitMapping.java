@@ -34,6 +34,7 @@ import dev.cordon.trusted.reduce.FetchedPartition;
 import dev.cordon.trusted.reduce.MapOutputEndpoint;
 import dev.cordon.trusted.store.CounterValues;
 import dev.cordon.trusted.store.Store;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -216,9 +217,10 @@ public final class SplitMapping extends Task {
                     sink.markComplete();
                 }
             } else {
-                BatchCollector collector = new BatchCollector(attempt, configuration, shuffle);
-                mapper.run(task, task.createSink(TaskCounter.MAP_OUTPUT_RECORDS, collector, () -> {}));
-                collector.flushBatch();
+                try (BatchCollector collector = new BatchCollector(attempt, configuration, shuffle)) {
+                    mapper.run(task, task.createSink(TaskCounter.MAP_OUTPUT_RECORDS, collector, () -> {}));
+                    collector.flushBatch();
+                }
             }
             return task.commitTask();
         } finally {
@@ -231,7 +233,7 @@ public final class SplitMapping extends Task {
     }
 
     /** Passes the split's emissions to the store in batches. */
-    private final class BatchCollector implements RecordSink.Consumer {
+    private final class BatchCollector implements RecordSink.Consumer, Closeable {
         private final Attempt attempt;
         private final Shuffle shuffle;
         private final EmissionCodec keys;
@@ -251,7 +253,7 @@ public final class SplitMapping extends Task {
             values = EmissionCodec.forValues(configuration);
             partitioner = new KeyPartitioner(configuration);
             sorter = writer.getJob().getPlan().getSortsInMapTask()
-                    ? new StatefulSorter(configuration, writer.getSlice().getSliceIndex())
+                    ? new StatefulSorter(configuration, writer.getSlice().getSliceIndex(), services.spillSpace())
                     : null;
             partitions = sorter != null || partitioner.dependsOnKeyEntryOnly() ? null : new int[MAX_BATCH_EMISSIONS];
         }
@@ -281,6 +283,13 @@ public final class SplitMapping extends Task {
                     new EntryRef().set(keys.getKind(), keyEntry, batch.getKeys()),
                     new EntryRef().set(values.getKind(), valueEntry, batch.getValues()))) {
                 flushBatch();
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            if (sorter != null) {
+                sorter.close();
             }
         }
 

@@ -26,6 +26,10 @@ record ShuffleCode(JobWiring wiring, MapperAnalyzer analyzer) {
     private static final Pattern SETTING_ACCESS = Pattern.compile(
             "org/apache/hadoop/.*(Configuration|JobConf)\\.(get|set).*|java/lang/System\\.(get|set)Property");
 
+    /** Hadoop's partitioners that read only the key. */
+    private static final Pattern KEY_PARTITIONERS = Pattern.compile(
+            "org\\.apache\\.hadoop\\.mapred[\\w.]*\\.(Hash|KeyFieldBased|Binary|TotalOrder)Partitioner");
+
     /** Returns why the partition of a copy may differ from that of the mapper's object. */
     Optional<PlacementReason> findPartitionObstacle() {
         if (wiring.configuration().getNumReduceTasks() <= 1) {
@@ -33,30 +37,68 @@ record ShuffleCode(JobWiring wiring, MapperAnalyzer analyzer) {
         }
         ClassHierarchy hierarchy = analyzer.getHierarchy();
         String partitioner = wiring.getPartitioner();
-        boolean callsJobCode = hierarchy.isJobClass(toInternalName(partitioner))
-                || (hierarchy.isAnalyzed(toInternalName(partitioner))
-                        && hierarchy.isJobClass(toInternalName(wiring.getKeyClass())));
+        boolean hasJobKey = hierarchy.isJobClass(toInternalName(wiring.getKeyClass()));
+        if (!hierarchy.isJobClass(toInternalName(partitioner))
+                && !hasJobKey
+                && KEY_PARTITIONERS.matcher(partitioner).matches()) {
+            return Optional.empty();
+        }
+        MapperAnalysis analysis = analyzer.analyzePartitioner(wiring.createSubject(partitioner));
         return UnserializedFields.findPartitionedField(
-                        hierarchy, partitioner, wiring.getKeyClass(), wiring.getValueClass())
+                        hierarchy, analysis.laterMethods(), wiring.getKeyClass(), wiring.getValueClass())
                 .flatMap(
                         field -> Reasons.create(
                                 "the partition may depend on the field " + field
                                         + ", which is not known to be serialized unchanged",
-                                "pass the field directly to DataOutput in write, or do not read it in getPartition or hashCode"))
-                .or(() -> callsJobCode
-                        ? analyzer.analyzePartitioner(wiring.createSubject(partitioner)).reasons().stream()
-                                .findFirst()
-                        : Optional.empty());
+                                "pass the field directly to DataOutput in write, before any condition, or do not read it in getPartition or hashCode"))
+                .or(() -> analysis.reasons().stream().findFirst());
     }
 
     /** Returns why the results of this code may depend on more than its arguments. */
     Optional<PlacementReason> findState(MapperAnalysis mapper) {
         return wiring.hasReducer()
                 ? findSharedState(mapper)
+                        .or(this::findKeyState)
+                        .or(this::findLateRegistration)
                         .or(() -> listComparators().stream()
                                 .flatMap(name -> findComparatorState(name).stream())
                                 .findFirst())
                 : Optional.empty();
+    }
+
+    /** A comparator deserializes into reused keys, so what {@code readFields} leaves in them affects the order. */
+    private Optional<PlacementReason> findKeyState() {
+        String key = wiring.getKeyClass();
+        if (analyzer.getHierarchy().findAnalyzedMethod(toInternalName(key), "readFields", "(Ljava/io/DataInput;)V")
+                == null) {
+            return Optional.empty();
+        }
+        return analyzer.analyzeDeserialization(wiring.createSubject(key)).reasons().stream()
+                .findFirst()
+                .flatMap(reason -> Reasons.createAt(
+                        reason,
+                        "the key's readFields may depend on earlier keys, so each split is sorted in its map task: "
+                                + reason.getMessage(),
+                        "overwrite or clear every field in readFields"));
+    }
+
+    /** A comparator that the mapper registers exists only where the mapper's classes have run. */
+    private Optional<PlacementReason> findLateRegistration() {
+        Set<MemberUse> byKey = Set.copyOf(listRegistrations(wiring.getKeyClass()));
+        return listRegistrations(wiring.getMapper()).stream()
+                .filter(use -> !byKey.contains(use))
+                .findFirst()
+                .flatMap(use -> Reasons.createAt(
+                        Reasons.locate(use),
+                        "the mapper registers a comparator, so each split is sorted in its map task",
+                        "register it in a static block of the key class"));
+    }
+
+    private List<MemberUse> listRegistrations(String className) {
+        return Reachability.listUses(analyzer.getHierarchy(), List.of(toInternalName(className))).stream()
+                .filter(use -> use.name().equals("define")
+                        && analyzer.getHierarchy().isSubtype(use.owner(), "org/apache/hadoop/io/WritableComparator"))
+                .toList();
     }
 
     /** The job's classes that compare keys: the configured ones, those that the key registers, and the key itself. */
@@ -90,6 +132,15 @@ record ShuffleCode(JobWiring wiring, MapperAnalyzer analyzer) {
         Set<JobMethod> comparing = comparator.reachedMethods().stream()
                 .filter(method -> !method.node().name.matches("<clinit>|<init>|setConf"))
                 .collect(Collectors.toSet());
+        // The analysis counts a buffer over the serialized keys as changing them, so it cannot tell real changes apart.
+        if (comparing.stream()
+                .filter(comparator.laterMethods()::contains)
+                .flatMap(method -> Stream.of(method.node().instructions.toArray()))
+                .anyMatch(instruction -> instruction.getOpcode() == Opcodes.BASTORE)) {
+            return Reasons.create(
+                    "a comparison of keys may change their bytes, so each split is sorted in its map task",
+                    "compare the keys without writing to an array of bytes");
+        }
         List<MemberUse> reads = comparing.stream()
                 .flatMap(method -> MemberUse.listUses(method).stream())
                 .filter(use -> accessesSetting(use) || findVariable(use).isPresent())
@@ -127,10 +178,14 @@ record ShuffleCode(JobWiring wiring, MapperAnalyzer analyzer) {
 
     /** Returns a static field or a setting through which this code and {@code mapper} may affect each other. */
     private Optional<PlacementReason> findSharedState(MapperAnalysis mapper) {
+        // The job's own partitioner is given a copy of the value too.
+        boolean hasOwnPartitioner = wiring.configuration().getNumReduceTasks() > 1
+                && analyzer.getHierarchy().isJobClass(toInternalName(wiring.getPartitioner()));
         List<String> classNames = Stream.of(
                         wiring.getKeyClass(),
                         wiring.configuration().getTrimmed(MRJobConfig.KEY_COMPARATOR, ""),
-                        wiring.configuration().getNumReduceTasks() > 1 ? wiring.getPartitioner() : "")
+                        hasOwnPartitioner ? wiring.getPartitioner() : "",
+                        hasOwnPartitioner ? wiring.getValueClass() : "")
                 .map(ShuffleCode::toInternalName)
                 .toList();
         List<MemberUse> uses = Reachability.listUses(analyzer.getHierarchy(), classNames);
@@ -156,7 +211,7 @@ record ShuffleCode(JobWiring wiring, MapperAnalyzer analyzer) {
                 .findFirst()
                 .flatMap(use -> Reasons.createAt(
                         Reasons.locate(use),
-                        "the partitioner, a comparator or the key may share "
+                        "the partitioner, a comparator or a map output class may share "
                                 + describeVariable(use)
                                 + " with the mapper, so each split is sorted in its map task",
                         "implement Configurable, and read the parameter in setConf"));

@@ -25,26 +25,13 @@ record WiredClasses(JobCode code, JobWiring wiring, MapperAnalyzer analyzer) {
             .flatMap(names -> Stream.of(names.split(" ")))
             .collect(Collectors.toUnmodifiableSet());
 
-    /** A combiner deserializes a key or a value once for many records, where Hadoop does so for each. */
+    /** A combiner deserializes a value once for many records, where Hadoop does so for each. */
     Optional<PlacementReason> findDeserializationState() {
-        if (JobClassLoaders.mayReadStatefulMember(code, wiring.getValueClass())) {
-            return Reasons.create(
-                    "no combiner: a value may hold one of the job's Writables that uses a static variable",
-                    "use a value class of the job's own");
-        }
-        String key = wiring.getKeyClass();
-        String internalName = key.replace('.', '/');
-        ClassHierarchy hierarchy = analyzer.getHierarchy();
-        if (!hierarchy.isJobClass(internalName)
-                || hierarchy.findAnalyzedMethod(internalName, "readFields", "(Ljava/io/DataInput;)V") == null) {
-            return Optional.empty();
-        }
-        return analyzer.analyzeDeserialization(wiring.createSubject(key)).reasons().stream()
-                .findFirst()
-                .flatMap(reason -> Reasons.createAt(
-                        reason,
-                        "no combiner: the key's readFields may depend on earlier keys: " + reason.getMessage(),
-                        "overwrite or clear every field in readFields"));
+        return JobClassLoaders.mayReadStatefulMember(code, wiring.getValueClass())
+                ? Reasons.create(
+                        "no combiner: a value may hold one of the job's Writables that uses a static variable",
+                        "use a value class of the job's own")
+                : Optional.empty();
     }
 
     /** The committer's commitJob must see the files of all tasks. */

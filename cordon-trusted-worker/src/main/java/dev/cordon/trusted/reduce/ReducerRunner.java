@@ -68,12 +68,12 @@ final class ReducerRunner extends TaskInputOutputContextImpl<Object, Object, Obj
     }
 
     @Override
-    public Object getCurrentKey() {
+    public @Nullable Object getCurrentKey() {
         return input.getKey();
     }
 
     @Override
-    public Object getCurrentValue() {
+    public @Nullable Object getCurrentValue() {
         return input.getValue();
     }
 

@@ -259,7 +259,8 @@ public final class Reduction extends Task {
 
     private Shuffle.ReduceInput openInput(Shuffle shuffle, FetchedPartition data, int partition) throws IOException {
         return getJob().getPlan().getSortsInMapTask()
-                ? StatefulMerge.openPartition(getJob().loadResources().getJob(), data.listMapOutputs())
+                ? StatefulMerge.openPartition(
+                        getJob().loadResources().getJob(), data.listMapOutputs(), services.spillSpace())
                 : shuffle.openPartition(partition, data.listMapOutputs(), services.spillSpace());
     }
 }

@@ -184,7 +184,7 @@ final class TrustedSamples {
             }
 
             @Override
-            public Object getCurrentKey() {
+            public @Nullable Object getCurrentKey() {
                 return groups.getKey();
             }
 

@@ -4,11 +4,14 @@ import dev.cordon.analysis.reducer.model.StreamModel;
 import dev.cordon.analysis.reducer.symbolic.Memory.Phase;
 import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.bytecode.JobMethod;
+import dev.cordon.bytecode.LibraryRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
@@ -46,12 +49,15 @@ final class Calls {
             "org/apache/hadoop/mapred/lib/LongSumReducer",
             "org/apache/hadoop/mapred/lib/IdentityReducer");
 
-    private static final Set<String> LOGGING_PACKAGES = Set.of(
-            "org/slf4j/",
-            "org/apache/log4j/",
-            "org/apache/logging/",
-            "org/apache/commons/logging/",
-            "java/util/logging/");
+    private static final Pattern LOGGER_CLASSES =
+            Pattern.compile("(org/(slf4j|apache/(log4j|logging/log4j|commons/logging))|java/util/logging)"
+                    + "/(Log|Logger|Category|LogFactory|LoggerFactory|LogManager)");
+    private static final Pattern LOGGER_METHODS = Pattern.compile(
+            "trace|debug|info|warn|warning|error|fatal|severe|fine|finer|finest|log|is\\w*Enabled|isLoggable|getLog|getLogger");
+
+    /** Their methods call no method that a subclass overrides, apart from those that {@code isExecuted} follows. */
+    private static final Set<String> PLAIN_SUPERCLASSES =
+            Set.of("java/lang/Object", "java/lang/Record", "java/lang/Enum");
 
     private final ReducePath path;
     private final Memory memory;
@@ -74,16 +80,21 @@ final class Calls {
 
     /** Whether library code that is given {@code term} could call back into code that the analysis must see. */
     boolean hasCallbacks(Term term) {
+        if (term.getKind() != Term.Kind.OBJECT) {
+            String className = term.getType().getInternalName();
+            return term.isReference()
+                    && classes.isJobClass(className)
+                    && !classes.isSubtype(className, "java/lang/Enum");
+        }
         return term.getDetail() instanceof HeapObject object
                 && (object.identity() instanceof Lambda
-                        || term == ReducePath.VALUES
-                        || term == ReducePath.ITERATOR
+                        || ReducePath.isValues(term)
                         || isModelClass(object.type().getInternalName())
                         || (classes.isJobClass(object.type().getInternalName()) && !isGeneratedRecord(object.type())));
     }
 
     /** Whether the class is a record with the compiler's equality, and without an order of its own. */
-    private boolean isGeneratedRecord(Type type) {
+    boolean isGeneratedRecord(Type type) {
         return classes.findClass(type.getInternalName()) instanceof ClassNode node
                 && "java/lang/Record".equals(node.superName)
                 && node.interfaces.isEmpty()
@@ -96,7 +107,7 @@ final class Calls {
     /** Returns the call's result. For a constructor, that is null or a term that replaces the new object. */
     Term invoke(Call call) {
         if (isLogging(call)) {
-            return Terms.ofOpaque(call.name(), call.getResultType());
+            return Terms.ofOpaque(List.of(call.name(), path.frames.getLast().getLocation()), call.getResultType());
         }
         if (call.isStatic()) {
             return invokeStatic(call);
@@ -106,11 +117,13 @@ final class Calls {
             return Terms.ofBoolean(path.hasNextValue());
         } else if (receiver == ReducePath.ITERATOR && call.name().equals("next")) {
             return path.readNextValue();
-        } else if (receiver == ReducePath.VALUES && call.name().endsWith("iterator")) {
+        } else if (receiver == ReducePath.VALUES && call.getSignature().matches("(spl)?iterator\\(\\)")) {
             return call.name().equals("iterator") ? ReducePath.ITERATOR : ReducePath.VALUES;
         } else if (receiver.getDetail() instanceof HeapObject object
                 && object.identity() instanceof Lambda lambda
-                && lambda.methodName().equals(call.name())) {
+                && lambda.methodName().equals(call.name())
+                && !(classes.findMethod(call.owner(), call.name(), call.descriptor()) instanceof JobMethod declared
+                        && !declared.hasAccess(Opcodes.ACC_ABSTRACT))) {
             return invokeLambda(lambda, call);
         } else if (LibraryCalls.isContext(call.owner())) {
             return library.invokeContext(call);
@@ -141,12 +154,24 @@ final class Calls {
             }
         }
         boolean isInherited = method != null && classes.isJobClass(receiverClass) && !isExecuted(method.owner());
-        return library.invoke(new Call(
+        Call libraryCall = new Call(
                 call.opcode(),
                 isInherited ? Objects.requireNonNull(method).owner() : receiverClass,
                 call.name(),
                 call.descriptor(),
-                call.arguments()));
+                call.arguments());
+        return mayCallOverride(libraryCall) ? library.invokeUnknown(libraryCall) : library.invoke(libraryCall);
+    }
+
+    /** Whether the receiver is of a job class, whose overrides the inherited library method may call. */
+    private boolean mayCallOverride(Call call) {
+        String className = call.getReceiver().getType().getInternalName();
+        if (!classes.isJobClass(className) || PLAIN_SUPERCLASSES.contains(call.owner())) {
+            return false;
+        }
+        return !classes.isSubtype(className, "java/lang/Throwable")
+                || Stream.of("fillInStackTrace", "getMessage", "getLocalizedMessage", "toString")
+                        .anyMatch(name -> classes.findAnalyzedMethod(className, name, "()") != null);
     }
 
     private Term invokeStatic(Call call) {
@@ -237,11 +262,19 @@ final class Calls {
                 || className.endsWith("com/google/common/collect/Iterators");
     }
 
-    private static boolean isLogging(Call call) {
-        return LOGGING_PACKAGES.stream().anyMatch(call.owner()::startsWith)
-                || call.getSignature().equals("printStackTrace()")
+    private boolean isLogging(Call call) {
+        boolean logs = (LOGGER_CLASSES.matcher(call.owner()).matches()
+                        && LOGGER_METHODS.matcher(call.name()).matches())
+                || (call.getSignature().equals("printStackTrace()")
+                        && classes.findAnalyzedMethod(call.owner(), call.name(), call.descriptor()) == null)
                 || (call.owner().equals("java/io/PrintStream")
+                        && call.name().matches("print|println|printf|flush")
                         && call.getReceiver().getKind() == Term.Kind.CALL);
+        // A logger may call a supplier of the message.
+        return logs
+                && call.arguments().stream()
+                        .noneMatch(argument -> argument.getDetail() instanceof HeapObject object
+                                && object.identity() instanceof Lambda);
     }
 
     Term invokeDynamic(InvokeDynamicInsnNode site, List<Term> arguments) {
@@ -263,6 +296,11 @@ final class Calls {
                         Terms.NEW_OBJECT, resultType, Terms.ofOpaque(List.of(site.bsmArgs), resultType, parts));
             }
             case "java/lang/runtime/ObjectMethods" -> {
+                if (memory.findReachable(arguments).stream()
+                        .anyMatch(part -> !arguments.contains(part) && hasCallbacks(part))) {
+                    throw UnprovenException.forUnsupported(
+                            "compares or prints a record that holds an object of the job");
+                }
                 return Terms.ofOpaque(
                         site.name,
                         resultType,
@@ -276,6 +314,9 @@ final class Calls {
     Term convertToText(Term operand) {
         String className = operand.getType().getInternalName();
         boolean hasModel = className.equals(ValueReader.TEXT) || hasCallbacks(operand);
+        if (!hasModel && memory.phase == Phase.IN_LOOP && mayHoldJobObject(operand)) {
+            throw UnprovenException.forUnsupported("prints an object whose toString is not known");
+        }
         Term text = hasModel && !path.isNull(operand)
                 ? invoke(Call.ofVirtual("java/lang/Object", "toString", "()Ljava/lang/String;", operand))
                 : memory.readObject(operand);
@@ -283,6 +324,19 @@ final class Calls {
             throw ReducePath.createUnsortedUse();
         }
         return text;
+    }
+
+    /** Whether printing or serializing {@code term} may run job code. */
+    boolean mayHoldJobObject(Term term) {
+        return memory.findReachable(List.of(term)).stream()
+                .anyMatch(part -> hasCallbacks(part)
+                        || (part != Terms.NULL
+                                && part.getKind() != Term.Kind.OBJECT
+                                && part.getType().getSort() == Type.OBJECT
+                                && !classes.isJobClass(part.getType().getInternalName())
+                                && !classes.isSubtype(part.getType().getInternalName(), "java/lang/Throwable")
+                                && !LibraryCalls.isImmutable(part.getType())
+                                && !LibraryRules.isLeaf(part.getType().getInternalName())));
     }
 
     /** The field has the name that the JDK gives it. */

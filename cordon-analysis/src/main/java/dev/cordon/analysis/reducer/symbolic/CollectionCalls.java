@@ -2,6 +2,7 @@ package dev.cordon.analysis.reducer.symbolic;
 
 import dev.cordon.analysis.reducer.symbolic.HeapObject.Origin;
 import dev.cordon.analysis.reducer.symbolic.Memory.Phase;
+import dev.cordon.analysis.reducer.symbolic.ModeledMethods.Effect;
 import dev.cordon.bytecode.JobMethod;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,57 +34,18 @@ public final class CollectionCalls {
         REMOVE_LAST
     }
 
-    private static final Pattern KEYED_CLASSES = Pattern.compile(
-            "java/util/((Hash|LinkedHash|Tree|Sorted|Navigable|Enum)?(Set|Map)|concurrent/ConcurrentHashMap)");
-    private static final Pattern SEQUENCE_CLASSES = Pattern.compile(
-            "java/util/(List|ArrayList|LinkedList|Vector|Collection|Queue|Deque|ArrayDeque|PriorityQueue)");
-    private static final Pattern OTHER_CLASSES = Pattern.compile("java/lang/(StringBuilder|StringBuffer|Iterable)"
-            + "|java/util/(StringJoiner|StringTokenizer|Iterator|Date|Calendar|GregorianCalendar|BitSet|regex/Matcher|Map.Entry)"
-            + "|java/text/(SimpleDateFormat|DateFormat|DecimalFormat|NumberFormat)"
-            + "|org/apache/hadoop/io/(ArrayWritable|BytesWritable|MapWritable)");
-    private static final Set<String> READERS = Set.of(
-            "get",
-            "getOrDefault",
-            "contains",
-            "containsKey",
-            "indexOf",
-            "isEmpty",
-            "size",
-            "length",
-            "toString",
-            "equals",
-            "hashCode",
-            "charAt",
-            "substring",
-            "hasNext",
-            "hasMoreTokens",
-            "hasMoreElements",
-            "countTokens",
-            "group",
-            "groupCount",
-            "start",
-            "end",
-            "parse",
-            "format",
-            "getTime",
-            "getTimeInMillis",
-            "compareTo",
-            "after",
-            "before",
-            "iterator",
-            "toStrings",
-            "copyBytes",
-            "getLength",
-            "getFirst",
-            "getLast",
-            "cardinality",
-            "floorKey",
-            "ceilingKey",
-            "entrySet",
-            "keySet",
-            "values",
-            "getKey",
-            "getValue");
+    /** The detail of a check that a collection may refuse a null element. */
+    static final String NULL_CHECK = "null element";
+
+    /** The detail of a check that a sorted collection may be unable to compare an element. */
+    static final String CLASS_CHECK = "element class";
+
+    private static final String RESULT_PREFIX = "result of ";
+
+    /** Adding an element that is compared by value to one of these never throws. */
+    private static final Pattern PERMISSIVE_CLASSES =
+            Pattern.compile("java/util/((Linked)?Hash(Set|Map)|ArrayList|LinkedList|Vector)");
+
     private static final Set<String> MAP_DEFAULT_METHODS =
             Set.of("getOrDefault", "putIfAbsent", "merge", "compute", "computeIfAbsent", "computeIfPresent");
     private static final Term PRESENT = Terms.box(Terms.TRUE, Type.BOOLEAN_TYPE);
@@ -91,16 +53,19 @@ public final class CollectionCalls {
 
     private final ReducePath path;
     private final Memory memory;
+    private final ValueEquality equality;
     private boolean resizesLazily;
 
     CollectionCalls(ReducePath path) {
         this.path = path;
         memory = path.memory;
+        equality = new ValueEquality(path);
     }
 
-    static boolean isCollection(String className) {
-        return KEYED_CLASSES.matcher(className).matches()
-                || SEQUENCE_CLASSES.matcher(className).matches();
+    static boolean isLibraryResult(Term term) {
+        return term.getKind() == Term.Kind.OPAQUE
+                && term.getDetail() instanceof String name
+                && name.startsWith(RESULT_PREFIX);
     }
 
     /** Whether a collection's constructor keeps the default order and equality. */
@@ -118,14 +83,30 @@ public final class CollectionCalls {
         return content == EMPTY;
     }
 
-    /** Gives the result of a pure call an identity, when later calls may change it. */
-    Term wrapIfMutable(Term result) {
+    /**
+     * Gives the result of a call an identity, when later calls may change it. It may be a view of {@code operands}, but
+     * is modeled as a copy, so they must not change afterwards.
+     */
+    Term wrapIfMutable(Term result, List<Term> operands) {
         String className = result.getType().getInternalName();
-        if (!result.isReference() || !(OTHER_CLASSES.matcher(className).matches() || isCollection(className))) {
+        if (result.getType().getSort() != Type.OBJECT || LibraryCalls.isImmutable(result.getType())) {
             return result;
+        }
+        memory.freezeObjects(operands);
+        if (!ModeledMethods.isListedClass(className)) {
+            return result;
+        }
+        if (result.readsState() && memory.phase == Phase.IN_LOOP) {
+            throw UnprovenException.forUnsupported("creates a view of an object that its loop changes");
         }
         Term object = memory.allocate(result.getType());
         memory.write(Memory.getContent(object), result);
+        if (memory.phase != Phase.IN_LOOP && operands.stream().anyMatch(memory.frozen::contains)) {
+            memory.escaped.add(object);
+        }
+        if (ModeledMethods.isCollection(className)) {
+            memory.frozen.add(object);
+        }
         return object;
     }
 
@@ -136,18 +117,18 @@ public final class CollectionCalls {
         if (call.isStatic()) {
             return invokeStatic(call);
         }
-        if (!isCollection(owner) && !OTHER_CLASSES.matcher(owner).matches()) {
+        Term receiver = call.getReceiver();
+        Effect effect = ModeledMethods.findEffect(call);
+        if (effect == null || mayHaveHiddenEffects(call)) {
             return null;
         }
-        Term receiver = call.getReceiver();
         if (call.isConstructor()) {
-            return construct(call);
+            return construct(call, effect);
         }
         boolean isTracked = receiver.getKind() == Term.Kind.OBJECT || receiver.getKind() == Term.Kind.STATE;
         if (isTracked
-                && call.name().equals("clear")
-                && (memory.phase != Phase.IN_LOOP
-                        || !KEYED_CLASSES.matcher(owner).matches())) {
+                && call.getSignature().equals("clear()")
+                && (memory.phase != Phase.IN_LOOP || !ModeledMethods.isKeyed(owner))) {
             return clear(receiver);
         }
         if (isTracked
@@ -159,33 +140,58 @@ public final class CollectionCalls {
                 && memory.phase == Phase.IN_LOOP
                 && !HeapObject.hasOrigin(receiver, Origin.ITERATION)
                 && owner.equals("java/util/BitSet")
-                && call.getSignature().matches("set\\(I\\)|or\\(.*")) {
+                && call.name().matches("set|or")) {
             // Each adds members, whatever the set holds.
+            path.check(Terms.ofOpaque(call.getSignature(), Type.INT_TYPE, memory.readObject(call.getParameter(0))));
             return accessKey(Call.ofVirtual(owner, "addAll", call.descriptor(), receiver, call.getParameter(0)));
         }
-        Term result = isTracked && KEYED_CLASSES.matcher(owner).matches() ? invokeKeyed(call) : null;
-        if (result == null && isTracked && SEQUENCE_CLASSES.matcher(owner).matches()) {
+        if (owner.equals("java/util/Date") && effect == Effect.SPECIAL) {
+            return compareDates(call);
+        }
+        Term result = isTracked && ModeledMethods.isKeyed(owner) ? invokeKeyed(call) : null;
+        if (result == null && isTracked && ModeledMethods.isSequence(owner)) {
             result = invokeSequence(call);
         }
-        boolean mayMutate = isTracked
-                && !KEYED_CLASSES.matcher(owner).matches()
-                && !call.name().equals("remove");
-        return result == null && (mayMutate || READERS.contains(call.name())) ? invokeGeneric(call) : result;
+        return result == null && effect != Effect.SPECIAL && (isTracked || !effect.writesReceiver())
+                ? invokeGeneric(call, effect)
+                : result;
     }
 
-    private @Nullable Term construct(Call call) {
+    /** Whether the receiver may be of a job class that overrides the method, or a format that parsing changes. */
+    private boolean mayHaveHiddenEffects(Call call) {
+        boolean isExact = call.getReceiver().getKind() == Term.Kind.OBJECT;
+        return (!isExact && path.exploration.getReachableCode().instantiatesSubtype(call.owner()))
+                || (call.name().equals("parse")
+                        && path.exploration.getReachableCode().mayParseTimeZones());
+    }
+
+    private Term compareDates(Call call) {
+        Term left = readTime(call.getReceiver());
+        Term right = readTime(path.dereference(call.getParameter(0)));
+        return call.name().equals("compareTo")
+                ? Terms.compare(Ordering.INTEGER, left, right)
+                : Terms.test(
+                        Ordering.INTEGER, left, right, call.name().equals("after") ? Ordering.GREATER : Ordering.LESS);
+    }
+
+    private @Nullable Term construct(Call call, Effect effect) {
         Term object = call.getReceiver();
-        if (!isCollection(call.owner())) {
+        if (!ModeledMethods.isCollection(call.owner())) {
             List<Term> inputs = readParameters(call);
             if (inputs == null) {
                 return null;
             }
-            Term content = Terms.ofOpaque(call.descriptor(), Terms.STRING, inputs);
-            memory.write(Memory.getContent(object), inputs.isEmpty() ? content : path.check(content));
-            return call.getSignature().equals("<init>()") && call.owner().matches(".*(Date|Calendar)")
-                    ? null
-                    : Terms.NULL;
+            Term content = Terms.ofOpaque(call.owner() + call.descriptor(), Terms.STRING, inputs);
+            memory.write(Memory.getContent(object), effect.mayThrow() ? path.check(content) : content);
+            return Terms.NULL;
         }
+        List<Term> sizes = call.getParameters().stream()
+                .filter(parameter -> !parameter.isReference())
+                .toList();
+        if (!sizes.stream().allMatch(size -> size.isConstant() && ((Number) size.getDetail()).doubleValue() > 0)) {
+            path.check(Terms.ofOpaque(call.owner() + call.descriptor(), Type.INT_TYPE, sizes));
+        }
+
         Term last = call.arguments().getLast();
         if (isPlainConstructor(call.descriptor()) || isNaturalOrReverse(last)) {
             boolean isReversed =
@@ -194,6 +200,7 @@ public final class CollectionCalls {
             return clear(object);
         }
         if (call.owner().endsWith("List")
+                && memory.phase == Phase.AFTER_LOOP
                 && last.getKind() == Term.Kind.OBJECT
                 && readContent(last).readsState()) {
             memory.write(Memory.getContent(object), readContent(last));
@@ -203,7 +210,8 @@ public final class CollectionCalls {
     }
 
     private static boolean isNaturalOrReverse(Term comparator) {
-        return comparator.getDetail().equals("comparator");
+        return comparator.getKind() == Term.Kind.OPAQUE
+                && comparator.getDetail().equals("comparator");
     }
 
     private static Cell getReversed(Term collection) {
@@ -232,7 +240,7 @@ public final class CollectionCalls {
         return memory.read(Memory.getContent(collection));
     }
 
-    Term readTime(Term date) {
+    private Term readTime(Term date) {
         return Terms.ofOpaque("time", Type.LONG_TYPE, readContent(date));
     }
 
@@ -262,9 +270,14 @@ public final class CollectionCalls {
                         : null;
             }
             case "java/util/Collections.addAll" -> {
-                return KEYED_CLASSES.matcher(first.getType().getInternalName()).matches()
+                return ModeledMethods.isKeyed(first.getType().getInternalName())
+                                && (first.getKind() == Term.Kind.OBJECT || first.getKind() == Term.Kind.STATE)
                         ? invokeKeyed(Call.ofVirtual(
-                                "java/util/Set", "addAll", "(Ljava/util/Collection;)Z", first, call.getParameter(1)))
+                                first.getType().getInternalName(),
+                                "addAll",
+                                "(Ljava/util/Collection;)Z",
+                                first,
+                                call.getParameter(1)))
                         : null;
             }
             case "java/util/Arrays.fill" -> {
@@ -280,21 +293,29 @@ public final class CollectionCalls {
                 clear(set);
                 return set;
             }
-            case "java/util/Arrays.asList",
-                    "java/util/BitSet.valueOf",
-                    "java/util/Arrays.toString",
-                    "java/util/Arrays.binarySearch",
-                    "java/util/List.of",
-                    "java/util/Set.of" -> {
-                List<Term> inputs = readParameters(call);
-                return inputs == null || inputs.isEmpty()
-                        ? null
-                        : wrapIfMutable(path.check(Terms.ofOpaque(call.name(), call.getResultType(), inputs)));
+            case "java/util/Arrays.asList", "java/util/List.of", "java/util/Set.of" -> {
+                boolean holdsOnlyValues = call.descriptor().startsWith("([")
+                        ? equality.holdsOnlyValues(first) && !HeapObject.hasOrigin(first, Origin.VALUE)
+                        : call.arguments().stream().allMatch(equality::isComparedByValue);
+                return holdsOnlyValues || memory.phase != Phase.IN_LOOP ? invokeFunction(call, call.arguments()) : null;
             }
+            case "java/util/BitSet.valueOf", "java/util/Arrays.toString", "java/util/Arrays.binarySearch" -> {
+                return call.descriptor().matches("\\(\\[([^L]*|Ljava/lang/Object;(Ljava/lang/Object;)?)\\).*")
+                        ? invokeFunction(call, List.of())
+                        : null;
+            }
+
             default -> {
                 return null;
             }
         }
+    }
+
+    private @Nullable Term invokeFunction(Call call, List<Term> viewedOperands) {
+        List<Term> inputs = readParameters(call);
+        return inputs == null || inputs.isEmpty()
+                ? null
+                : wrapIfMutable(path.check(Terms.ofOpaque(call.name(), call.getResultType(), inputs)), viewedOperands);
     }
 
     /** After the loop, allows only the calls whose result does not depend on the order of the elements. */
@@ -332,11 +353,19 @@ public final class CollectionCalls {
         boolean isHeap = receiver.getKind() == Term.Kind.OBJECT && call.owner().endsWith("PriorityQueue");
         switch (call.getSignature()) {
             case "add(Ljava/lang/Object;)", "offer(Ljava/lang/Object;)" -> {
-                if (isHeap && path.calls.hasCallbacks(call.getParameter(0))) {
+                Term element = call.getParameter(0);
+                if (memory.findReachable(List.of(element)).stream().anyMatch(path.calls::hasCallbacks)
+                        || (memory.phase == Phase.IN_LOOP && !equality.isComparedByValue(element))) {
                     return null;
                 }
-                update(receiver, Operation.APPEND, memory.takeSnapshot(call.getParameter(0)));
-                memory.escaped.add(call.getParameter(0));
+                Term snapshot = memory.takeSnapshot(element);
+                checkElement(call, snapshot);
+                update(receiver, Operation.APPEND, snapshot);
+                memory.escaped.add(element);
+                if (memory.phase == Phase.IN_LOOP) {
+                    memory.freezeObjects(List.of(element));
+                }
+
                 return Terms.TRUE;
             }
             case "size()" -> {
@@ -346,11 +375,33 @@ public final class CollectionCalls {
                 return isHeap ? peek(receiver, readContent(receiver)) : null;
             }
             case "poll()", "remove()" -> {
+                if (isHeap && call.name().equals("remove")) {
+                    checkNotEmpty(readContent(receiver));
+                }
                 return isHeap ? peek(receiver, update(receiver, Operation.REMOVE_FIRST)) : null;
             }
             default -> {
                 return null;
             }
+        }
+    }
+
+    /** Records the exceptions with which the receiver of {@code call} may refuse {@code element}. */
+    private void checkElement(Call call, Term element) {
+        if (call.getReceiver().getKind() == Term.Kind.OBJECT
+                && PERMISSIVE_CLASSES.matcher(call.owner()).matches()) {
+            return;
+        }
+        if (!Terms.isNonNull(element) || call.name().equals("addAll")) {
+            path.check(Terms.ofOpaque(NULL_CHECK, Type.INT_TYPE, Terms.ofConstant(call.owner()), element));
+        }
+        path.check(Terms.ofOpaque(CLASS_CHECK, Type.INT_TYPE, Terms.ofConstant(call.owner()), element));
+    }
+
+    /** Records that a call throws if the collection with {@code content} is empty. */
+    private void checkNotEmpty(Term content) {
+        if (content.getDetail() != Operation.INSERT && content.getDetail() != Operation.APPEND) {
+            path.check(Terms.ofOpaque("not empty", Type.INT_TYPE, content));
         }
     }
 
@@ -371,6 +422,9 @@ public final class CollectionCalls {
             }
         }
         Term content = readContent(receiver);
+        // The ends of a linked collection depend on the order of insertion.
+        boolean isSorted =
+                receiver.getKind() == Term.Kind.OBJECT && call.owner().startsWith("java/util/Tree");
         switch (name) {
             case "size" -> {
                 return Terms.ofOpaque(Operation.SIZE, Type.INT_TYPE, content);
@@ -383,11 +437,15 @@ public final class CollectionCalls {
                         Ordering.EQUAL);
             }
             case "first", "firstKey", "last", "lastKey" -> {
+                if (!isSorted) {
+                    return null;
+                }
+                checkNotEmpty(content);
                 return Terms.ofOpaque(
                         name.startsWith("first") ? Operation.PEEK_FIRST : Operation.PEEK_LAST, Terms.OBJECT, content);
             }
             case "pollFirst", "pollFirstEntry", "pollLast", "pollLastEntry", "remove" -> {
-                return removeEnd(call, content);
+                return isSorted ? removeEnd(call, content) : null;
             }
             case "get", "containsKey", "contains", "put", "add", "addAll" -> {
                 return accessKey(call);
@@ -414,30 +472,27 @@ public final class CollectionCalls {
         return Terms.ofOpaque("removed", call.getResultType(), memory.readObject(call.getReceiver()));
     }
 
-    private boolean hasIdentityEquality(Term key) {
-        return key.getType().getSort() == Type.ARRAY
-                || (key.getKind() == Term.Kind.OBJECT
-                        && path.exploration.classes.findMethod(
-                                        key.getType().getInternalName(), "equals", "(Ljava/lang/Object;)Z")
-                                instanceof JobMethod equals
-                        && equals.owner().equals("java/lang/Object"));
-    }
-
     private @Nullable Term accessKey(Call call) {
         Term receiver = call.getReceiver();
         Term key = call.getParameter(0);
         boolean inserts = call.name().equals("put") || call.name().startsWith("add");
-        boolean isReused = key.getKind() == Term.Kind.OBJECT && !HeapObject.hasOrigin(key, Origin.ITERATION);
+        boolean addsAll = call.name().equals("addAll");
+        boolean isValue =
+                addsAll && key.isReference() ? equality.holdsOnlyValues(key) : equality.isComparedByValue(key);
         if (memory.phase != Phase.IN_LOOP
-                || (inserts && (isReused || key == path.exploration.key))
-                || (hasIdentityEquality(key) && !call.name().equals("addAll"))
+                || (inserts && !isValue)
                 || memory.findReachable(List.of(key)).stream().anyMatch(path.calls::hasCallbacks)) {
             return null;
         }
-        key = key.isEvaluable() && !call.name().equals("addAll") ? key : memory.readObject(key);
+        if (inserts) {
+            memory.freezeObjects(List.of(key));
+        }
+        key = key.isEvaluable() && !addsAll ? key : memory.readObject(key);
+
         if (key.readsState()) {
             throw UnprovenException.forUnsupported("uses a key that depends on earlier values");
         }
+        checkElement(call, key);
         Cell slot = new Cell.Element(receiver, key, Terms.OBJECT);
         Term previous = memory.read(slot);
         if (inserts) {
@@ -459,7 +514,7 @@ public final class CollectionCalls {
     }
 
     private @Nullable List<Term> readParameters(Call call) {
-        if (call.name().equals("append") && call.getParameters().size() == 1) {
+        if (call.name().equals("append")) {
             return List.of(path.calls.convertToText(call.getParameter(0)));
         }
         return memory.findReachable(call.getParameters()).stream().anyMatch(path.calls::hasCallbacks)
@@ -467,35 +522,42 @@ public final class CollectionCalls {
                 : call.getParameters().stream().map(memory::readObject).toList();
     }
 
-    private @Nullable Term invokeGeneric(Call call) {
+    private @Nullable Term invokeGeneric(Call call, Effect effect) {
         List<Term> parameters = readParameters(call);
-        if (parameters == null || call.name().matches("getBytes|subList|listIterator|toArray|.*[sS]tream|forEach.*")) {
+        if (parameters == null) {
             return null;
         }
         Term receiver = call.getReceiver();
-        boolean overwrites = (call.name().equals("setLength") && parameters.equals(List.of(Terms.FALSE)))
-                || (Set.of("reset", "setTime", "setTimeInMillis").contains(call.name()) && !parameters.isEmpty());
+        boolean clears = call.name().equals("setLength") && parameters.equals(List.of(Terms.FALSE));
         List<Term> inputs = new ArrayList<>(parameters);
-        if (!overwrites) {
-            inputs.addFirst(isCollection(call.owner()) ? memory.readObject(receiver) : readContent(receiver));
+        if (clears || call.name().matches("reset|setTime")) {
+            // A matcher keeps its pattern.
+            inputs.addFirst(Terms.ofConstant(receiver.getDetail().toString()));
+        } else {
+            inputs.addFirst(
+                    ModeledMethods.isCollection(call.owner()) ? memory.readObject(receiver) : readContent(receiver));
         }
-        if (!READERS.contains(call.name())) {
+        Term result = Terms.ofOpaque(RESULT_PREFIX + call.getSignature(), call.getResultType(), inputs);
+        if (effect.mayThrow() && !clears) {
+            path.check(result);
+        }
+        if (effect.writesReceiver()) {
             path.write(Memory.getContent(receiver), Terms.ofOpaque(call.getSignature(), Terms.STRING, inputs));
         }
-        Term result = Terms.ofOpaque("result of " + call.getSignature(), call.getResultType(), inputs);
-        if (Set.of("append", "reset", "add").contains(call.name())
-                && call.getResultType().getInternalName().equals(call.owner())) {
-            return receiver;
-        } else if (call.getSignature().equals("toString()")) {
-            return Terms.ofOpaque(Terms.NEW_OBJECT, Terms.STRING, result);
+        if (memory.phase == Phase.IN_LOOP && call.name().matches("keySet|values|entrySet")) {
+            memory.freezeObjects(List.of(receiver));
         }
-        if (call.getSignature().equals("getTime()") && call.owner().equals("java/util/Date")) {
-            return readTime(receiver);
-        }
-        if (call.name().equals("iterator")) {
-            return wrapIfMutable(result);
-        }
-        path.check(result);
-        return call.getSignature().equals("parse(Ljava/lang/String;)") ? wrapIfMutable(result) : result;
+        return switch (call.name()) {
+            case "append", "add", "reverse" -> receiver;
+            case "reset" -> {
+                memory.freezeObjects(call.getParameters());
+                yield receiver;
+            }
+            case "toString" -> Terms.ofOpaque(Terms.NEW_OBJECT, Terms.STRING, result);
+            case "getTime" -> readTime(receiver);
+            case "iterator" -> wrapIfMutable(result, List.of(receiver));
+            case "parse" -> wrapIfMutable(result, List.of());
+            default -> result;
+        };
     }
 }

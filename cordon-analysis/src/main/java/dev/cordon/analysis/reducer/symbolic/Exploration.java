@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 
 /** Explores every path through one method of a job, and holds what the paths share. */
@@ -46,6 +47,10 @@ public final class Exploration {
     /** The numbers in the serialized value that {@code readFields} uses as the length of an array. */
     final Set<Term> lengthReads = new HashSet<>();
 
+    /** The calls of {@code hasNext} and {@code next} on the iterator over the values. */
+    final Set<Location> readSites = new LinkedHashSet<>();
+
+    boolean assumesFirstValue;
     boolean hasPathWithoutLoop;
     boolean readsFirstValueAlone;
     boolean generalizesInnerLoop;
@@ -55,6 +60,8 @@ public final class Exploration {
     private final Set<List<Object>> modifiedFamilies = new HashSet<>();
     private Consumer<ReducePath> entry = _ -> {};
     private final Map<JobMethod, MethodCode> methodCodes = new HashMap<>();
+    private String rootClass = "";
+    private @Nullable ReachableCode reachableCode;
     private int instructionCount;
 
     public Exploration(ClassHierarchy classes, String keyClass, String valueClass, Specialization specialization) {
@@ -70,6 +77,7 @@ public final class Exploration {
      * values, as an iterable or an iterator.
      */
     public List<LoopSummary> summarizeLoops(String reducerClass, JobMethod reduce) {
+        rootClass = reducerClass;
         Type[] parameters = Type.getArgumentTypes(reduce.node().desc);
         List<Term> arguments = new ArrayList<>(List.of(createExisting(reducerClass), key));
         arguments.add(parameters[1].equals(ReducePath.ITERATOR.getType()) ? ReducePath.ITERATOR : ReducePath.VALUES);
@@ -83,6 +91,23 @@ public final class Exploration {
         entry = path -> path.runReduce(reduce, arguments);
         exploreUntilStable();
         return loops.values().stream().map(LoopRecording::summarize).toList();
+    }
+
+    ReachableCode getReachableCode() {
+        if (reachableCode == null) {
+            reachableCode =
+                    new ReachableCode(classes, List.of(rootClass, key.getType().getInternalName(), valueClass));
+        }
+        return reachableCode;
+    }
+
+    public List<Location> listReadSites() {
+        return List.copyOf(readSites);
+    }
+
+    /** Whether some path relies on the first call of {@code hasNext} returning true. */
+    public boolean assumesFirstValue() {
+        return assumesFirstValue;
     }
 
     MethodCode getCode(JobMethod method) {
@@ -135,13 +160,24 @@ public final class Exploration {
             // Proven before the loops were summarized.
             return;
         }
+        if (!exploreDeserialization().loops.values().stream().allMatch(LoopRecording::overwritesValue)) {
+            throw createStaleFields();
+        }
+    }
+
+    /** Summarizes a loop that only deserializes each value, as Hadoop does with those that a reducer skips. */
+    public List<LoopSummary> summarizeDeserialization() {
+        return exploreDeserialization().loops.values().stream()
+                .map(LoopRecording::summarize)
+                .toList();
+    }
+
+    private Exploration exploreDeserialization() {
         Exploration reading =
                 new Exploration(classes, key.getType().getInternalName(), valueClass, Specialization.NONE);
         String model = Type.getInternalName(SkippingReducer.class);
         reading.summarizeLoops(model, Objects.requireNonNull(classes.findMethod(model, "reduce", "(")));
-        if (!reading.loops.values().stream().allMatch(LoopRecording::overwritesValue)) {
-            throw createStaleFields();
-        }
+        return reading;
     }
 
     UnprovenException createStaleFields() {
@@ -152,6 +188,7 @@ public final class Exploration {
 
     /** Proves that {@code getPartition} is a function of the key alone. */
     public void requireKeyPartitioner(String partitionerClass, JobMethod getPartition) {
+        rootClass = partitionerClass;
         Term value = new Cell.Local(2, "value", Type.getObjectType(valueClass)).toTerm();
         List<Term> arguments =
                 List.of(createExisting(partitionerClass), key, value, Terms.ofOpaque("count", Type.INT_TYPE));

@@ -44,6 +44,9 @@ final class FieldOrigins {
     /** Returns the class of the object that {@code field} alone holds, or null when that is not proven. */
     @Nullable
     Type findUniqueType(JobField field) {
+        if (exploration.getReachableCode().mayWriteFieldsReflectively()) {
+            return null;
+        }
         return types.computeIfAbsent(field, _ -> {
                     Set<Type> assigned = new HashSet<>();
                     for (ClassNode writer : listPossibleWriters(field)) {
@@ -104,7 +107,8 @@ final class FieldOrigins {
                 if (source.getOpcode() == Opcodes.NEWARRAY || source.getOpcode() == Opcodes.ANEWARRAY) {
                     getSources(method, frames, source, 0).forEach(length -> lengths.put(field, findConstant(length)));
                 }
-                if (source.getOpcode() != Opcodes.ACONST_NULL) {
+                // The object in a final field counts as not null.
+                if (source.getOpcode() != Opcodes.ACONST_NULL || field.hasAccess(Opcodes.ACC_FINAL)) {
                     assigned.add(isShared ? Type.VOID_TYPE : getAllocatedType(method, frames, source, field));
                 }
             }
@@ -137,7 +141,7 @@ final class FieldOrigins {
                     && call.name.equals("<init>")
                     && getSources(method, frames, call, Type.getArgumentCount(call.desc))
                             .contains(source)
-                    && CollectionCalls.isCollection(className)
+                    && ModeledMethods.isCollection(className)
                     && !CollectionCalls.isPlainConstructor(call.desc)
                     && !(call.getPrevious() instanceof MethodInsnNode factory
                             && CollectionCalls.isLibraryComparator(factory.owner, factory.name, factory.desc))) {

@@ -8,6 +8,7 @@ import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.IincInsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
@@ -311,6 +312,8 @@ final class Interpreter implements Opcodes {
         Term length = lengths.getFirst();
         if (!length.isConstant()) {
             path.valueReader.noteLength(length);
+        }
+        if (!lengths.stream().allMatch(each -> each.isConstant() && (int) each.getDetail() >= 0)) {
             path.check(Terms.ofOpaque("allocate", Type.INT_TYPE, lengths));
         }
         memory.write(Memory.getLength(array), length);
@@ -388,20 +391,44 @@ final class Interpreter implements Opcodes {
             return;
         }
         Term operand = frame.pop();
-        String actual = operand.getType().getInternalName();
-        boolean isInstance = Calls.isModelClass(actual)
-                || operand == ReducePath.VALUES
-                || classes.isSubtype(actual, instruction.desc);
         if (instruction.getOpcode() == INSTANCEOF) {
-            frame.push(
-                    isInstance || operand == Terms.NULL || operand.getKind() == Term.Kind.OBJECT
-                            ? Terms.ofBoolean(!path.isNull(operand) && isInstance)
-                            : Terms.ofOpaque(type, Type.INT_TYPE, operand));
-        } else if (isInstance || operand == Terms.NULL || operand.getKind() == Term.Kind.STATE) {
+            frame.push(testInstance(operand, type));
+            return;
+        }
+        // A model stands for a library class, and the values also for their spliterator.
+        String actual = operand.getType().getInternalName();
+        if (Calls.isModelClass(actual)
+                || (operand == ReducePath.VALUES && instruction.desc.equals("java/util/Spliterator"))
+                || classes.isSubtype(actual, instruction.desc)
+                || operand == Terms.NULL
+                || operand.getKind() == Term.Kind.STATE) {
+
             frame.push(operand);
         } else {
             Term cast = path.check(Terms.ofOpaque("cast", type, memory.takeSnapshot(operand)));
             frame.push(operand.getKind() == Term.Kind.OBJECT ? operand : cast);
         }
+    }
+
+    /** The result is a constant only if the operand's class, or for a positive result a supertype, is known. */
+    private Term testInstance(Term operand, Type type) {
+        String actual = operand.getType().getInternalName();
+        String tested = type.getInternalName();
+        if (Calls.isModelClass(actual) || (ReducePath.isValues(operand) && tested.contains("Spliterator"))) {
+            throw UnprovenException.forUnsupported("tests the class of a stream");
+        }
+        // A cell's type is that of its initial content.
+        if (operand == Terms.NULL || (operand.getKind() != Term.Kind.STATE && classes.isSubtype(actual, tested))) {
+            return Terms.ofBoolean(!path.isNull(operand));
+        }
+        if (ReducePath.isValues(operand) && !classes.isJobClass(tested) && !tested.startsWith("java/util/")) {
+            throw UnprovenException.forUnsupported("tests the class of its values");
+        }
+        boolean isExact = operand.getKind() == Term.Kind.OBJECT
+                && classes.findClass(actual) instanceof ClassNode node
+                && (node.access & ACC_ABSTRACT) == 0;
+        return isExact || ReducePath.isValues(operand)
+                ? Terms.FALSE
+                : Terms.ofOpaque(type, Type.INT_TYPE, memory.takeSnapshot(operand));
     }
 }

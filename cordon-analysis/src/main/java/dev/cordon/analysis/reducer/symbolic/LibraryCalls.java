@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
@@ -14,40 +15,20 @@ import org.objectweb.asm.Type;
 
 /** Models the JDK and Hadoop. Inside the loop over the values, a call without a model ends the analysis. */
 public final class LibraryCalls {
-    private static final Set<String> TOTAL_METHODS = Set.of(
-            "max",
-            "min",
-            "abs",
-            "sum",
-            "signum",
-            "round",
-            "floor",
-            "ceil",
-            "sqrt",
-            "pow",
-            "log",
-            "log10",
-            "exp",
-            "length",
-            "isEmpty",
-            "isBlank",
-            "trim",
-            "strip",
-            "toString",
-            "equals",
-            "equalsIgnoreCase",
-            "hashCode",
-            "isNaN",
-            "ordinal",
-            "name",
-            "intValue",
-            "longValue",
-            "doubleValue",
-            "floatValue",
-            "booleanValue",
-            "add",
-            "subtract",
-            "multiply");
+    /** Matches {@code owner.name(parameters)} of the functions that never throw for operands that are not null. */
+    private static final Pattern TOTAL_FUNCTIONS = Pattern.compile(String.join(
+            "|",
+            "java/lang/(Strict)?Math\\.(max|min|abs|signum|round|floor|ceil|sqrt|pow|log|log10|exp)\\([IJFD]+\\)",
+            "java/lang/(Integer|Long|Double|Float)\\.(max|min|signum|isNaN|toString|hashCode)\\([IJFD]*\\)",
+            "java/lang/String\\.((length|isEmpty|isBlank|trim|strip)\\(\\)|equalsIgnoreCase\\(.*)",
+            "java/lang/Enum\\.(ordinal|name)\\(\\)",
+            "java/(lang|math)/\\w+\\.(int|long|float|double|boolean)Value\\(\\)",
+            "java/math/Big(Decimal|Integer)\\.((add|subtract|multiply|max|min)\\(Ljava/math/Big\\w+;\\)|(abs|signum)\\(\\))",
+            "java/(lang|math|time)/\\w+\\.(toString\\(\\)|hashCode\\(\\)|equals\\(Ljava/lang/Object;\\))"));
+
+    private static final Pattern SETTING_READERS =
+            Pattern.compile("get(Trimmed|Strings|Int|Long|Float|Double|Boolean)?");
+
     private static final Set<String> COMPARABLE_CLASSES = Set.of(
             "java/lang/String",
             "java/math/BigDecimal",
@@ -101,20 +82,24 @@ public final class LibraryCalls {
             return Terms.NULL;
         }
         List<Term> inputs =
-                readArguments(call.arguments().subList(1, call.arguments().size()));
+                call.getParameters().stream().map(memory::readObject).toList();
         Term result = Terms.ofOpaque(name, call.getResultType(), inputs);
         boolean readsSettings =
                 call.owner().endsWith("/Configuration") || call.owner().endsWith("/JobConf");
         if (memory.phase != Phase.IN_LOOP) {
-            return path.check(result);
+            // A setting or a counter may have changed since an equal call.
+            return path.check(Terms.ofOpaque(name, call.getResultType(), result, memory.allocate(Terms.OBJECT)));
         } else if (name.equals("write") || name.equals("collect")) {
+            if (call.getParameters().stream().anyMatch(path.calls::mayHoldJobObject)) {
+                throw UnprovenException.forUnsupported("writes an object of the job inside the loop over the values");
+            }
             path.write(
                     GlobalState.OUTPUT,
                     Terms.ofOpaque("write", Terms.OBJECT, memory.read(GlobalState.OUTPUT), call.getReceiver(), result));
         } else if (name.equals("getCounter") || name.equals("increment") || name.equals("incrCounter")) {
             Term amount = Terms.ofOpaque("amount", Type.LONG_TYPE, call.getReceiver(), result);
             path.write(GlobalState.COUNTERS, Terms.apply(Opcodes.LADD, memory.read(GlobalState.COUNTERS), amount));
-        } else if (readsSettings && name.startsWith("get")) {
+        } else if (readsSettings && SETTING_READERS.matcher(name).matches()) {
             path.check(result);
         } else if (!Set.of("getConfiguration", "getNumReduceTasks", "getCollector")
                 .contains(name)) {
@@ -125,6 +110,9 @@ public final class LibraryCalls {
 
     Term invoke(Call call) {
         String owner = call.owner();
+        if (call.arguments().stream().anyMatch(ReducePath::isValues)) {
+            throw ReducePath.createEscape();
+        }
         Term stream = call.arguments().stream()
                 .filter(argument -> argument.getKind() == Term.Kind.OBJECT
                         && argument.getType().equals(ValueReader.STREAM))
@@ -139,29 +127,43 @@ public final class LibraryCalls {
         if (call.isConstructor() && (owner.equals("java/lang/Object") || owner.equals("java/lang/Record"))) {
             return Terms.NULL;
         }
-        if (path.exploration.classes.isSubtype(owner, "java/lang/Throwable")) {
-            return call.isConstructor()
-                    ? Terms.NULL
-                    : Terms.ofOpaque(call.name(), call.getResultType(), call.getReceiver());
-        }
         Term result;
-        if (owner.equals(ValueReader.TEXT)) {
-            result = invokeText(call);
-        } else if (call.name().equals("getClass")) {
+        if (!call.isStatic() && call.getSignature().equals("getClass()")) {
             result = Terms.ofOpaque("class", call.getResultType(), memory.takeSnapshot(call.getReceiver()));
-        } else if (call.getSignature().equals("valueOf(Ljava/lang/Object;)")) {
+        } else if (path.exploration.classes.isSubtype(owner, "java/lang/Throwable")) {
+            result = invokeThrowable(call);
+        } else if (owner.equals(ValueReader.TEXT)) {
+
+            result = invokeText(call);
+        } else if (owner.equals("java/lang/String") && call.getSignature().equals("valueOf(Ljava/lang/Object;)")) {
+
             result = Terms.ofOpaque(Terms.NEW_OBJECT, Terms.STRING, path.calls.convertToText(call.getParameter(0)));
         } else if (owner.equals(ValueReader.IO_PACKAGE + "WritableUtils")
                 && call.name().equals("clone")) {
             result = copyWritable(call.getParameter(0));
-        } else if (owner.equals("java/util/Date") && call.name().matches("after|before|compareTo")) {
-            result = compareDates(call);
+
         } else if (isPure(call)) {
             result = invokePure(call);
         } else {
             result = collections.invoke(call);
         }
         return result != null ? result : invokeUnknown(call);
+    }
+
+    /** An exception's content is what its constructor was given. */
+    private @Nullable Term invokeThrowable(Call call) {
+        if (call.isStatic() || path.exploration.classes.isJobClass(call.owner())) {
+            return null;
+        }
+        if (call.isConstructor()) {
+            List<Term> texts =
+                    call.getParameters().stream().map(path.calls::convertToText).toList();
+            memory.write(Memory.getContent(call.getReceiver()), Terms.ofOpaque(call.descriptor(), Terms.STRING, texts));
+            return Terms.NULL;
+        }
+        return call.getSignature().matches("(getMessage|getLocalizedMessage|toString)\\(\\)")
+                ? Terms.ofOpaque(call.name(), call.getResultType(), memory.readObject(call.getReceiver()))
+                : null;
     }
 
     private static boolean isPure(Call call) {
@@ -177,8 +179,11 @@ public final class LibraryCalls {
         if (memory.findReachable(operands).stream().anyMatch(path.calls::hasCallbacks)) {
             return null;
         }
+        boolean isTotal = TOTAL_FUNCTIONS
+                .matcher(call.owner() + "." + call.getSignature())
+                .matches();
         for (Term operand : call.getParameters()) {
-            if (operand.getKind() == Term.Kind.STATE
+            if ((isTotal || operand.getKind() == Term.Kind.STATE)
                     && operand.isReference()
                     && !call.name().startsWith("equals")) {
                 path.dereference(operand);
@@ -212,11 +217,10 @@ public final class LibraryCalls {
         Term result = call.owner().startsWith("java/")
                 ? Terms.call(createHandle(call), inputs)
                 : Terms.ofOpaque(createHandle(call), call.getResultType(), inputs);
-        if (!Terms.isBoxing(result)
-                && !(TOTAL_METHODS.contains(call.name()) && !call.descriptor().contains("Context"))) {
+        if (!Terms.isBoxing(result) && !isTotal) {
             path.check(result);
         }
-        return collections.wrapIfMutable(result);
+        return collections.wrapIfMutable(result, operands);
     }
 
     private Handle createHandle(Call call) {
@@ -260,15 +264,6 @@ public final class LibraryCalls {
             case "equals" -> isConsistent ? testEquality(left, right) : null;
             default -> null;
         };
-    }
-
-    private Term compareDates(Call call) {
-        Term left = collections.readTime(call.getReceiver());
-        Term right = collections.readTime(path.dereference(call.getParameter(0)));
-        return call.name().equals("compareTo")
-                ? Terms.compare(Ordering.INTEGER, left, right)
-                : Terms.test(
-                        Ordering.INTEGER, left, right, call.name().equals("after") ? Ordering.GREATER : Ordering.LESS);
     }
 
     private Term testEquality(Term left, Term right) {
@@ -321,8 +316,11 @@ public final class LibraryCalls {
                         ? Terms.test(Ordering.NATURAL, content, readText(call.getParameter(0)), Ordering.EQUAL)
                         : Terms.ofOpaque("equals", Type.INT_TYPE, content, memory.readObject(call.getParameter(0)));
             }
-            case "hashCode", "find", "charAt", "copyBytes", "getTextLength" ->
-                Terms.ofOpaque(call.getSignature(), call.getResultType(), content, Terms.ofTuple(call.getParameters()));
+            case "hashCode", "copyBytes", "getTextLength" ->
+                Terms.ofOpaque(call.getSignature(), call.getResultType(), content);
+            case "find" ->
+                path.check(Terms.ofOpaque(
+                        call.getSignature(), call.getResultType(), content, Terms.ofTuple(call.getParameters())));
             default -> null;
         };
     }
@@ -346,14 +344,6 @@ public final class LibraryCalls {
         return copy;
     }
 
-    private List<Term> readArguments(List<Term> arguments) {
-        Set<Term> reachable = memory.findReachable(arguments);
-        if (reachable.contains(ReducePath.VALUES) || reachable.contains(ReducePath.ITERATOR)) {
-            throw UnprovenException.forUnsupported("passes its values to a library");
-        }
-        return arguments.stream().map(memory::readObject).toList();
-    }
-
     /** An array that a pure call returned is a term without cells, so a change to it would be missed. */
     private boolean isUnsafeArgument(Term term) {
         return term == path.exploration.key
@@ -362,7 +352,7 @@ public final class LibraryCalls {
     }
 
     /** Outside the loop, any call is allowed that can neither reach the values nor call back into the job. */
-    private Term invokeUnknown(Call call) {
+    Term invokeUnknown(Call call) {
         if (memory.phase == Phase.AFTER_LOOP && memory.dependsOnState(call.arguments())) {
             throw ReducePath.createUnsortedUse();
         }
@@ -378,14 +368,17 @@ public final class LibraryCalls {
         Set<Term> changed = new HashSet<>(reachable);
         changed.addAll(memory.escaped);
         changed.addAll(memory.listExistingObjects());
+        // The library may also hold job code, which may change the fields of the job's objects.
         for (Term object : changed) {
-            boolean isLibraryObject = object.getKind() == Term.Kind.OBJECT
-                    && object != GlobalState.STATICS
-                    && !path.calls.hasCallbacks(object);
-            if (isLibraryObject && !memory.dependsOnState(List.of(object))) {
+            if (object.getKind() == Term.Kind.OBJECT
+                    && !memory.dependsOnState(List.of(object))
+                    && (memory.phase == Phase.BEFORE_LOOP
+                            || (object != GlobalState.STATICS && !path.calls.hasCallbacks(object)))) {
                 memory.forgetContents(object);
             }
         }
+        path.forgetImplications();
+
         path.check(result);
         return result;
     }

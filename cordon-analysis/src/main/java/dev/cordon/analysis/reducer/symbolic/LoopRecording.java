@@ -267,7 +267,8 @@ final class LoopRecording {
                 boolean isNew = stored != null
                         && HeapObject.hasOrigin(stored, Origin.ITERATION)
                         && (!isWritten
-                                || Collections.frequency(outcome.memory().cells.values(), stored) == 1);
+                                || (Collections.frequency(outcome.memory().cells.values(), stored) == 1
+                                        && !outcome.memory().frozen.contains(stored)));
                 boolean isImmutable = stored != null && !isWritten && stored.getKind() == Term.Kind.CALL;
                 if (stored != null && stored != parent.toTerm() && stored != Terms.NULL && !isNew && !isImmutable) {
                     throw createAliasing(parent);
@@ -308,7 +309,7 @@ final class LoopRecording {
                 && (exploration.getField(holder.className(), holder.name()).node().access & Opcodes.ACC_FINAL) != 0
                 && written.getFamily().getFirst() != GlobalState.STATICS;
         boolean isOtherKind = written.findOwner().getType().getInternalName().equals(ValueReader.TEXT)
-                && CollectionCalls.isCollection(read.findOwner().getType().getInternalName());
+                && ModeledMethods.isCollection(read.findOwner().getType().getInternalName());
         return isLibraryState && !isOlder && !isOtherKind;
     }
 

@@ -28,6 +28,9 @@ final class Memory {
     /** Objects to which code that is not modelled may hold a reference. */
     final Set<Term> escaped = new HashSet<>();
 
+    /** Objects that a view or a collection holds. Those are modeled with a copy, so the objects must not change. */
+    final Set<Term> frozen = new HashSet<>();
+
     Phase phase = Phase.BEFORE_LOOP;
     Origin allocationOrigin = Origin.CALL;
     private final Exploration exploration;
@@ -41,6 +44,7 @@ final class Memory {
         Memory copy = new Memory(exploration);
         copy.cells.putAll(cells);
         copy.escaped.addAll(escaped);
+        copy.frozen.addAll(frozen);
         copy.phase = phase;
         return copy;
     }
@@ -183,12 +187,22 @@ final class Memory {
                 && object.identity() instanceof Cell.Element) {
             throw UnprovenException.forUnsupported("fills a multidimensional array before the loop");
         }
+        if (phase != Phase.AFTER_LOOP && owner != null && frozen.contains(owner)) {
+            throw UnprovenException.forUnsupported("modifies an object that a view or a collection also holds");
+        }
         cells.put(cell, value);
         boolean isCarried = phase == Phase.IN_LOOP && owner != null && !HeapObject.hasOrigin(owner, Origin.ITERATION);
         if (isCarried) {
             exploration.addModified(cell);
         }
         return isCarried;
+    }
+
+    /** Forbids later changes to the objects that {@code roots} reach. */
+    void freezeObjects(List<Term> roots) {
+        findReachable(roots).stream()
+                .filter(term -> term.getKind() == Term.Kind.OBJECT)
+                .forEach(frozen::add);
     }
 
     /** Forgets the contents of an array or a library object that code which is not modelled may have changed. */
@@ -226,6 +240,9 @@ final class Memory {
         boolean isNew = object.origin() == Origin.ITERATION;
         if (!isNew && !readsAll) {
             return reference;
+        }
+        if (ReducePath.isValues(reference)) {
+            throw ReducePath.createEscape();
         }
         if (depth > MAXIMUM_OBJECT_DEPTH) {
             throw UnprovenException.forUnsupported("uses a deeply nested or cyclic object");

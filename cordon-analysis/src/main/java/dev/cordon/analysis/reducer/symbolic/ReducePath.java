@@ -1,5 +1,6 @@
 package dev.cordon.analysis.reducer.symbolic;
 
+import com.google.common.collect.Sets;
 import dev.cordon.analysis.reducer.symbolic.HeapObject.Origin;
 import dev.cordon.analysis.reducer.symbolic.LoopSummary.Exit;
 import dev.cordon.analysis.reducer.symbolic.Memory.Phase;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 
 /**
@@ -41,6 +43,9 @@ final class ReducePath {
     private final Set<Term> checks = new LinkedHashSet<>();
     private final Set<Term> dereferenced = new HashSet<>();
     private final Set<Object> generalizedKeys = new HashSet<>();
+    /** The contents that the latest {@link #generalizeLoop} has replaced by unknown functions of the current value. */
+    private final List<Term> generalizedValues = new ArrayList<>();
+
     private @Nullable LoopRecording loop;
     /** The frame whose loop runs its first iteration as code before the loop, and that loop's call of hasNext. */
     private @Nullable Frame peeledFrame;
@@ -113,6 +118,14 @@ final class ReducePath {
         return Terms.ofTuple(List.copyOf(checks));
     }
 
+    static boolean isValues(Term term) {
+        return term == VALUES || term == ITERATOR;
+    }
+
+    static UnprovenException createEscape() {
+        return UnprovenException.forUnsupported("passes its values to a library");
+    }
+
     static UnprovenException createUnsortedUse() {
         return new UnprovenException(
                 "the reducer uses a collection of its values in input order",
@@ -160,6 +173,11 @@ final class ReducePath {
         decisions.forgetImplications();
     }
 
+    /** From here on, code that is not modeled may have changed what the decided conditions read. */
+    void forgetImplications() {
+        decisions.forgetImplications();
+    }
+
     boolean isNull(Term reference) {
         return !isKnownNonNull(reference) && decide(Terms.isNull(reference));
     }
@@ -198,10 +216,7 @@ final class ReducePath {
         }
         List<String> handlerTypes = listHandlerTypes();
         handlerTypes.removeIf(type -> !exploration.classes.isSubtype(getOnlyException(term, type), type));
-        if (!handlerTypes.isEmpty()
-                && !term.readsState()
-                && decisions.listSince(stepStart).stream()
-                        .anyMatch(decision -> decision.condition().readsState())) {
+        if (!handlerTypes.isEmpty() && !term.readsState() && hasTestedState()) {
             exploration.catchesAfterStateTest = true;
             handlerTypes.removeIf(_ -> exploration.ignoresHandlersAfterStateTests);
         }
@@ -215,12 +230,23 @@ final class ReducePath {
         return term;
     }
 
+    private boolean hasTestedState() {
+        return decisions.listSince(stepStart).stream()
+                .anyMatch(decision -> decision.condition().readsState());
+    }
+
     private static String getOnlyException(Term term, String otherwise) {
+        if (term.getDetail().equals(CollectionCalls.CLASS_CHECK)) {
+            return "java/lang/ClassCastException";
+        }
         if (term.getDetail().equals("bounds") || term.getKind() == Term.Kind.OPERATION) {
             boolean divides = term.getDetail() instanceof Integer opcode && opcode >= Opcodes.IDIV;
             return divides ? "java/lang/ArithmeticException" : "java/lang/ArrayIndexOutOfBoundsException";
         }
-        return Terms.isCall(term, "java/util/Objects", "requireNonNull") ? "java/lang/NullPointerException" : otherwise;
+        return Terms.isCall(term, "java/util/Objects", "requireNonNull")
+                        || term.getDetail().equals(CollectionCalls.NULL_CHECK)
+                ? "java/lang/NullPointerException"
+                : otherwise;
     }
 
     /** Lists the exception classes that are caught without leaving the loop over the values, innermost first. */
@@ -261,6 +287,12 @@ final class ReducePath {
     }
 
     void write(Cell cell, Term value) {
+        if (valueReader.isActive()
+                && cell.findOwner() instanceof Term owner
+                && HeapObject.hasOrigin(owner, Origin.EXISTING)) {
+            throw new UnprovenException(
+                    "deserializing a value changes a static variable", "Change only the value in readFields.");
+        }
         if (isInPeeledLoop()
                 && cell instanceof Cell.Field field
                 && !field.className().isEmpty()
@@ -292,7 +324,7 @@ final class ReducePath {
     /** Whether {@code term} is an older collection, which may be a view or a container of an unsorted one in a field. */
     private boolean mayAliasUnsorted(Term term) {
         return (term.getKind() == Term.Kind.OPAQUE || HeapObject.hasOrigin(term, Origin.EXISTING))
-                && CollectionCalls.isCollection(term.getType().getInternalName())
+                && ModeledMethods.isCollection(term.getType().getInternalName())
                 && !exploration.unorderedCells.contains(Memory.getContent(term))
                 && exploration.unorderedCells.stream()
                         .anyMatch(
@@ -385,6 +417,7 @@ final class ReducePath {
         List<Object> key = new ArrayList<>(List.of(memory.phase, consumedCount, loop == null ? "" : loop));
         Map<Cell, Term> carried = readCarriedLocals();
         Memory before = memory.copy();
+        generalizedValues.clear();
         BitSet stored = loopFrame.code.findStoredLocals(loopFrame.code.getLoopBody(loopFrame.index));
         List<Term> temporaries = new ArrayList<>();
         for (Frame frame : frames) {
@@ -403,13 +436,16 @@ final class ReducePath {
         key.add(List.copyOf(temporaries));
         temporaries.addAll(memory.listExistingObjects());
         temporaries.addAll(valueReader.listObjects());
-        key.add(generalizeHeap(loopFrame.getLocation(), memory.findReachable(temporaries)));
+        Set<Term> reachable = memory.findReachable(temporaries);
+        key.add(generalizeHeap(loopFrame.getLocation(), reachable));
+        key.add(Set.copyOf(Sets.intersection(reachable, memory.frozen)));
         if (memory.phase == Phase.IN_LOOP && temporaries.stream().anyMatch(Term::readsState)) {
             throw createInnerLoopOnState();
         }
         if (memory.phase == Phase.IN_LOOP && loop != null) {
             before.cells.putAll(carried);
-            Term exit = Terms.ofOpaque(key, Terms.OBJECT);
+            // The exit must read no state, so no test of the state may choose what a temporary held.
+            Term exit = Terms.ofOpaque(key, Terms.OBJECT, generalizedValues);
             loop.addStep(stepKey, decisions.listSince(stepStart), before, checks, exit);
         }
         if (!exploration
@@ -456,6 +492,7 @@ final class ReducePath {
         if (value.getKind() == Term.Kind.OBJECT || value.readsState()) {
             return value;
         }
+        generalizedValues.add(value);
         return Terms.ofOpaque(name, value.getType());
     }
 
@@ -497,7 +534,17 @@ final class ReducePath {
         }
     }
 
+    /** Records the current call as one that may read the values. The combined values refuse any other. */
+    private void recordRead(String methodName) {
+        Frame frame = frames.getLast();
+        if (!(frame.code.instructions[frame.index] instanceof MethodInsnNode call && call.name.equals(methodName))) {
+            throw UnprovenException.forUnsupported("reads its values through a method reference");
+        }
+        exploration.readSites.add(frame.getLocation());
+    }
+
     boolean hasNextValue() {
+        recordRead("hasNext");
         Frame frame = frames.getLast();
         if (memory.phase == Phase.AFTER_LOOP) {
             return false;
@@ -513,11 +560,13 @@ final class ReducePath {
             if (consumedCount > 0) {
                 throw UnprovenException.forUnsupported("tests for a second value outside a loop");
             }
+            exploration.assumesFirstValue = true;
             return true;
         }
         if (exploration.specialization.peelsFirstIteration() && consumedCount == 0) {
             peeledFrame = frame;
             peeledSiteIndex = frame.index;
+            exploration.assumesFirstValue = true;
             return true;
         }
         enterLoop(frame);
@@ -602,6 +651,7 @@ final class ReducePath {
     }
 
     Term readNextValue() {
+        recordRead("next");
         if (++consumedCount > 1 || memory.phase == Phase.AFTER_LOOP) {
             throw UnprovenException.forUnsupported("reads several values outside a plain loop");
         }

@@ -5,9 +5,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
@@ -33,7 +33,11 @@ public final class Terms implements Opcodes {
             "java/lang/Byte", Type.BYTE_TYPE,
             "java/lang/Character", Type.CHAR_TYPE,
             "java/lang/Boolean", Type.BOOLEAN_TYPE);
-    private static final Set<String> NULLABLE_RESULTS = Set.of("group", "query", "getEnclosingClass");
+    /** Matches {@code owner.name} of the functions and constants that are never null. */
+    private static final Pattern NON_NULL_RESULTS = Pattern.compile(
+            "(java/(lang/(String|Integer|Long|Double|Float|Short|Byte|Boolean|Character|Enum|System)|math/\\w+|time/\\w+"
+                    + "|util/(Locale|Objects|regex/Pattern))|dev/cordon/.*)\\.(?!(query|transform|getName)$).*");
+
     private static final List<Type> NUMERIC_TYPES =
             List.of(Type.INT_TYPE, Type.LONG_TYPE, Type.FLOAT_TYPE, Type.DOUBLE_TYPE);
 
@@ -265,7 +269,12 @@ public final class Terms implements Opcodes {
     public static boolean isNonNull(Term term) {
         return switch (term.getKind()) {
             case CONSTANT -> term != NULL;
-            case CALL -> !NULLABLE_RESULTS.contains(((Handle) term.getDetail()).getName());
+            case CALL ->
+                term.getDetail() instanceof Handle target
+                        && (target.getTag() == H_NEWINVOKESPECIAL
+                                || NON_NULL_RESULTS
+                                        .matcher(target.getOwner() + "." + target.getName())
+                                        .matches());
             case OBJECT -> !HeapObject.hasOrigin(term, HeapObject.Origin.EXISTING);
             case OPERATION -> isCall(term.getArgument(0), "java/lang/String", "split");
             case OPAQUE ->

@@ -5,6 +5,7 @@ import java.io.DataInput;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -54,6 +55,10 @@ public final class ValueReader {
             8,
             "readDouble",
             8);
+
+    /** The other methods that only read from the stream. Any other {@code readFields} may keep part of its object. */
+    private static final Pattern OPAQUE_READERS = Pattern.compile("java/io/DataInput\\.readUnsigned(Byte|Short)|"
+            + IO_PACKAGE + "WritableUtils\\.read(String|StringArray|Enum)");
 
     private final ReducePath path;
     private final String valueClass;
@@ -183,25 +188,24 @@ public final class ValueReader {
     static Term readStream(ReducePath path, Call call, Term stream) {
         Term offset = path.memory.read(getOffset(stream));
         String name = call.name();
-        boolean isLibraryReader = call.owner().startsWith(IO_PACKAGE);
+        boolean isOnStream = call.owner().equals(STREAM.getInternalName());
         Term result;
         Term nextOffset;
-        if (WIDTHS.containsKey(name)) {
+        if (isOnStream && WIDTHS.containsKey(name)) {
             result = callFunction(name, call.getResultType().getDescriptor(), offset);
             nextOffset = Terms.apply(Opcodes.IADD, offset, Terms.ofConstant(WIDTHS.getOrDefault(name, 0)));
-        } else if (name.equals("readUTF")) {
+        } else if (isOnStream && name.equals("readUTF")) {
             result = callFunction("readUtf", "Ljava/lang/String;", offset);
             nextOffset = callFunction("skipUtf", "I", offset);
-        } else if (isLibraryReader && (name.equals("readVInt") || name.equals("readVLong"))) {
+        } else if (call.owner().equals(IO_PACKAGE + "WritableUtils") && name.matches("readVInt|readVLong")) {
             result = callFunction(name, call.getResultType().getDescriptor(), offset);
             nextOffset = callFunction("skipVarint", "I", offset);
-        } else if (call.owner().equals(TEXT) && call.getParameters().size() == 1) {
+        } else if (call.owner().equals(TEXT)
+                && call.getSignature().matches("read(Fields|String)\\(Ljava/io/DataInput;\\)")) {
             Term bytes = callFunction("readText", "Ljava/lang/String;", offset);
             result = call.isStatic() ? decodeText(bytes) : bytes;
             nextOffset = callFunction("skipText", "I", offset);
-        } else if (isLibraryReader
-                || call.opcode() == Opcodes.INVOKEINTERFACE
-                        && !call.descriptor().contains("[")) {
+        } else if (OPAQUE_READERS.matcher(call.owner() + "." + name).matches()) {
             result = Terms.ofOpaque(call.owner() + name, call.getResultType(), BYTES, offset);
             nextOffset = Terms.ofOpaque("offset", Type.INT_TYPE, result);
         } else {

@@ -147,6 +147,47 @@ public final class ShuffleJobs {
         }
     }
 
+    /** Never returns zero, so that each record is a group. */
+    public static class RankingComparator extends WritableComparator {
+        public RankingComparator() {
+            super(Text.class, true);
+        }
+
+        @Override
+        @SuppressWarnings("rawtypes")
+        public int compare(WritableComparable first, WritableComparable second) {
+            return first.toString().charAt(1) % 2 > second.toString().charAt(1) % 2 ? -1 : 1;
+        }
+    }
+
+    /** Emits few records, so that the reference's sort does not notice an inconsistent comparator. */
+    public static class SamplingMapper extends CategoryMapper {
+        @Override
+        protected void map(Object key, Text value, Context context) throws IOException, InterruptedException {
+            if (value.toString().hashCode() % 499 == 0) {
+                super.map(key, value, context);
+            }
+        }
+    }
+
+    /** Reads its values in a way that no analysis follows, and ignores every failure. */
+    public static class ReflectingReducer extends Reducer<Text, LongWritable, Text, LongWritable> {
+        @Override
+        protected void reduce(Text key, Iterable<LongWritable> unused, Context context)
+                throws IOException, InterruptedException {
+            long hash = 0;
+            try {
+                for (Object value :
+                        (Iterable<?>) Context.class.getMethod("getValues").invoke(context)) {
+                    hash = 31 * hash + value.hashCode();
+                }
+            } catch (Throwable e) {
+                context.getCounter("groups", "failed").increment(1);
+            }
+            context.write(key, new LongWritable(hash));
+        }
+    }
+
     /** Hashes two enums, and an amount of which it serializes the low byte. */
     public static class SizeKey implements WritableComparable<SizeKey> {
         Size size = Size.SMALL;
@@ -272,6 +313,11 @@ public final class ShuffleJobs {
                     job.setPartitionerClass(AmountPartitioner.class);
                 }
             }
+            case "never-equal" -> {
+                job.setMapperClass(SamplingMapper.class);
+                job.setSortComparatorClass(RankingComparator.class);
+            }
+            case "unpredicted-read" -> job.setReducerClass(ReflectingReducer.class);
             case "pinned-order" -> job.setMapperClass(OrderMapper.class);
             case "running-count" -> job.setReducerClass(RunningCountReducer.class);
             default -> throw new IllegalArgumentException(arguments[0]);
