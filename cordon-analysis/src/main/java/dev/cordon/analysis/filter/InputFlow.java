@@ -178,6 +178,9 @@ public final class InputFlow implements Opcodes {
         if (opcode == NEW || opcode == NEWARRAY || opcode == ANEWARRAY || opcode == MULTIANEWARRAY) {
             return Set.of(new Allocation(operation.instruction()));
         }
+        if (opcode == CHECKCAST) {
+            return removeObjects(flatten(values.getFirst()));
+        }
         if (opcode >= IALOAD && opcode <= SALOAD) {
             return readElement(values.getFirst(), values.getLast());
         }
@@ -263,7 +266,7 @@ public final class InputFlow implements Opcodes {
             addOperands(operation, parts.stream().map(this::flatten).toList(), CallKind.COMPARISON, false);
             return Set.of(Marker.COMPUTED);
         }
-        return derive(parts.stream().map(this::flatten).toList());
+        return removeObjects(derive(parts.stream().map(this::flatten).toList()));
     }
 
     private Set<Origin> callMethod(Operation operation, MethodInsnNode call, List<Set<Origin>> values) {
@@ -316,13 +319,21 @@ public final class InputFlow implements Opcodes {
             boolean isCopy = name.equals("arraycopy");
             addContent(values.get(isCopy ? 2 : 0), isCopy ? flattened.getFirst() : selectInput(flattened.get(1)));
         }
-        List<Set<Origin>> sources = new ArrayList<>(List.of(flattened.getFirst(), returned));
+        // The result of these holds no constant of a stream's earlier elements, or of a matcher's pattern.
+        Set<Origin> first = name.matches("(flatM|m)ap(To\\w+)?|group")
+                ? selectInput(flattened.getFirst())
+                : flattened.getFirst();
+        List<Set<Origin>> sources = new ArrayList<>(List.of(first, returned));
         List<Set<Origin>> arguments = flattened.subList(1, flattened.size());
         switch (kind) {
             case STORE -> {
                 if (!owner.endsWith("Format")) {
                     values.subList(1, values.size()).forEach(value -> addContent(values.getFirst(), value));
                     addContent(values.getFirst(), returned);
+                }
+                if (method.getDesc().endsWith(")L" + owner + ";")) {
+                    // A builder returns itself.
+                    return values.getFirst();
                 }
             }
             case COMBINATION -> sources.addAll(arguments);
@@ -349,13 +360,18 @@ public final class InputFlow implements Opcodes {
             result.addAll(returned);
         }
         if (!returnsObject(method)) {
-            result.removeIf(origin -> unwrap(origin) instanceof Allocation);
-            return result;
+            return removeObjects(result);
         }
         // The result is a new object, an element, or a view of the first operand.
         addOrigins(new Content(operation.instruction()), result);
         result.add(new Allocation(operation.instruction()));
         return result;
+    }
+
+    /** Nothing can be stored in a string or a number. */
+    private static Set<Origin> removeObjects(Set<Origin> origins) {
+        origins.removeIf(origin -> unwrap(origin) instanceof Allocation);
+        return origins;
     }
 
     private static boolean returnsObject(Handle method) {
@@ -427,9 +443,12 @@ public final class InputFlow implements Opcodes {
                     ? listTargets((Handle) lambda.bsmArgs[1])
                     : listCallbacks(((TypeInsnNode) creation).desc);
             if (arguments == null && (!targets.isEmpty() || creation instanceof InvokeDynamicInsnNode)) {
-                arguments = markUnprobed(
-                        operation.instruction(),
-                        flatten(values.stream().flatMap(Set::stream).collect(Collectors.toSet())));
+                Set<Origin> elements = flatten(values.stream().flatMap(Set::stream).collect(Collectors.toSet()));
+                // A library does not pass a function to itself.
+                values.forEach(value -> value.stream()
+                        .filter(origin -> unwrap(origin) instanceof Allocation(InvokeDynamicInsnNode _))
+                        .forEach(elements::remove));
+                arguments = markUnprobed(operation.instruction(), elements);
             }
             int captureCount =
                     creation instanceof InvokeDynamicInsnNode lambda ? Type.getArgumentCount(lambda.desc) : 1;

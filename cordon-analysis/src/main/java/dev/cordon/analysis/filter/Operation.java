@@ -10,6 +10,7 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 import org.objectweb.asm.tree.analysis.Frame;
@@ -27,7 +28,7 @@ record Operation(JobMethod method, AbstractInsnNode instruction, List<Set<Abstra
         }
     }
 
-    /** Lists the instructions of {@code method}, less those that only move a value between the stack and a variable. */
+    /** Lists the instructions of {@code method}, less those that only move a value, or cast it to another type than String. */
     static List<Operation> listOperations(JobMethod method) throws AnalyzerException {
         Collector collector = new Collector(method);
         new Analyzer<>(collector).analyze(method.owner(), method.node());
@@ -69,7 +70,9 @@ record Operation(JobMethod method, AbstractInsnNode instruction, List<Set<Abstra
 
         @Override
         public SourceValue unaryOperation(AbstractInsnNode instruction, SourceValue value) {
-            if (instruction.getOpcode() == CHECKCAST) {
+            if (instruction instanceof TypeInsnNode cast
+                    && cast.getOpcode() == CHECKCAST
+                    && !cast.desc.equals("java/lang/String")) {
                 return value;
             }
             addOperation(instruction, List.of(value));

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /** Where a mapper's code deferred rows of a sanitized block and made assumptions. It walks the stack, so use it on few rows. */
 public final class DeferralTrace {
@@ -38,11 +39,11 @@ public final class DeferralTrace {
         return causes;
     }
 
-    /** Whether a row needed the content of its line, or of a column that {@code isSelected} accepts by its index. */
-    public boolean needsContent(IntPredicate isSelected) {
+    /** Whether a row needed a column that {@code isSelected} accepts, or its line at a position outside a parser. */
+    public boolean needsContent(IntPredicate isSelected, Predicate<PlacementReason> isInParser) {
         return deferrals.stream()
                 .anyMatch(deferral -> deferral.columnIndex() < 0
-                        ? deferral.cause().equals(RowScope.LINE_CAUSE)
+                        ? deferral.cause().equals(RowScope.LINE_CAUSE) && !isInParser.test(deferral.position())
                         : isSelected.test(deferral.columnIndex()));
     }
 

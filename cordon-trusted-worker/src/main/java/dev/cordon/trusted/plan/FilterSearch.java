@@ -185,7 +185,7 @@ final class FilterSearch implements InputFlow.Schema {
 
     private void addTrace(DeferralTrace trace, Set<String> candidates) {
         BitSet sensitive = listSensitiveColumns(tables.getFirst());
-        needsSensitiveField |= trace.needsContent(sensitive::get);
+        needsSensitiveField |= trace.needsContent(sensitive::get, position -> isParser(position.getClassName(), position.getMethodName()));
         for (Assumption assumption : trace.listAssumptions()) {
             String text = assumption.getText();
             if (sensitive.get(assumption.getColumnIndex()) && maySpellValue(text)) {
@@ -202,13 +202,19 @@ final class FilterSearch implements InputFlow.Schema {
             return operands;
         }
         for (InputFlow.Operand operand : flow.operands()) {
+            // Setup sees no record, although it may share a parser with the code that does.
+            if (!mapper.laterMethods().contains(operand.method())) {
+                continue;
+            }
+            boolean isProbed = operand.isProbed()
+                    && !isParser(operand.method().owner().replace('/', '.'), operand.method().node().name);
             boolean isNumeric = operand.isNumeric()
                     || operand.origin() instanceof Origin.Constant(Number _)
                     || (operand.origin() instanceof Origin.Setting setting && setting.isNumber());
             for (String text : listTexts(operand.origin())) {
                 boolean isUnproven = needsSensitiveField
                         || searchedTexts.contains(text)
-                        || !(operand.isProbed() || operand.isOrdering());
+                        || !(isProbed || operand.isOrdering());
                 if ((comparedTexts.contains(text) || (isUnproven && !visibleTexts.contains(text)))
                         && (isNumeric ? mayBeCode(text) : maySpellValue(text))) {
                     operands.merge(
@@ -219,6 +225,14 @@ final class FilterSearch implements InputFlow.Schema {
             }
         }
         return operands;
+    }
+
+    /** A method that splits the line runs on fillers, which shows no column, and defers each row that it may misread. */
+    private boolean isParser(String className, String methodName) {
+        return mapper.traits().getParsersList().stream()
+                .anyMatch(parser -> parser.getClassName().equals(className)
+                        && parser.getMethodName().equals(methodName)
+                        && !parser.getMethodDescriptor().endsWith(")Ljava/lang/String;"));
     }
 
     private static PlacementReason describeOperand(InputFlow.Operand operand) {

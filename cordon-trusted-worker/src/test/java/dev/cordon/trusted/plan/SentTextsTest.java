@@ -32,6 +32,15 @@ class SentTextsTest {
             static final Pattern CODE = Pattern.compile("OPRQ7\\\\..*");
             record Visit(String diagnosis, String ward) {}
 
+            static List<String> splitLine(String line) {
+                List<String> pieces = new ArrayList<>();
+                for (int start = 0, end; start <= line.length(); start = end + 1) {
+                    end = (line + ",").indexOf(',', start);
+                    pieces.add(line.startsWith("OPRQ7", start) ? "" : line.substring(start, end));
+                }
+                return pieces;
+            }
+
             static boolean test(String field, String regex) {
                 return field.matches(regex);
             }
@@ -61,6 +70,7 @@ class SentTextsTest {
                         "line.toString().contains(\"OPRQ7\")",
                         "line.toString().split(\",\", 2)[1].length() > 0 && line.toString().split(\";\")[0].indexOf(\"OPRQ7\") > 0",
                         "fields[0].startsWith(Family.OPRQ7.name())",
+                        "splitLine(line.toString()).get(1).isEmpty()",
                         "fields[0].replace(\"OPRQ7\", \"x\").isEmpty()",
                         "fields[0].replaceAll(\"OPRQ7.*\", \"\").isEmpty()",
                         "fields[0].replaceFirst(\"OPRQ7\", \"\").isEmpty()",
@@ -93,6 +103,7 @@ class SentTextsTest {
                 "fields[1].equals(\"BURN\") && fields[1].matches(\"XQ.*\")",
                 "fields[1].equals(\"BURN\") && fields[settings.getInt(\"column\", 1)].matches(\"XQ.*\")",
                 "fields[Column.WARD.ordinal()].matches(\"XQ.*\")",
+                "List.of(1).stream().map(index -> fields[index]).toList().get(0).matches(\"XQ.*\")",
                 "switch (fields[Column.WARD.ordinal()]) { case \"XQ\" -> true; default -> false; }"
             })
     void filterOnAPublicColumnLeaves(String filter) throws Exception {
