@@ -320,9 +320,8 @@ public final class InputFlow implements Opcodes {
             addContent(values.get(isCopy ? 2 : 0), isCopy ? flattened.getFirst() : selectInput(flattened.get(1)));
         }
         // The result of these holds no constant of a stream's earlier elements, or of a matcher's pattern.
-        Set<Origin> first = name.matches("(flatM|m)ap(To\\w+)?|group")
-                ? selectInput(flattened.getFirst())
-                : flattened.getFirst();
+        Set<Origin> first =
+                name.matches("(flatM|m)ap(To\\w+)?|group") ? selectInput(flattened.getFirst()) : flattened.getFirst();
         List<Set<Origin>> sources = new ArrayList<>(List.of(first, returned));
         List<Set<Origin>> arguments = flattened.subList(1, flattened.size());
         switch (kind) {
@@ -443,7 +442,8 @@ public final class InputFlow implements Opcodes {
                     ? listTargets((Handle) lambda.bsmArgs[1])
                     : listCallbacks(((TypeInsnNode) creation).desc);
             if (arguments == null && (!targets.isEmpty() || creation instanceof InvokeDynamicInsnNode)) {
-                Set<Origin> elements = flatten(values.stream().flatMap(Set::stream).collect(Collectors.toSet()));
+                Set<Origin> elements =
+                        flatten(values.stream().flatMap(Set::stream).collect(Collectors.toSet()));
                 // A library does not pass a function to itself.
                 values.forEach(value -> value.stream()
                         .filter(origin -> unwrap(origin) instanceof Allocation(InvokeDynamicInsnNode _))
@@ -504,7 +504,8 @@ public final class InputFlow implements Opcodes {
     private List<JobMethod> listTargets(String owner, String name, String descriptor, boolean isVirtual) {
         JobMethod resolved = hierarchy.findAnalyzedMethod(owner, name, descriptor);
         return methodsBySignature.getOrDefault(name + descriptor, List.of()).stream()
-                .filter(method -> method.equals(resolved) || (isVirtual && hierarchy.isSubtype(method.owner(), owner)))
+                .filter(method -> (resolved != null && method.owner().equals(resolved.owner()))
+                        || (isVirtual && hierarchy.isSubtype(method.owner(), owner)))
                 .toList();
     }
 

@@ -227,6 +227,8 @@ public final class AnalyzingPlanner implements JobPlanner {
         private final List<MapperInputs> mappers;
         /** For each of {@link #mappers}, with the traps. */
         private final List<MapperAnalysis> analyses;
+        /** Empty unless {@link #mappers} are their prefixes. */
+        private final List<MapperAnalysis> slicedMappers;
         /** Empty for a job without MultipleInputs. */
         private final List<DelegateMapper> delegates = new ArrayList<>();
 
@@ -246,6 +248,7 @@ public final class AnalyzingPlanner implements JobPlanner {
                 boolean hasDelegates,
                 List<MapperAnalysis> slicedMappers) {
             feedsReducer = slicedMappers.isEmpty();
+            this.slicedMappers = slicedMappers;
             this.spec = spec;
             this.code = code;
             this.traps = traps;
@@ -357,7 +360,8 @@ public final class AnalyzingPlanner implements JobPlanner {
                     files,
                     explanation);
             for (int index = 0; index < mappers.size(); index++) {
-                offload.addFilters(mappers.get(index), analyses.get(index));
+                offload.addFilters(
+                        mappers.get(index), analyses.get(index), feedsReducer ? null : slicedMappers.get(index));
             }
             Traps.takeReachedIndex();
             for (int index = 0; index < mappers.size(); index++) {

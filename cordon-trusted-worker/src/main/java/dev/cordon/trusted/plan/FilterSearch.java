@@ -1,5 +1,6 @@
 package dev.cordon.trusted.plan;
 
+import com.google.common.collect.Iterables;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.filter.CoverageProbes;
 import dev.cordon.analysis.filter.InputFlow;
@@ -34,6 +35,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
@@ -58,9 +60,14 @@ final class FilterSearch implements InputFlow.Schema {
 
     private final JobCode code;
     private final MapperAnalysis mapper;
+    /** The comparisons that only the replay of this mapper's prefix makes. No probe reaches them. */
+    private final List<InputFlow.Operand> replayedOperands = new ArrayList<>();
+
     private final JobConf configuration;
     private final List<Table> tables;
-    private final Set<String> computedNames;
+    /** The settings that a setup which computes names has read. */
+    private final Set<String> computedNames = new HashSet<>();
+
     private final Set<String> columnWords = new HashSet<>();
     /** The operands that the probed rows show. */
     private final Set<String> visibleTexts = new HashSet<>();
@@ -71,14 +78,10 @@ final class FilterSearch implements InputFlow.Schema {
     /** A probed row has needed a sensitive field itself, so a run says nothing of what the mapper compares that with. */
     private boolean needsSensitiveField;
 
-    /**
-     * @param code has the hierarchy of {@code mapper}
-     * @param computedNames the settings that a setup which computes names has read
-     */
-    FilterSearch(JobCode code, MapperAnalysis mapper, MapperInputs inputs, Set<String> computedNames) {
+    /** {@code code} has the hierarchy of {@code mapper}. */
+    FilterSearch(JobCode code, MapperAnalysis mapper, MapperInputs inputs) {
         this.code = code;
         this.mapper = mapper;
-        this.computedNames = computedNames;
         configuration = inputs.wiring().configuration();
         tables = inputs.listTables();
         tables.stream()
@@ -86,16 +89,32 @@ final class FilterSearch implements InputFlow.Schema {
                 .forEach(column -> columnWords.addAll(listWords(column.getName())));
     }
 
+    /** Adds the settings that a run of setup has read, if it computes names. */
+    void addComputedNames(Set<String> names) {
+        computedNames.addAll(names);
+    }
+
+    /** Call if the mapper is the prefix of {@code whole}, since it may still hold what the replay compares fields with. */
+    void addReplayedOperands(MapperAnalysis whole) {
+        Function<InputFlow.Operand, List<Object>> identify = operand ->
+                List.of(operand.origin(), operand.method().owner(), MemberUse.getLine(operand.instruction()));
+        Set<List<Object>> ownOperands =
+                listOperands(mapper, _ -> false).stream().map(identify).collect(Collectors.toSet());
+        listOperands(whole, _ -> false).stream()
+                .filter(operand -> !ownOperands.contains(identify.apply(operand)))
+                .forEach(replayedOperands::add);
+    }
+
     /** Returns the constants and values of settings that the mapper parses, or compares with anything. */
     Set<String> listTestedTexts() {
         Set<String> texts = new HashSet<>();
-        analyzeFlow(_ -> false).testedOrigins().forEach(origin -> texts.addAll(listTexts(origin)));
+        analyzeFlow(mapper, _ -> false).testedOrigins().forEach(origin -> texts.addAll(listTexts(origin)));
         return texts;
     }
 
     /** Returns the operands of a mapper that cannot be run. */
     Map<String, PlacementReason> listOperands() {
-        return selectOperands(analyzeFlow(_ -> false));
+        return selectOperands(listOperands(mapper, _ -> false));
     }
 
     /** Probes blocks until no operand is left, and returns those that are. */
@@ -124,8 +143,8 @@ final class FilterSearch implements InputFlow.Schema {
                 reachedBlocks.or(blocks);
                 addTrace(trace, candidates.keySet());
             }
-            InputFlow.Result flow =
-                    analyzeFlow(reachedBlocks.isEmpty() ? _ -> false : probes.selectInstructions(reachedBlocks));
+            List<InputFlow.Operand> flow = listOperands(
+                    mapper, reachedBlocks.isEmpty() ? _ -> false : probes.selectInstructions(reachedBlocks));
             findVisibleTexts(selectOperands(flow).keySet(), sample);
             operands = selectOperands(flow);
             if (comparedTexts.containsAll(operands.keySet())) {
@@ -165,9 +184,16 @@ final class FilterSearch implements InputFlow.Schema {
         return configuration.get(name);
     }
 
-    private InputFlow.Result analyzeFlow(Predicate<AbstractInsnNode> isProbed) {
+    /** Setup sees no record, although it may share a parser with the code that does. */
+    private List<InputFlow.Operand> listOperands(MapperAnalysis analysis, Predicate<AbstractInsnNode> isProbed) {
+        return analyzeFlow(analysis, isProbed).operands().stream()
+                .filter(operand -> analysis.laterMethods().contains(operand.method()))
+                .toList();
+    }
+
+    private InputFlow.Result analyzeFlow(MapperAnalysis analysis, Predicate<AbstractInsnNode> isProbed) {
         try {
-            return InputFlow.analyzeMethods(code.getHierarchy(), mapper.reachedMethods(), this, isProbed);
+            return InputFlow.analyzeMethods(code.getHierarchy(), analysis.reachedMethods(), this, isProbed);
         } catch (AnalyzerException e) {
             throw new IllegalStateException("The mapper's analysis has interpreted the same methods", e);
         }
@@ -185,7 +211,8 @@ final class FilterSearch implements InputFlow.Schema {
 
     private void addTrace(DeferralTrace trace, Set<String> candidates) {
         BitSet sensitive = listSensitiveColumns(tables.getFirst());
-        needsSensitiveField |= trace.needsContent(sensitive::get, position -> isParser(position.getClassName(), position.getMethodName()));
+        needsSensitiveField |= trace.needsContent(
+                sensitive::get, position -> isParser(position.getClassName(), position.getMethodName()));
         for (Assumption assumption : trace.listAssumptions()) {
             String text = assumption.getText();
             if (sensitive.get(assumption.getColumnIndex()) && maySpellValue(text)) {
@@ -196,25 +223,22 @@ final class FilterSearch implements InputFlow.Schema {
         }
     }
 
-    private Map<String, PlacementReason> selectOperands(InputFlow.Result flow) {
+    private Map<String, PlacementReason> selectOperands(List<InputFlow.Operand> flow) {
         Map<String, PlacementReason> operands = new TreeMap<>();
         if (tables.stream().allMatch(table -> listSensitiveColumns(table).isEmpty())) {
             return operands;
         }
-        for (InputFlow.Operand operand : flow.operands()) {
-            // Setup sees no record, although it may share a parser with the code that does.
-            if (!mapper.laterMethods().contains(operand.method())) {
-                continue;
-            }
+        for (InputFlow.Operand operand : Iterables.concat(flow, replayedOperands)) {
             boolean isProbed = operand.isProbed()
-                    && !isParser(operand.method().owner().replace('/', '.'), operand.method().node().name);
+                    && !isParser(
+                            operand.method().owner().replace('/', '.'),
+                            operand.method().node().name);
             boolean isNumeric = operand.isNumeric()
                     || operand.origin() instanceof Origin.Constant(Number _)
                     || (operand.origin() instanceof Origin.Setting setting && setting.isNumber());
             for (String text : listTexts(operand.origin())) {
-                boolean isUnproven = needsSensitiveField
-                        || searchedTexts.contains(text)
-                        || !(isProbed || operand.isOrdering());
+                boolean isUnproven =
+                        needsSensitiveField || searchedTexts.contains(text) || !(isProbed || operand.isOrdering());
                 if ((comparedTexts.contains(text) || (isUnproven && !visibleTexts.contains(text)))
                         && (isNumeric ? mayBeCode(text) : maySpellValue(text))) {
                     operands.merge(
@@ -269,6 +293,7 @@ final class FilterSearch implements InputFlow.Schema {
 
     private Set<String> listSettingNames() {
         Set<String> names = new TreeSet<>(mapper.settingNames().keySet());
+        names.addAll(computedNames);
         for (String prefix : mapper.settingPrefixes().keySet()) {
             if (!prefix.equals(MapperAnalysis.ANY_VARIABLE)) {
                 configuration.getPropsWithPrefix(prefix).keySet().forEach(suffix -> names.add(prefix + suffix));

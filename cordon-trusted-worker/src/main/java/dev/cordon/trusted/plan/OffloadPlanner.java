@@ -117,13 +117,15 @@ final class OffloadPlanner {
         return rejectsCombiner;
     }
 
-    /** Call for each of the job's mappers, before the first is probed. */
-    void addFilters(MapperInputs selected, MapperAnalysis analysis) {
+    /** Call for each of the job's mappers, before the first is probed. {@code whole} is null unless it is a prefix. */
+    void addFilters(MapperInputs selected, MapperAnalysis analysis, @Nullable MapperAnalysis whole) {
         var _ = FilterCheck.findFilter(
                 analysis, selected.wiring().configuration(), selected.listTables(), filterOperands);
         if (spec.getPlacement() != Placement.PLACEMENT_TRUSTED) {
-            FilterSearch search =
-                    new FilterSearch(LibraryStandIns.replaceLibraries(code), analysis, selected, Set.of());
+            FilterSearch search = new FilterSearch(LibraryStandIns.replaceLibraries(code), analysis, selected);
+            if (whole != null) {
+                search.addReplayedOperands(whole);
+            }
             filters.testedTexts().addAll(search.listTestedTexts());
             unprobedMappers.put(selected, search);
         }
@@ -223,9 +225,9 @@ final class OffloadPlanner {
     private void searchFilters(
             MapperInputs selected, MapperAnalysis analysis, Set<String> computedNames, JobConf configuration)
             throws IOException {
-        FilterSearch search =
-                new FilterSearch(LibraryStandIns.replaceLibraries(code), analysis, selected, computedNames);
+        FilterSearch search = Objects.requireNonNull(unprobedMappers.remove(selected));
         if (!computedNames.isEmpty()) {
+            search.addComputedNames(computedNames);
             filters.testedTexts().addAll(search.listTestedTexts());
         }
         // With mutable statics, the run has a class loader of its own, and so covers the static initializers.
@@ -236,7 +238,6 @@ final class OffloadPlanner {
                     return traits.getReadsFiles() ? SetupFiles.createReplay(job, tables.getTables()) : job;
                 })
                 .forEach(filterOperands::putIfAbsent);
-        unprobedMappers.remove(selected);
     }
 
     /** The rows that a report selects are often the newest. */

@@ -136,6 +136,33 @@ class SentTextsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"fields[0]", "fields[Column.DIAGNOSIS.ordinal()]"})
+    void operandThatOnlyAReplayComparesStaysInside(String field) throws Exception {
+        String members = """
+                enum Column { DIAGNOSIS }
+                Set<String> seen = new HashSet<>();
+                String prefix;
+
+                protected void setup(Context context) {
+                    prefix = context.getConfiguration().get("prefix");
+                }
+                """;
+        String body = """
+                String ward = fields[1];
+                String diagnosis = %s;
+                if (seen.add(ward) && diagnosis.startsWith(prefix)) {
+                    context.write(new Text(ward), new Text());
+                }
+                """;
+        JobPlan plan = job.set("prefix", "OPRQ7")
+                .addMapper("/visits", members, body.formatted(field))
+                .plan();
+
+        assertThat(plan.hasReplay()).as("%s", plan.getExplanation()).isTrue();
+        assertThat(SourceJob.readSentText(plan)).doesNotContain("OPRQ7");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"48213", "Wyxoz", "QZV", "OPRQ", "296.32", "1961-03-14"})
     void labeledNameKeepsItsFamilyOfSettingsInside(String suffix) throws Exception {
         job.set("weight.other", "2").addMapper("/visits", "", """
