@@ -1,5 +1,7 @@
 package dev.cordon.cli;
 
+import dev.cordon.coordinator.catalog.CatalogFormat;
+import dev.cordon.coordinator.catalog.RecoverySettings;
 import dev.cordon.coordinator.raft.CatalogDirectory;
 import dev.cordon.protocol.catalog.ReplicaCounts;
 import dev.cordon.protocol.node.Member;
@@ -31,9 +33,13 @@ final class CatalogCommand {
             throw new FileAlreadyExistsException(file.toString());
         }
         try (Transport transport = option.openTransport()) {
-            var content =
-                    new CatalogClient(transport.getCoordinator()).createBackup().asReadOnlyByteBufferList();
+            CatalogClient catalog = new CatalogClient(transport.getCoordinator());
+            var content = catalog.createBackup().asReadOnlyByteBufferList();
             DurableFiles.writeFile(target, Files.createTempFile(target.getParent(), "backup", ".tmp"), content);
+            // Only now, since this gives up what the previous backup needs.
+            catalog.putSetting(
+                    RecoverySettings.LATEST_BACKUP,
+                    RecoverySettings.describeBackup(CatalogFormat.readSnapshotHeader(target)));
         }
     }
 

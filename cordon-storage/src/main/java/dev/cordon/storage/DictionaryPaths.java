@@ -15,8 +15,11 @@ public final class DictionaryPaths {
     /** Holds a directory for each ingested content hash, and in it that content's segments, each named by its hash. */
     public static final String CONTENTS = ROOT + "/contents";
 
-    /** The files from before an upgrade, which a backup for a downgrade names. A purge of any ingested file erases them. */
-    public static final String RETAINED = ROOT + "/retained";
+    /** As {@link #CONTENTS}, for the superseded segments that a backup names. Only a purge of their content erases them. */
+    private static final String RETAINED_CONTENTS = ROOT + "/retained/contents";
+
+    /** The state from before an upgrade, which a backup for a downgrade names. A purge of any ingested file erases it. */
+    public static final String RETAINED_STATE = ROOT + "/retained/state";
 
     /** Holds the paths below, so that one listing is a consistent state. */
     public static final String STATE = ROOT + "/state";
@@ -53,6 +56,10 @@ public final class DictionaryPaths {
     /** The content hash in the path of a segment below {@link #CONTENTS}. */
     public static String getContentHash(String segmentPath) {
         return segmentPath.substring(CONTENTS.length() + 1, segmentPath.lastIndexOf('/'));
+    }
+
+    public static String getRetainedDirectory(String contentDirectory) {
+        return RETAINED_CONTENTS + contentDirectory.substring(CONTENTS.length());
     }
 
     public static boolean isIn(String directory, String path) {

@@ -67,7 +67,8 @@ public final class Catalog {
     private static final long EXPIRY_MILLIS = Duration.ofDays(7).toMillis();
 
     private final BlockIndex blockIndex = new BlockIndex();
-    private final Namespace namespace = new Namespace(blockIndex);
+    private final Map<String, ClusterSetting> settings = new TreeMap<>();
+    private final Namespace namespace = new Namespace(blockIndex, new RecoverySettings(settings));
     private final Publisher publisher = new Publisher(namespace, blockIndex);
 
     private final RunTable runs = new RunTable();
@@ -76,7 +77,7 @@ public final class Catalog {
     private final SanitizedBlockSet sanitizedBlocks = new SanitizedBlockSet();
     private final RecordParts parts = new RecordParts();
     private final RequestHistory requests = new RequestHistory();
-    private final Map<String, ClusterSetting> settings = new TreeMap<>();
+
     private String catalogId = "";
     private long purgeCount;
     private long sealedPurgeCount;
@@ -317,7 +318,7 @@ public final class Catalog {
     }
 
     public RecoverySettings getRecoverySettings() {
-        return new RecoverySettings(settings);
+        return namespace.getRecoverySettings();
     }
 
     /** A running job holds the horizon back as a lease does, because its tasks write output long before the commit. */

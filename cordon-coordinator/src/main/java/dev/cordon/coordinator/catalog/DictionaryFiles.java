@@ -10,6 +10,7 @@ import dev.cordon.protocol.catalog.ChangeDictionary;
 import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.CommitDictionaryMerge;
 import dev.cordon.protocol.cataloglog.RebuildDictionary;
+import dev.cordon.protocol.cataloglog.SnapshotHeader;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.storage.DictionaryPaths;
 import io.grpc.Status;
@@ -89,9 +90,10 @@ record DictionaryFiles(Namespace namespace) {
                 segmentCount++;
             }
             eraseSubtree(directory, timeMillis);
+            eraseSubtree(DictionaryPaths.getRetainedDirectory(directory), timeMillis);
         }
         if (!contentHashes.isEmpty()) {
-            eraseSubtree(DictionaryPaths.RETAINED, timeMillis);
+            eraseSubtree(DictionaryPaths.RETAINED_STATE, timeMillis);
         }
         if (segmentCount > 0) {
             fenceMerges(timeMillis);
@@ -116,6 +118,8 @@ record DictionaryFiles(Namespace namespace) {
         for (String path : request.getRemovedSegmentPathsList()) {
             if (namespace.findNode(path) instanceof FileVersion segment
                     && !keptHashes.contains(DictionaryPaths.getContentHash(path))) {
+                retainForBackup(
+                        segment, DictionaryPaths.getRetainedDirectory(CatalogPaths.getParent(path)), timeMillis);
                 unlinkSegment(segment, timeMillis);
                 eraseSubtree(path, timeMillis);
             }
@@ -171,16 +175,30 @@ record DictionaryFiles(Namespace namespace) {
         applyChange(ChangeDictionary.getDefaultInstance(), timeMillis, "");
     }
 
-    /** Gives each file a second path, so that its blobs outlive their replacement. */
+    /** An earlier release has recorded no backup, so one is assumed. It cannot rebuild its state either. */
     private void retainFiles(long timeMillis) {
-        if (namespace.findNode(DictionaryPaths.RETAINED) != null) {
-            return;
+        RecoverySettings settings = namespace.getRecoverySettings();
+        if (settings.getLatestBackup().getLastVersion() == 0) {
+            settings.setLatestBackup(SnapshotHeader.newBuilder()
+                    .setLastVersion(namespace.getLastVersion())
+                    .setCatalogMillis(timeMillis)
+                    .build());
         }
-        for (FileVersion file :
-                namespace.streamCurrentFiles(DictionaryPaths.ROOT).toList()) {
-            if (!file.getBlocks().isEmpty()) {
-                linkSegment(file, DictionaryPaths.RETAINED, timeMillis);
-            }
+        for (String directory : List.of(MERGED, REMOVED)) {
+            namespace
+                    .streamCurrentFiles(directory)
+                    .toList()
+                    .forEach(file -> retainForBackup(file, DictionaryPaths.RETAINED_STATE, timeMillis));
+        }
+    }
+
+    /** Gives a file that the latest backup may name a second path, so that its blobs outlive its removal. */
+    private void retainForBackup(FileVersion file, String directory, long timeMillis) {
+        if (file.getVersion()
+                        <= namespace.getRecoverySettings().getLatestBackup().getLastVersion()
+                && !file.getBlocks().isEmpty()
+                && namespace.findNode(getLinkPath(file, directory)) == null) {
+            linkSegment(file, directory, timeMillis);
         }
     }
 

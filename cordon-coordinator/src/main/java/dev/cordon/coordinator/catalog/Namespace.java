@@ -18,6 +18,7 @@ import dev.cordon.protocol.catalog.Rename;
 import dev.cordon.protocol.catalog.SetHeld;
 import dev.cordon.protocol.catalog.WithdrawBlocks;
 import dev.cordon.protocol.catalog.WithdrawnBlock;
+import dev.cordon.protocol.cataloglog.SnapshotHeader;
 import dev.cordon.protocol.files.FileEntry;
 import io.grpc.Status;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ final class Namespace {
     private final Set<FileVersion> changedFiles = new LinkedHashSet<>();
 
     private final BlockIndex blockIndex;
+    private final RecoverySettings recoverySettings;
     private final ChangeStamps stamps = new ChangeStamps();
     private final PathHistory history = new PathHistory();
     private final StagedFiles stagedFiles;
@@ -49,7 +51,8 @@ final class Namespace {
     private long wallMillis;
     private long pinnedDisplacementCount;
 
-    Namespace(BlockIndex blockIndex) {
+    Namespace(BlockIndex blockIndex, RecoverySettings recoverySettings) {
+        this.recoverySettings = recoverySettings;
         this.blockIndex = blockIndex;
         stagedFiles = new StagedFiles(blockIndex);
     }
@@ -416,9 +419,12 @@ final class Namespace {
      */
     void dropRetiredFiles() {
         stagedFiles.dropExpiredFiles();
+        SnapshotHeader backup = recoverySettings.getLatestBackup();
         Set<List<Object>> keptContents = new HashSet<>();
         for (FileVersion file : List.copyOf(retiredFiles)) {
-            if (file.isPinned() || file.getRetiredMillis() >= blockIndex.getHorizonMillis()) {
+            if (file.isPinned()
+                    || file.getRetiredMillis() >= blockIndex.getHorizonMillis()
+                    || isNeededByBackup(file, backup)) {
                 continue;
             }
             retiredFiles.remove(file);
@@ -451,6 +457,21 @@ final class Namespace {
 
     long getLastVersion() {
         return lastVersion;
+    }
+
+    /** A relabeling or a release stores a file's content again, and a restore would otherwise lose both versions. */
+    private boolean isNeededByBackup(FileVersion retired, SnapshotHeader backup) {
+        String contentHash = retired.getMetadata().getContentHash();
+        return !retired.getBlocks().isEmpty()
+                && retired.getVersion() <= backup.getLastVersion()
+                && retired.getRetiredMillis() >= backup.getCatalogMillis()
+                && !contentHash.isEmpty()
+                && findNode(retired.getPath()) instanceof FileVersion current
+                && current.getMetadata().getContentHash().equals(contentHash);
+    }
+
+    RecoverySettings getRecoverySettings() {
+        return recoverySettings;
     }
 
     Collection<FileVersion> getRetiredFiles() {

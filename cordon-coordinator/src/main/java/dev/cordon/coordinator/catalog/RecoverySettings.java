@@ -2,18 +2,23 @@ package dev.cordon.coordinator.catalog;
 
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.cordon.protocol.catalog.ClusterSetting;
+import dev.cordon.protocol.cataloglog.SnapshotHeader;
 import dev.cordon.protocol.pool.PoolMode;
 import java.util.List;
 import java.util.Map;
 
-/** The catalog's settings that a restore or a forced recovery writes. */
+/** The catalog's settings that a backup, a restore or a forced recovery writes. */
 public final class RecoverySettings {
     /** A {@link PoolMode}. */
     public static final String POOL_MODE = "untrusted-pool-mode";
 
     /** Not empty until the workers have confirmed the blobs of a recovered dictionary. */
     public static final String DICTIONARY_CHECK = "recovery.checks-dictionary";
+
+    /** The {@link SnapshotHeader} of the latest backup, with only its last version and its time. */
+    public static final String LATEST_BACKUP = "recovery.latest-backup";
 
     /** The IDs of the incarnations after the first, oldest first and separated by commas. */
     private static final String INCARNATIONS = "recovery.incarnations";
@@ -41,6 +46,29 @@ public final class RecoverySettings {
     /** Only for a backup that is not installed yet. */
     public void setRestoreId(String incarnationId) {
         putValue(RESTORE, ByteString.copyFromUtf8(incarnationId));
+    }
+
+    /** The value of {@link #LATEST_BACKUP} for the backup with {@code header}. */
+    public static ByteString describeBackup(SnapshotHeader header) {
+        return SnapshotHeader.newBuilder()
+                .setLastVersion(header.getLastVersion())
+                .setCatalogMillis(header.getCatalogMillis())
+                .build()
+                .toByteString();
+    }
+
+    public void setLatestBackup(SnapshotHeader header) {
+        putValue(LATEST_BACKUP, describeBackup(header));
+    }
+
+    /** The default instance, which names no file version, when no backup is recorded. */
+    SnapshotHeader getLatestBackup() {
+        try {
+            return SnapshotHeader.parseFrom(getValue(LATEST_BACKUP));
+        } catch (InvalidProtocolBufferException e) {
+            // An administrator can put any value, and applying a record must not fail.
+            return SnapshotHeader.getDefaultInstance();
+        }
     }
 
     /** The lost changes may have withdrawn blocks, labeled values or closed the link, so it is closed. */

@@ -119,6 +119,7 @@ public final class CatalogDirectory {
                 .setBeginIncarnationId(incarnationId)
                 .build());
         catalog.getRecoverySettings().setRestoreId(incarnationId);
+        catalog.getRecoverySettings().setLatestBackup(CatalogFormat.readSnapshotHeader(backup));
         catalog.resetClock();
         Path snapshots;
         // Ratis clears a group directory that it has not formatted.

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import dev.cordon.client.JobClient;
+import dev.cordon.coordinator.catalog.CatalogFormat;
+import dev.cordon.coordinator.catalog.RecoverySettings;
 import dev.cordon.coordinator.raft.CatalogDirectory;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.ingest.policy.PolicyParser;
@@ -17,6 +19,7 @@ import dev.cordon.loader.Progress;
 import dev.cordon.loader.Source;
 import dev.cordon.local.ClusterHealth;
 import dev.cordon.protocol.catalog.ChangeDictionary;
+import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.node.Member;
@@ -25,6 +28,7 @@ import dev.cordon.protocol.pool.GetPoolStatusRequest;
 import dev.cordon.protocol.pool.PoolServiceGrpc;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.DictionaryPaths;
+import dev.cordon.storage.Lease;
 import dev.cordon.storage.PurgeReceipt;
 import dev.cordon.storage.StorageClient;
 import dev.cordon.tests.TestJars;
@@ -34,6 +38,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -176,6 +181,49 @@ class CatalogIncarnationTest {
             PurgeReceipt.collectConfirmations(cluster.transport);
             assertThat(cluster.countReplicas(blobId)).isZero();
         }
+    }
+
+    @Test
+    void relabeledVersionAndItsSegmentLastForTheLatestBackup() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 1, 2)) {
+            ingestFiles(cluster, "/table", 1, _ -> "Firstname,Secondname\n");
+            FileEntry backedUp = cluster.catalog.getFile("/table/0.csv");
+            FileEntry segment =
+                    cluster.catalog.listFiles(DictionaryPaths.CONTENTS).getFirst();
+            FileEntry deleted = cluster.writeFile("/deleted", new byte[1]);
+            takeBackup(cluster, "first");
+
+            FileEntry copy = cluster.writeBlobs(backedUp.getPath(), new byte[1]).toBuilder()
+                    .setContentHash(backedUp.getContentHash())
+                    .build();
+            cluster.catalog.publishFiles(List.of(copy), ExistingFileRule.EXISTING_FILE_RULE_REPLACE);
+            cluster.catalog.changeDictionary(ChangeDictionary.newBuilder().addRemovedSegmentPaths(segment.getPath()));
+            cluster.catalog.deletePath("/deleted", false);
+            waitForCollection(cluster, deleted);
+            assertThat(List.of(backedUp, segment))
+                    .allMatch(file -> cluster.countReplicas(file.getBlocks(0).getBlobId()) == 2);
+
+            takeBackup(cluster, "second");
+            waitForCollection(cluster, backedUp);
+        }
+    }
+
+    private void takeBackup(EmbeddedCluster cluster, String name) throws IOException {
+        // A backup's time is that of the latest record.
+        cluster.catalog.makeDirectory("/" + name);
+        Path file =
+                Files.write(root.resolve(name), cluster.catalog.createBackup().toByteArray());
+        cluster.catalog.putSetting(
+                RecoverySettings.LATEST_BACKUP,
+                RecoverySettings.describeBackup(CatalogFormat.readSnapshotHeader(file)));
+    }
+
+    private static void waitForCollection(EmbeddedCluster cluster, FileEntry file) {
+        cluster.advanceClock(Duration.ofMillis(2 * Lease.GRACE_MILLIS));
+        waitUntil(file.getPath() + " is collected", () -> {
+            PurgeReceipt.collectConfirmations(cluster.transport);
+            return cluster.countReplicas(file.getBlocks(0).getBlobId()) == 0;
+        });
     }
 
     private static long getOnlyJobId(EmbeddedCluster cluster) throws IOException {
