@@ -314,7 +314,7 @@ public final class Catalog {
         }
         jobs.restoreLastJobId(IdGaps.skipJobIds(jobs.getLastJobId(), namespace.getWallMillis()));
         namespace.restoreLastVersion(IdGaps.skipVersions(namespace.getLastVersion(), incarnationId));
-        getRecoverySettings().recordIncarnation(incarnationId);
+        getRecoverySettings().recordIncarnation(incarnationId, catalogMillis);
     }
 
     public RecoverySettings getRecoverySettings() {

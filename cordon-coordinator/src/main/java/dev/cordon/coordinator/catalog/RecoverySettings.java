@@ -14,7 +14,7 @@ public final class RecoverySettings {
     /** A {@link PoolMode}. */
     public static final String POOL_MODE = "untrusted-pool-mode";
 
-    /** Not empty until the workers have confirmed the blobs of a recovered dictionary. */
+    /** Until the workers have confirmed the blobs of a recovered dictionary: the time of the last record before the recovery. */
     public static final String DICTIONARY_CHECK = "recovery.checks-dictionary";
 
     /** The {@link SnapshotHeader} of the latest backup, with only its last version and its time. */
@@ -72,9 +72,11 @@ public final class RecoverySettings {
     }
 
     /** The lost changes may have withdrawn blocks, labeled values or closed the link, so it is closed. */
-    void recordIncarnation(String incarnationId) {
+    void recordIncarnation(String incarnationId, long lastRecordMillis) {
         putValue(INCARNATIONS, getValue(INCARNATIONS).concat(ByteString.copyFromUtf8(incarnationId + ",")));
-        putValue(DICTIONARY_CHECK, ByteString.copyFromUtf8(incarnationId));
+        if (getValue(DICTIONARY_CHECK).isEmpty()) {
+            putValue(DICTIONARY_CHECK, ByteString.copyFromUtf8(Long.toString(lastRecordMillis)));
+        }
         // Concatenated messages are parsed as one, in which the later fields win.
         putValue(
                 POOL_MODE,

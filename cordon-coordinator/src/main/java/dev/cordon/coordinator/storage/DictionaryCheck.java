@@ -1,9 +1,11 @@
 package dev.cordon.coordinator.storage;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.cordon.coordinator.catalog.RecoverySettings;
 import dev.cordon.coordinator.raft.ReplicatedCatalog;
 import dev.cordon.protocol.catalog.ListStatusRequest;
+import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.cataloglog.RebuildDictionary;
@@ -12,15 +14,18 @@ import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.DictionaryPaths;
 import dev.cordon.storage.ReplicaAnswers;
+import dev.cordon.storage.Replication;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Rebuilds the dictionary of a recovered catalog, if the lost history has merged or purged the files that it names. */
-record DictionaryCheck(ReplicatedCatalog catalog, Transport transport, List<String> workerIds) {
+record DictionaryCheck(ReplicatedCatalog catalog, Transport transport, List<String> workerIds, StorageManager manager) {
     private static final Logger LOGGER = LoggerFactory.getLogger(DictionaryCheck.class);
     private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
 
@@ -36,7 +41,7 @@ record DictionaryCheck(ReplicatedCatalog catalog, Transport transport, List<Stri
                 catalog.putSetting(RecoverySettings.DICTIONARY_CHECK, ByteString.EMPTY)
                         .join();
             }
-        } catch (CompletionException e) {
+        } catch (CompletionException | StatusRuntimeException e) {
             LOGGER.info("The dictionary was not checked: {}", e.getMessage());
         }
     }
@@ -49,7 +54,7 @@ record DictionaryCheck(ReplicatedCatalog catalog, Transport transport, List<Stri
         if (unconfirmedFiles.isEmpty()) {
             return true;
         }
-        List<String> lostPaths = answers.hasSilentWorker() ? List.of() : listLostSegmentPaths();
+        List<String> lostPaths = answers.hasSilentWorker() || hasNewDisks() ? List.of() : listLostSegmentPaths();
         // The segments hold every entry of the merged file, so replacing that needs no proof of its loss.
         boolean lacksMergeFile = unconfirmedFiles.stream()
                 .filter(file -> !DictionaryPaths.isIn(DictionaryPaths.ADDED, file.getPath()))
@@ -67,6 +72,20 @@ record DictionaryCheck(ReplicatedCatalog catalog, Transport transport, List<Stri
                     lostPaths);
         }
         return false;
+    }
+
+    /** Whether all replicas of a segment may be on disks that were replaced, or are not mounted, and were thus never purged. */
+    private boolean hasNewDisks() {
+        long lastRecordMillis = Objects.requireNonNullElse(
+                Longs.tryParse(catalog.readLocally(state -> state.getSetting(RecoverySettings.DICTIONARY_CHECK))
+                        .toStringUtf8()),
+                0L);
+        long earlierCount = manager.getLeaderState().getWorkers().statuses().values().stream()
+                .filter(status -> status.getState() != NodeState.NODE_STATE_DOWN
+                        && status.getBoundMillis() >= 0
+                        && status.getBoundMillis() <= lastRecordMillis)
+                .count();
+        return earlierCount == 0 || workerIds.size() - earlierCount >= Replication.MINIMUM_REPLICA_COUNT;
     }
 
     /** A segment's values are no longer withheld once it is dropped, so every configured worker must have answered. */

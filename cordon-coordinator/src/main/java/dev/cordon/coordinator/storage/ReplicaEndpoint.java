@@ -77,7 +77,9 @@ final class ReplicaEndpoint extends ReplicaServiceGrpc.ReplicaServiceImplBase {
             }
             leader.recordHeartbeat(status.build());
             WorkerView workers = leader.getWorkers();
-            return catalog.readLocally(state -> createHeartbeatResponse(state, leader.getTerm(), workers));
+            return catalog.readLocally(state -> createHeartbeatResponse(state, leader.getTerm(), workers)).toBuilder()
+                    .setCatalogMillis(status.getBoundMillis() < 0 ? manager.getCatalogMillis() : 0)
+                    .build();
         });
     }
 

@@ -53,7 +53,7 @@ public final class StorageManager {
                 2, Thread.ofPlatform().daemon().name("storage-manager").factory());
         executor.scheduleWithFixedDelay(
                 NodeProcess.reportFailures(manager::appendDueRecords), 0, POLL_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
-        DictionaryCheck dictionary = new DictionaryCheck(catalog, context.getTransport(), workerIds);
+        DictionaryCheck dictionary = new DictionaryCheck(catalog, context.getTransport(), workerIds, manager);
         executor.scheduleWithFixedDelay(
                 NodeProcess.reportFailures(dictionary::runIfDue),
                 0,

@@ -32,6 +32,7 @@ import dev.cordon.storage.Lease;
 import dev.cordon.storage.PurgeReceipt;
 import dev.cordon.storage.StorageClient;
 import dev.cordon.tests.TestJars;
+import dev.cordon.tests.Waits;
 import dev.cordon.tests.wiring.jobs.NumberJobs;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -161,6 +162,36 @@ class CatalogIncarnationTest {
                                 .describeRecovery(worker)
                                 .contains("restore the catalog"));
             }
+        }
+    }
+
+    /** The disks return later, and with them the files whose values the dictionary must still hold. */
+    @Test
+    void segmentsOnAbsentDisksStayInTheDictionary() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 1, 2)) {
+            ingestFiles(cluster, "/first", 1, _ -> "Firstname,x\n");
+            Path backup = Files.write(
+                    root.resolve("backup"), cluster.catalog.createBackup().toByteArray());
+            List<String> workerIds = cluster.listIds(Role.TRUSTED_WORKER);
+            workerIds.forEach(cluster::stopNode);
+            cluster.stopNode("coordinator-1");
+            deleteTree(cluster.getPath("coordinator-1", "catalog"));
+            new CatalogDirectory(cluster.directory.getNodeDirectory("coordinator-1")).restoreBackup(backup);
+            cluster.startNode("coordinator-1");
+            for (String id : workerIds) {
+                deleteTree(cluster.getPath(id, "blobs"));
+                cluster.startNode(id);
+            }
+            cluster.forgetIncarnation();
+            cluster.waitUntilWorkersAreUp();
+
+            Waits.await()
+                    .during(Duration.ofSeconds(3))
+                    .atMost(Duration.ofSeconds(20))
+                    .until(() -> cluster.catalog
+                                    .listFilePaths(DictionaryPaths.CONTENTS)
+                                    .size()
+                            == 1);
         }
     }
 

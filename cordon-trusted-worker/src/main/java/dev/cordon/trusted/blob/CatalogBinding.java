@@ -2,6 +2,7 @@ package dev.cordon.trusted.blob;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Longs;
 import dev.cordon.protocol.catalog.WorkerHeartbeatResponse;
 import dev.cordon.protocol.transport.Incarnation;
 import dev.cordon.storage.DurableFiles;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * blobs/catalog_id    a UUID, which a restore keeps
+ * blobs/bound_millis  when that file was first written, on the catalog clock
  * incarnation         a UUID; without this file, the catalog's ID
  * </pre>
  */
@@ -30,6 +32,8 @@ final class CatalogBinding {
     private final Incarnation incarnation;
     private final Path catalogIdFile;
     private final Path incarnationFile;
+    private final Path boundTimeFile;
+    private volatile long boundMillis;
     private @Nullable String catalogId;
     private @Nullable String incarnationId;
 
@@ -38,6 +42,13 @@ final class CatalogBinding {
         catalogIdFile = context.getConfig().directory().resolve("blobs/catalog_id");
         incarnationFile = context.getConfig().directory().resolve("incarnation");
         catalogId = readId(catalogIdFile);
+        boundTimeFile = catalogIdFile.resolveSibling("bound_millis");
+        if (catalogId == null) {
+            boundMillis = -1;
+        } else if (Files.exists(boundTimeFile)) {
+            boundMillis = Objects.requireNonNullElse(
+                    Longs.tryParse(new String(Files.readAllBytes(boundTimeFile), UTF_8)), Long.MAX_VALUE);
+        }
         incarnationId = readId(incarnationFile);
         incarnation = context.getTransport().getIncarnation();
         incarnation.setId(Stream.of(incarnationId, catalogId)
@@ -62,8 +73,12 @@ final class CatalogBinding {
                         + ", but the coordinators serve catalog " + leader.getCatalogId()
                         + "; restore the catalog from a backup, or empty this worker's blobs directory");
             }
+            if (catalogId == null) {
+                DurableFiles.writeText(boundTimeFile, Long.toString(leader.getCatalogMillis()));
+            }
             DurableFiles.writeText(catalogIdFile, leader.getCatalogId());
             catalogId = leader.getCatalogId();
+            boundMillis = boundMillis < 0 ? leader.getCatalogMillis() : boundMillis;
         }
         if (!leader.getIncarnationId().equals(incarnationId)) {
             if (!leader.getIncarnationId().equals(incarnation.getId())) {
@@ -73,6 +88,11 @@ final class CatalogBinding {
             incarnationId = leader.getIncarnationId();
             incarnation.setId(incarnationId);
         }
+    }
+
+    /** See {@code WorkerStatus.bound_millis}. */
+    long getBoundMillis() {
+        return boundMillis;
     }
 
     /** Null when the file does not exist. A damaged file gives a text that equals no ID. */

@@ -112,6 +112,7 @@ final class ReplicaMaintenance {
                 .setState(isUp ? NodeState.NODE_STATE_UP : NodeState.NODE_STATE_RECOVERING)
                 .setMissingBlockCount(last == null ? 0 : last.missingBlockCount)
                 .setRecoveryReason(reason)
+                .setBoundMillis(binding.getBoundMillis())
                 .build();
     }
 
