@@ -16,7 +16,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.BiFunction;
 import picocli.CommandLine.Command;
@@ -42,6 +44,8 @@ final class AuditPruneCommand implements Callable<Integer> {
     @SuppressWarnings("NullAway.Init")
     Path directory;
 
+    private final Set<String> damagedIds = new HashSet<>();
+
     @Override
     public Integer call() throws IOException {
         if (!until.isAfter(Instant.EPOCH) || until.isAfter(Instant.now())) {
@@ -51,6 +55,7 @@ final class AuditPruneCommand implements Callable<Integer> {
             AuditReader linkReader = new AuditReader(transport);
             AuditReader accessReader = new AuditReader(transport);
             exportLogs(linkReader, accessReader);
+            System.err.println("The export is complete. Keep it also if a node fails to prune, since others may have.");
             // The access log goes first, because it records the pruning.
             long byteCount = pruneLogs(
                     transport,
@@ -85,8 +90,14 @@ final class AuditPruneCommand implements Callable<Integer> {
                             .build()),
                     access);
         }
-        linkReader.checkComplete();
-        accessReader.checkComplete();
+        for (AuditReader reader : List.of(linkReader, accessReader)) {
+            reader.acceptSingleDamage().ifPresent(nodeId -> {
+                damagedIds.add(nodeId);
+                System.err.println(
+                        "cordon: warning: a log of " + nodeId + " is damaged; the export has the other nodes' copies");
+            });
+            reader.checkComplete();
+        }
         for (Path path : List.of(linkFile, accessFile, directory, directory.resolve(".."))) {
             try (FileChannel channel = FileChannel.open(path)) {
                 channel.force(true);
@@ -102,6 +113,7 @@ final class AuditPruneCommand implements Callable<Integer> {
                                 PruneRequest.newBuilder()
                                         .setUntilMillis(until.toEpochMilli())
                                         .setExportedRecordCount(node.getValue())
+                                        .setAcceptsDamage(damagedIds.contains(node.getKey()))
                                         .build())
                         .getDeletedBytes())
                 .sum();

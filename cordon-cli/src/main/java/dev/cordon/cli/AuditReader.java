@@ -12,6 +12,7 @@ import dev.cordon.protocol.audit.LinkAuditQuery;
 import dev.cordon.protocol.audit.LinkAuditRecord;
 import dev.cordon.protocol.audit.LinkAuditServiceGrpc;
 import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.transport.ClusterMembers;
 import dev.cordon.protocol.transport.ClusterUnavailableException;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.CatalogClient;
@@ -23,6 +24,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -77,6 +79,17 @@ final class AuditReader {
         return recordCounts;
     }
 
+    /** Disregards the damage of a log if it is the only failure, since each record is on two hosts. Returns that node's ID. */
+    Optional<String> acceptSingleDamage() {
+        Optional<String> nodeId = failures.keySet().stream()
+                .filter(id -> failures.size() == 1
+                        && recordCounts.size() > 1
+                        && Status.fromThrowable(failures.get(id)).getCode() == Status.Code.DATA_LOSS)
+                .findFirst();
+        nodeId.ifPresent(failures::remove);
+        return nodeId;
+    }
+
     void checkComplete() throws IOException {
         if (!failures.isEmpty()) {
             StatusRuntimeException cause = failures.values().iterator().next();
@@ -93,6 +106,7 @@ final class AuditReader {
                     ? new ClusterUnavailableException(message, catalogFailure)
                     : new IOException(message, catalogFailure);
         }
+        ClusterMembers.checkKnown(transport, Role.GATEWAY, Role.COORDINATOR);
     }
 
     private <T> Iterator<T> mergeLogs(
@@ -113,6 +127,7 @@ final class AuditReader {
     }
 
     private <T> Iterator<T> trackLog(Iterator<T> records, String nodeId) {
+        recordCounts.putIfAbsent(nodeId, 0L);
         return new AbstractIterator<>() {
             @Override
             protected @Nullable T computeNext() {

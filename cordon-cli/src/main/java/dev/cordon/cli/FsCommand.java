@@ -1,5 +1,6 @@
 package dev.cordon.cli;
 
+import dev.cordon.api.ZstdCodec;
 import dev.cordon.protocol.transport.Failures;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.Replication;
@@ -11,8 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.CommonConfigurationKeys;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FsShell;
+import org.apache.hadoop.util.GenericOptionsParser;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Mixin;
@@ -45,23 +48,31 @@ final class FsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        String refusal = switch (words.getFirst()) {
-            case "-chmod", "-chown", "-chgrp" ->
+        Configuration configuration = new Configuration();
+        FileSystem.setDefaultUri(configuration, CordonFileSystem.ROOT_URI);
+        configuration.setClass("fs.cordon.impl", ShellFileSystem.class, FileSystem.class);
+        configuration.set(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, ZstdCodec.class.getName());
+        String[] arguments = new GenericOptionsParser(configuration, words.toArray(String[]::new)).getRemainingArgs();
+        String name = arguments.length == 0 ? "" : arguments[0];
+        String refusal = switch (name) {
+            case "-truncate", "-concat" -> "files are immutable";
+
+            case "-setfattr" -> "files have no extended attributes";
+            case "-chmod", "-chown", "-chgrp", "-setfacl" ->
                 "files have no permissions of their own, and a certificate's role decides access";
             case "-setrep" ->
                 "every file has " + Replication.TARGET_REPLICA_COUNT + " replicas, or one on each trusted worker";
             default -> null;
         };
         if (refusal != null) {
-            throw new IOException(words.getFirst() + " is not supported: " + refusal);
+            throw new IOException(name + " is not supported: " + refusal);
         }
         try (Transport transport = cluster.openTransport()) {
             StorageClient storage = StorageClient.create(transport);
+            // Other commands set times only to preserve them, which is an optional service of the target.
+            configuration.setBoolean(ShellFileSystem.REFUSES_TIMES_SETTING, name.equals("-touch"));
             CordonFileSystem.install(storage, new ReadSet(storage.catalog()));
-            Configuration configuration = new Configuration();
-            FileSystem.setDefaultUri(configuration, CordonFileSystem.ROOT_URI);
-            configuration.setClass("fs.cordon.impl", ShellFileSystem.class, FileSystem.class);
-            int status = new FsShell(configuration).run(words.toArray(String[]::new));
+            int status = new FsShell(configuration).run(arguments);
             if (status == 0) {
                 return 0;
             }

@@ -76,7 +76,7 @@ final class PurgeCommand implements Callable<Integer> {
             lines.add("Erased on: " + String.join(", ", receipt.confirmedNodeIds()));
             if (!receipt.pendingNodeIds().isEmpty()) {
                 lines.add("Not confirmed, and erased on return: " + String.join(", ", receipt.pendingNodeIds())
-                        + ". Check with 'cordon purge --status'.");
+                        + ". Check with 'cordon purge --status', from a directory that lists every node.");
             }
             if (isJson) {
                 Json.print(json);

@@ -6,8 +6,10 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.PathIOException;
 
 /**
  * Makes {@code -put -f} and {@code -cp -f} atomic. Hadoop's shell writes a temporary file, deletes the target and
@@ -15,6 +17,8 @@ import org.apache.hadoop.fs.Path;
  * own, so it never publishes what a concurrent one wrote.
  */
 final class ShellFileSystem extends CordonFileSystem {
+    static final String REFUSES_TIMES_SETTING = "cordon.fs.refuses-times";
+    private static final long CURRENT_TIME_MILLIS = 60_000;
     private static final String TEMPORARY_SUFFIX = "._COPYING_";
 
     private final Set<Path> temporaryFiles = ConcurrentHashMap.newKeySet();
@@ -56,5 +60,21 @@ final class ShellFileSystem extends CordonFileSystem {
         }
         rename(source, target, Options.Rename.OVERWRITE);
         return true;
+    }
+
+    @Override
+    public void setTimes(Path path, long modifiedMillis, long accessedMillis) throws IOException {
+        if (!getConf().getBoolean(REFUSES_TIMES_SETTING, false)) {
+            return;
+        }
+        FileStatus status = getFileStatus(path);
+        if (status.isDirectory()
+                || status.getLen() > 0
+                || Math.abs(System.currentTimeMillis() - modifiedMillis) > CURRENT_TIME_MILLIS) {
+            throw new PathIOException(
+                    path.toString(),
+                    "A file has the time of its publication, so only an empty one can be given the current time");
+        }
+        create(path).close();
     }
 }

@@ -87,6 +87,9 @@ public record JvmOptions(
         command.add(mainClass.getName());
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command);
+        if (environment.keySet().stream().anyMatch(name -> name.equals("LANG") || name.startsWith("LC_"))) {
+            builder.environment().remove("LC_ALL");
+        }
         builder.environment().putAll(environment);
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         return builder;

@@ -12,6 +12,8 @@ import dev.cordon.protocol.load.FileTask;
 import dev.cordon.protocol.load.ListExternalFilesRequest;
 import dev.cordon.protocol.load.LoadServiceGrpc;
 import dev.cordon.protocol.load.SourceLocation;
+import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.transport.ClusterMembers;
 import dev.cordon.protocol.transport.ClusterUnavailableException;
 import dev.cordon.protocol.transport.Failures;
 import dev.cordon.protocol.transport.Transport;
@@ -52,6 +54,7 @@ public final class ExternalFileClient {
 
     /** Adds the files that each worker has of its own at {@code uri}. All workers must answer. */
     public void addShardedFiles(String uri, SourceList sources) throws IOException {
+        ClusterMembers.checkKnown(transport, Role.TRUSTED_WORKER);
         List<String> workerIds = FileTaskDispatcher.listWorkerIds(transport);
         try (TaskPool pool = new TaskPool(workerIds.size())) {
             List<ExternalFiles> shards = pool.mapItems(workerIds, workerId -> listShard(uri, workerId));

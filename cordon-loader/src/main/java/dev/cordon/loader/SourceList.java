@@ -115,8 +115,8 @@ public final class SourceList {
 
     /** Refuses a directory's entry whose name, once decoded, names no file or another one. */
     static void checkName(Path entry) throws InvalidInputException {
-        String problem = entry + ": the name is not valid in " + System.getProperty("sun.jnu.encoding")
-                + ", the charset of this process's locale; rename the file, or set LC_ALL";
+        String problem =
+                entry + ": the name is not valid in " + System.getProperty("sun.jnu.encoding") + "; rename the file";
         try {
             if (!entry.resolveSibling(entry.getFileName().toString()).equals(entry)) {
                 throw new InvalidInputException(problem);

@@ -137,6 +137,8 @@ final class NodeLauncher {
                 .redirectErrorStream(true);
         // ProcessHandle shows only the first 4 KiB of a command line, and NodeFiles needs its last argument.
         builder.environment().put("CLASSPATH", program.readClassPath());
+        // The JDK encodes file names in the charset of the process's locale.
+        builder.environment().put("LC_ALL", "C.UTF-8");
         Files.deleteIfExists(directory.resolve(NodeProcess.READY_FILE));
         hook.accept(files.id(), builder);
         files.createExitsFile();

@@ -43,4 +43,9 @@ public final class JobPlans {
                         .clearColumnsRead())
                 .build();
     }
+
+    /** Whether the job's one reduce task runs its mappers too. */
+    public static boolean defersMapStage(JobPlan plan) {
+        return plan.getMapsInCommitTask() && plan.getSliceKind() == SliceKind.SLICE_KIND_SPLIT;
+    }
 }

@@ -11,6 +11,7 @@ import dev.cordon.protocol.transport.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -64,6 +65,7 @@ public final class Deployment {
         members = MemberAssignment.assignMembers(file.nodes(), previous, authority.listHolders());
         if (exists) {
             checkCoordinators(filterCoordinators(previous), filterCoordinators(members), changesCoordinators);
+            checkRetiredWorkers(previous);
         }
         members.forEach(member -> rolesByName.put(member.id(), member.role()));
         rolesByName.put(ClusterDirectory.ADMINISTRATOR_NAME, Role.ADMINISTRATOR);
@@ -135,10 +137,30 @@ public final class Deployment {
         for (Member member : members) {
             Files.writeString(
                     getDirectory(member.id()).resolve(SystemdUnit.getFileName(member.id())),
-                    file.unit().formatUnit(member.id()));
+                    file.unit().formatUnit(member.id(), member.role()));
+            setNodePermissions(member);
             hostLines.add(member.id() + " " + member.host() + " " + member.pool());
         }
         Files.write(cluster.root().resolve(HOSTS_FILE), hostLines);
+    }
+
+    /**
+     * A copy as root gives the directory of a running node another owner until a chown follows. The node must still reach
+     * its data and the revocation list, so each other entry is private, and the directory can be searched.
+     */
+    private void setNodePermissions(Member member) throws IOException {
+        Path directory = getDirectory(member.id());
+        if (member.role() == Role.TRUSTED_WORKER) {
+            // Its operator puts credentials there.
+            Files.createDirectories(directory.resolve("external"));
+        }
+        for (Path entry : MoreFiles.listFiles(directory)) {
+            String permissions = Files.isDirectory(entry)
+                    ? "rwx------"
+                    : entry.endsWith(NodeConfig.REVOCATION_FILE) ? "rw-r--r--" : "rw-------";
+            Files.setPosixFilePermissions(entry, PosixFilePermissions.fromString(permissions));
+        }
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx--x--x"));
     }
 
     private Path getDirectory(String name) {
@@ -189,6 +211,19 @@ public final class Deployment {
         if (addedCount >= keptCount || (addedCount > 0 && retiredCount > 0 && keptCount < retiredCount + 3)) {
             throw new IOException("The file keeps " + keptCount + " coordinators, adds " + addedCount + " and retires "
                     + retiredCount + "; add fewer than stay, and retire in a separate step");
+        }
+    }
+
+    /** A block may have only two replicas, and a retired worker's certificates are revoked for good. */
+    private void checkRetiredWorkers(List<Member> previous) throws IOException {
+        List<String> keptIds = members.stream().map(Member::id).toList();
+        List<String> retiredIds = previous.stream()
+                .filter(member -> member.role() == Role.TRUSTED_WORKER && !keptIds.contains(member.id()))
+                .map(member -> member.id() + " on " + member.host())
+                .toList();
+        if (retiredIds.size() > 1) {
+            throw new IOException("The file retires " + String.join(", ", retiredIds)
+                    + "; retire one trusted worker at a time, and wait until 'cordon catalog check' succeeds");
         }
     }
 

@@ -2,6 +2,8 @@ package dev.cordon.provision;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cordon.protocol.node.Role;
+
 /** Where Cordon and its node directories are on each host, and the account that runs them. */
 public record SystemdUnit(String installDirectory, String dataDirectory, String account) {
     // systemd would interpret spaces, quotes, % and $.
@@ -18,7 +20,11 @@ public record SystemdUnit(String installDirectory, String dataDirectory, String 
         return "cordon-" + nodeId + ".service";
     }
 
-    String formatUnit(String nodeId) {
+    String formatUnit(String nodeId, Role role) {
+        // A trusted worker reads and writes the file: roots that its operator lists, wherever they are.
+        String protection = role == Role.TRUSTED_WORKER
+                ? "ProtectSystem=full"
+                : "PrivateTmp=yes\nProtectHome=yes\nProtectSystem=strict";
         return """
                 [Unit]
                 Description=Cordon node %1$s
@@ -38,13 +44,11 @@ public record SystemdUnit(String installDirectory, String dataDirectory, String 
                 LimitCORE=0
                 UMask=0077
                 NoNewPrivileges=yes
-                PrivateTmp=yes
-                ProtectHome=yes
-                ProtectSystem=strict
+                %5$s
                 ReadWritePaths=%3$s/%1$s
 
                 [Install]
                 WantedBy=multi-user.target
-                """.formatted(nodeId, installDirectory, dataDirectory, account);
+                """.formatted(nodeId, installDirectory, dataDirectory, account, protection);
     }
 }

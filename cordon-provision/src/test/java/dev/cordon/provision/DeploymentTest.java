@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.io.MoreFiles;
 import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.NodeConfig;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
@@ -86,6 +88,40 @@ class DeploymentTest {
         String analystSerial = readSerial("users/alice");
         assertThat(deploy(CLUSTER.replace("analyst", "auditor"))).isEqualTo(Map.of("alice", Change.REISSUED));
         assertThat(readRevokedSerials()).containsExactly(analystSerial);
+    }
+
+    @Test
+    void retiresOneTrustedWorkerAtATime() throws Exception {
+        String cluster = CLUSTER + "coordinators: [t1, t2, t3]\ngateways: [t1, t2]";
+        deploy(cluster);
+        assertThatThrownBy(() -> deploy(cluster.replace(", t5, t6", "")))
+                .hasMessageContaining("one trusted worker at a time");
+        assertThat(deploy(cluster.replace(", t6", ""))).isEqualTo(Map.of("trusted-6", Change.RETIRED));
+    }
+
+    @Test
+    void onlyATrustedWorkersUnitLeavesExternalRootsAccessible() throws Exception {
+        deploy(CLUSTER);
+        assertThat(directory.resolve("out/nodes/trusted-1/cordon-trusted-1.service"))
+                .content()
+                .doesNotContain("ProtectSystem=strict", "ProtectHome", "PrivateTmp");
+        assertThat(directory.resolve("out/nodes/gateway-1/cordon-gateway-1.service"))
+                .content()
+                .contains("\nProtectSystem=strict\n", "\nProtectHome=yes\n", "\nPrivateTmp=yes\n");
+    }
+
+    @Test
+    void anotherAccountCanSearchANodesDirectoryAndReadOnlyItsRevocationList() throws Exception {
+        deploy(CLUSTER);
+        Path node = directory.resolve("out/nodes/trusted-1");
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(node)))
+                .isEqualTo("rwx--x--x");
+        assertThat(MoreFiles.listFiles(node)).contains(node.resolve("external"));
+        for (Path entry : MoreFiles.listFiles(node)) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(entry)))
+                    .as("%s", entry)
+                    .endsWith(entry.endsWith(NodeConfig.REVOCATION_FILE) ? "r--r--" : "------");
+        }
     }
 
     @Test

@@ -1,15 +1,22 @@
 package dev.cordon.reference;
 
+import dev.cordon.jvm.OpenFiles;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
+import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.util.Progressable;
+import org.jspecify.annotations.Nullable;
 
 /** The local file system with a cluster's block size, which decides the splits, and without .crc files. */
 public final class ReferenceFileSystem extends LocalFileSystem {
     private static final long BLOCK_BYTES = 128L << 20;
+    private static final InheritableThreadLocal<@Nullable OpenFiles> OPEN_FILES = new InheritableThreadLocal<>();
 
     public ReferenceFileSystem() {
         super(new RawLocalFileSystem() {
@@ -28,5 +35,52 @@ public final class ReferenceFileSystem extends LocalFileSystem {
         });
         setWriteChecksum(false);
         setVerifyChecksum(false);
+    }
+
+    /** Stands for the JVM of a driver or a task, on this thread and those that it starts. Closing it is that JVM's exit. */
+    public static Closeable startProcessScope() {
+        OpenFiles outer = OPEN_FILES.get();
+        OpenFiles files = new OpenFiles();
+        OPEN_FILES.set(files);
+        return () -> {
+            OPEN_FILES.set(outer);
+            files.close();
+        };
+    }
+
+    static void flushOpenStreams() throws IOException {
+        if (OPEN_FILES.get() instanceof OpenFiles files) {
+            files.flushStreams();
+        }
+    }
+
+    @Override
+    public FSDataOutputStream create(
+            Path path,
+            FsPermission permission,
+            boolean overwrite,
+            int bufferSize,
+            short replication,
+            long blockSize,
+            Progressable progress)
+            throws IOException {
+        FSDataOutputStream stream =
+                super.create(path, permission, overwrite, bufferSize, replication, blockSize, progress);
+        return OPEN_FILES.get() instanceof OpenFiles files ? files.trackStream(stream) : stream;
+    }
+
+    @Override
+    public boolean deleteOnExit(Path path) throws IOException {
+        boolean isMarked = super.deleteOnExit(path);
+        if (isMarked && OPEN_FILES.get() instanceof OpenFiles files) {
+            files.deleteOnExit(this, path);
+        }
+        return isMarked;
+    }
+
+    @Override
+    public boolean cancelDeleteOnExit(Path path) {
+        boolean wasMarked = OPEN_FILES.get() instanceof OpenFiles files && files.cancelDeleteOnExit(this, path);
+        return super.cancelDeleteOnExit(path) || wasMarked;
     }
 }

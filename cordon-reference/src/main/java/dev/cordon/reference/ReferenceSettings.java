@@ -3,6 +3,7 @@ package dev.cordon.reference;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.hadoop.fs.local.RawLocalFs;
 
 /**
  * The Hadoop settings that send a driver's jobs to the reference runner.
@@ -28,6 +29,7 @@ public final class ReferenceSettings {
                 "mapreduce.framework.name", FRAMEWORK_NAME,
                 "fs.defaultFS", "file:///",
                 "fs.file.impl", ReferenceFileSystem.class.getName(),
+                "fs.AbstractFileSystem.file.impl", RawLocalFs.class.getName(),
                 // The JVM-wide cache may hold a stock local file system, whose block size is 32 MiB.
                 "fs.file.impl.disable.cache", "true",
                 // Version 2 exposes a task's output before the job commits.

@@ -1,6 +1,7 @@
 package dev.cordon.reference;
 
 import dev.cordon.bytecode.PinningRewriter;
+import dev.cordon.jvm.DefaultResources;
 import dev.cordon.jvm.HadoopClassPath;
 import dev.cordon.jvm.ProcessStateRewriter;
 import java.io.IOException;
@@ -10,14 +11,26 @@ import java.net.URLClassLoader;
 import java.net.URLConnection;
 import java.util.List;
 import org.apache.hadoop.mapred.JobConf;
+import org.jspecify.annotations.Nullable;
 
 /** Defines the job's classes anew, so a task starts with fresh static fields, as in its own JVM. */
-final class TaskClassLoader extends URLClassLoader {
+final class TaskClassLoader extends URLClassLoader implements DefaultResources.Owner {
+    private final DefaultResources defaultResources = new DefaultResources();
     private final boolean prefersJobClasses;
 
     TaskClassLoader(List<URL> classPath, JobConf configuration) {
         super(classPath.toArray(URL[]::new), HadoopClassPath.LOADER);
         prefersJobClasses = HadoopClassPath.prefersJobClasses(configuration::get);
+    }
+
+    @Override
+    public DefaultResources getDefaultResources() {
+        return defaultResources;
+    }
+
+    @Override
+    public @Nullable URL getResource(String name) {
+        return defaultResources.resolveAlias(name).map(super::getResource).orElse(null);
     }
 
     @Override
@@ -45,7 +58,7 @@ final class TaskClassLoader extends URLClassLoader {
             connection.setUseCaches(false);
             try (InputStream input = connection.getInputStream()) {
                 byte[] bytecode = ProcessStateRewriter.rewriteClass(
-                        PinningRewriter.rewriteClass(input.readAllBytes()), method -> method);
+                        PinningRewriter.rewriteClass(input.readAllBytes()), DefaultResources::redirectCalls);
                 return defineClass(name, bytecode, 0, bytecode.length);
             }
         } catch (IOException e) {

@@ -34,10 +34,14 @@ final class TaskScope extends StatusReporter implements Reporter, Closeable {
     private final ClassLoader previousLoader = Thread.currentThread().getContextClassLoader();
     private final org.apache.hadoop.mapred.Counters taskCounters = new org.apache.hadoop.mapred.Counters();
     private final ProcessStateLock.Scope processState = ProcessStateLock.isolateTask();
+    private final Closeable openFiles = ReferenceFileSystem.startProcessScope();
     private final URLClassLoader classLoader;
     private final JobConf configuration;
     private final TaskAttemptContextImpl context;
     private org.apache.hadoop.mapred.@Nullable InputSplit inputSplit;
+
+    /** From setupTask until commitTask has succeeded. */
+    private @Nullable OutputCommitter pendingCommitter;
 
     TaskScope(JobConf jobConfiguration, URLClassLoader classLoader, TaskAttemptID attemptId) {
         this.classLoader = classLoader;
@@ -94,13 +98,16 @@ final class TaskScope extends StatusReporter implements Reporter, Closeable {
                     committer instanceof FileOutputCommitter files ? files.getTaskAttemptPath(context) : output);
         }
         committer.setupTask(context);
+        pendingCommitter = committer;
         return committer;
     }
 
     void commitTask(OutputCommitter committer) throws IOException {
+        ReferenceFileSystem.flushOpenStreams();
         if (committer.needsTaskCommit(context)) {
             committer.commitTask(context);
         }
+        pendingCommitter = null;
     }
 
     /** Opens the task's output file, through the output format of either API. */
@@ -175,8 +182,14 @@ final class TaskScope extends StatusReporter implements Reporter, Closeable {
 
     @Override
     public void close() throws IOException {
-        Thread.currentThread().setContextClassLoader(previousLoader);
-        processState.close();
-        classLoader.close();
+        try (classLoader;
+                processState;
+                openFiles) {
+            if (pendingCommitter != null) {
+                pendingCommitter.abortTask(context);
+            }
+        } finally {
+            Thread.currentThread().setContextClassLoader(previousLoader);
+        }
     }
 }

@@ -15,6 +15,7 @@ import dev.cordon.protocol.pool.GetPoolStatusRequest;
 import dev.cordon.protocol.pool.PoolServiceGrpc;
 import dev.cordon.protocol.pool.PoolStatus;
 import dev.cordon.protocol.pool.UntrustedWorkerStatus;
+import dev.cordon.protocol.transport.ClusterMembers;
 import dev.cordon.protocol.transport.Transport;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -58,6 +59,8 @@ public record PurgeReceipt(List<String> confirmedNodeIds, List<String> pendingNo
             confirmations.put(worker.getId(), worker.getLive() && !worker.getRemovingBlocks());
         }
         waitForGateways(transport).getUnconfirmedGatewayIdsList().forEach(id -> confirmations.put(id, false));
+        ClusterMembers.findUnknownIds(transport, Role.COORDINATOR, Role.TRUSTED_WORKER)
+                .forEach(id -> confirmations.put(id, false));
         return new PurgeReceipt(
                 List.copyOf(Maps.filterValues(confirmations, isConfirmed -> isConfirmed)
                         .keySet()),

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Recognizes the errors that a fault of a node or the network causes, and that one healthy machine would not have. */
 public final class NodeFaults {
@@ -23,18 +24,26 @@ public final class NodeFaults {
     private static final Pattern LOCAL_FAULT = Pattern.compile(
             "No space left|Disk quota exceeded|File too large|File size limit exceeded|Read-only file system|Input/output error"
                     + "|Too many open files|Cannot allocate memory|Resource temporarily unavailable|Stale file handle"
-                    + "|Structure needs cleaning|Permission denied|The disk of .* is full");
+                    + "|Structure needs cleaning|The disk of .* is full");
 
     private NodeFaults() {}
 
     /** Whether this node's disk has failed or is full, or the node lacks another resource. */
     public static boolean isLocalFault(Throwable error) {
+        return isResourceFault(error)
+                || listCauses(error).stream()
+                        .anyMatch(cause -> cause instanceof AccessDeniedException
+                                || (cause instanceof IOException
+                                        && String.valueOf(cause.getMessage()).contains("Permission denied")));
+    }
+
+    /** As {@link #isLocalFault}, less the refusals that job code may provoke and handle on any machine. */
+    public static boolean isResourceFault(Throwable error) {
         return listCauses(error).stream()
-                .anyMatch(cause -> cause instanceof AccessDeniedException
-                        || (cause instanceof IOException
-                                && LOCAL_FAULT
-                                        .matcher(String.valueOf(cause.getMessage()))
-                                        .find()));
+                .anyMatch(cause -> cause instanceof IOException
+                        && LOCAL_FAULT
+                                .matcher(String.valueOf(cause.getMessage()))
+                                .find());
     }
 
     /** Whether a local fault, an unavailable node or a cancellation explains {@code error}. */
@@ -58,9 +67,18 @@ public final class NodeFaults {
     static List<Throwable> listCauses(Throwable error) {
         Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
         List<Throwable> causes = new ArrayList<>();
-        for (Throwable cause = error; cause != null && seen.add(cause); cause = cause.getCause()) {
+        for (Throwable cause = error; cause != null && seen.add(cause); cause = findCause(cause)) {
             causes.add(cause);
         }
         return causes;
+    }
+
+    /** A job's exception class may override getCause. */
+    private static @Nullable Throwable findCause(Throwable error) {
+        try {
+            return error.getCause();
+        } catch (RuntimeException | StackOverflowError | LinkageError e) {
+            return null;
+        }
     }
 }

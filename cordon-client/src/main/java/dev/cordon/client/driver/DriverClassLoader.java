@@ -1,6 +1,7 @@
 package dev.cordon.client.driver;
 
 import dev.cordon.api.ZstdCodec;
+import dev.cordon.jvm.DefaultResources;
 import dev.cordon.jvm.HadoopClassPath;
 import java.io.IOException;
 import java.net.URL;
@@ -14,10 +15,11 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The classes and Hadoop configuration of one driver. The jar's classes hide those of Hadoop's libraries. */
-public final class DriverClassLoader extends URLClassLoader {
+public final class DriverClassLoader extends URLClassLoader implements DefaultResources.Owner {
     private static final List<String> SHARED_PREFIXES =
             List.of("java.", "javax.", "org.apache.hadoop.", "org.slf4j.", "dev.cordon.api.");
 
+    private final DefaultResources defaultResources = new DefaultResources();
     private final JobJar jar;
     private final DriverEnvironment environment;
     /** Replaced once the jar's providers are known, whose constructors may already read settings. */
@@ -56,7 +58,13 @@ public final class DriverClassLoader extends URLClassLoader {
     }
 
     @Override
-    public @Nullable URL getResource(String name) {
+    public DefaultResources getDefaultResources() {
+        return defaultResources;
+    }
+
+    @Override
+    public @Nullable URL getResource(String requestedName) {
+        String name = defaultResources.resolveAlias(requestedName).orElse(HadoopResources.EMPTY_NAME);
         URL configuration = resources.findResource(name);
         return configuration != null ? configuration : super.getResource(name);
     }

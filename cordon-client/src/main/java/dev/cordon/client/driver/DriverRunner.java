@@ -1,12 +1,20 @@
 package dev.cordon.client.driver;
 
+import dev.cordon.reference.ReferenceFileSystem;
 import dev.cordon.reference.ReferenceSettings;
+import java.io.IOException;
 
 /** Runs drivers on a cluster or on the reference. Any number of threads may call it at once. */
 @FunctionalInterface
 public interface DriverRunner {
     /** Runs jobs on this machine, on local paths. */
-    DriverRunner REFERENCE = driver -> driver.run(ReferenceSettings::getSettings);
+    DriverRunner REFERENCE = driver -> {
+        try (var _ = ReferenceFileSystem.startProcessScope()) {
+            return driver.run(ReferenceSettings::getSettings);
+        } catch (IOException e) {
+            return DriverResult.fromException(e);
+        }
+    };
 
     /** Returns when the driver and all of its jobs have ended. */
     DriverResult run(Driver driver) throws InterruptedException;

@@ -1,5 +1,6 @@
 package dev.cordon.client.driver;
 
+import dev.cordon.jvm.DefaultResources;
 import dev.cordon.jvm.ProcessStateLock;
 import dev.cordon.jvm.ProcessStateRewriter;
 import org.objectweb.asm.Handle;
@@ -17,7 +18,9 @@ final class ExitRewriter extends MethodVisitor {
 
     static byte[] rewrite(byte[] bytecode) {
         return ProcessStateRewriter.rewriteClass(
-                bytecode, next -> new AccessRewriter(new HandlerBypass(new ExitRewriter(next))));
+                bytecode,
+                next -> new AccessRewriter(new HandlerBypass(
+                        new ExitRewriter(DefaultResources.redirectCalls(PoolThreads.insertCalls(next))))));
     }
 
     @Override

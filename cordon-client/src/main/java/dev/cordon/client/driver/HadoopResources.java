@@ -22,11 +22,13 @@ import org.jspecify.annotations.Nullable;
  * {@code Configuration}, so the defaults are served without their descriptions, and YARN's and HDFS's are left out.
  */
 public final class HadoopResources {
+    static final String EMPTY_NAME = "cordon-empty.xml";
+
     private static final Map<String, String> CORE_DEFAULTS = readDefaults("core-default.xml");
     private static final Map<String, String> MAPRED_DEFAULTS = readDefaults("mapred-default.xml");
     private static final URL CORE_DEFAULTS_URL = createUrl("core-default.xml", CORE_DEFAULTS);
     private static final URL MAPRED_DEFAULTS_URL = createUrl("mapred-default.xml", MAPRED_DEFAULTS);
-    private static final URL EMPTY_URL = createUrl("empty.xml", Map.of());
+    private static final URL EMPTY_URL = createUrl(EMPTY_NAME, Map.of());
 
     private final URL siteUrl;
 
@@ -45,7 +47,7 @@ public final class HadoopResources {
             case "core-default.xml" -> CORE_DEFAULTS_URL;
             case "mapred-default.xml" -> MAPRED_DEFAULTS_URL;
             case "core-site.xml", "mapred-site.xml" -> siteUrl;
-            case "yarn-default.xml", "yarn-site.xml", "hdfs-default.xml", "hdfs-site.xml" -> EMPTY_URL;
+            case "yarn-default.xml", "yarn-site.xml", "hdfs-default.xml", "hdfs-site.xml", EMPTY_NAME -> EMPTY_URL;
             default -> null;
         };
     }

@@ -7,6 +7,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.conf.Configuration;
@@ -15,6 +16,7 @@ import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FsStatus;
+import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathFilter;
 import org.apache.hadoop.fs.permission.FsPermission;
@@ -135,6 +137,23 @@ public final class DriverFileSystem extends ClusterFileSystem {
         recordWrite(source);
         recordWrite(target);
         return isExplaining() || call(() -> getCluster().rename(makeQualified(source), makeQualified(target)));
+    }
+
+    @Override
+    @SuppressWarnings("deprecation")
+    protected void rename(Path source, Path target, Options.Rename... options) throws IOException {
+        recordWrite(source);
+        recordWrite(target);
+        if (!isExplaining()) {
+            call(() -> {
+                ((ClusterFileSystem) getCluster())
+                        .renameExactly(
+                                makeQualified(source),
+                                makeQualified(target),
+                                List.of(options).contains(Options.Rename.OVERWRITE));
+                return target;
+            });
+        }
     }
 
     @Override

@@ -22,6 +22,7 @@ import dev.cordon.protocol.transport.ClusterUnavailableException;
 import dev.cordon.protocol.transport.Failures;
 import dev.cordon.storage.VersionConflictException;
 import dev.cordon.storage.hadoop.AccessListener;
+import dev.cordon.storage.hadoop.ClusterFileContext;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import dev.cordon.storage.hadoop.ReadSet;
 import java.io.FileNotFoundException;
@@ -53,14 +54,23 @@ final class DriverSession implements DriverEnvironment, AccessListener {
 
     /** A poll waits on the coordinator, and returns as soon as its job ends, so Hadoop need not sleep between polls. */
     static final Map<String, String> SITE_SETTINGS = Map.of(
-            "mapreduce.framework.name", FRAMEWORK_NAME,
-            "fs.defaultFS", DriverFileSystem.ROOT_URI.toString(),
-            "fs.cordon.impl", DriverFileSystem.class.getName(),
+            "mapreduce.framework.name",
+            FRAMEWORK_NAME,
+            "fs.defaultFS",
+            DriverFileSystem.ROOT_URI.toString(),
+            "fs.cordon.impl",
+            DriverFileSystem.class.getName(),
+            ClusterFileContext.SETTING,
+            ClusterFileContext.class.getName(),
             // Hadoop's cache is shared by the whole JVM, and a DriverFileSystem belongs to one driver.
-            "fs.cordon.impl.disable.cache", "true",
-            "mapreduce.client.completion.pollinterval", "1",
-            "mapreduce.client.progressmonitor.pollinterval", "1",
-            "mapreduce.client.libjars.wildcard", "false");
+            "fs.cordon.impl.disable.cache",
+            "true",
+            "mapreduce.client.completion.pollinterval",
+            "1",
+            "mapreduce.client.progressmonitor.pollinterval",
+            "1",
+            "mapreduce.client.libjars.wildcard",
+            "false");
 
     private static final int MAX_SUBMISSION_ATTEMPTS = 10;
 

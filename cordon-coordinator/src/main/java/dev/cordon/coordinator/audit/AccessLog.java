@@ -101,6 +101,13 @@ public final class AccessLog extends RecordLog<AccessRecord> {
                 .build()));
     }
 
+    /** Records that a job is to replace what its output directory holds. */
+    public void recordReplacement(Identity caller, JobReport report) {
+        writeRecords(List.of(createRecord(caller, AccessKind.ACCESS_KIND_DELETE, List.of(report.getOutputPath()))
+                .setJobId(report.getId())
+                .build()));
+    }
+
     public void recordBackup(Identity caller) {
         recordAction(caller, AccessKind.ACCESS_KIND_BACKUP, "/");
     }
@@ -110,7 +117,7 @@ public final class AccessLog extends RecordLog<AccessRecord> {
             return;
         }
         switch (change.getChangeCase()) {
-            case PUBLISH -> recordPublication(caller, change.getPublish(), Set.copyOf(result.getSkippedPathsList()));
+            case PUBLISH -> recordPublication(caller, change.getPublish(), result);
             case DELETE ->
                 recordAction(
                         caller,
@@ -139,7 +146,8 @@ public final class AccessLog extends RecordLog<AccessRecord> {
         }
     }
 
-    private void recordPublication(Identity caller, Publish publish, Set<String> skippedPaths) {
+    private void recordPublication(Identity caller, Publish publish, ChangeResult result) {
+        Set<String> skippedPaths = Set.copyOf(result.getSkippedPathsList());
         AccessKind tableKind = publish.getExistingFileRule() == ExistingFileRule.EXISTING_FILE_RULE_REPLACE_VERSION
                 ? AccessKind.ACCESS_KIND_RELABEL
                 : AccessKind.ACCESS_KIND_INGEST;
@@ -166,6 +174,12 @@ public final class AccessLog extends RecordLog<AccessRecord> {
                         .build());
             }
         }
+        result.getHeldPathsList()
+                .forEach(path -> records.add(createRecord(caller, AccessKind.ACCESS_KIND_HOLD, List.of(path))
+                        .build()));
+        result.getReleasedPathsList()
+                .forEach(path -> records.add(createRecord(caller, AccessKind.ACCESS_KIND_RELEASE, List.of(path))
+                        .build()));
         writeRecords(records);
     }
 

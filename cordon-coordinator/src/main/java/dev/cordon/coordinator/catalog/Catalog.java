@@ -125,6 +125,7 @@ public final class Catalog {
     private LogResult dispatchRecord(LogRecord record) {
         long timeMillis = record.getCatalogMillis() != 0 ? record.getCatalogMillis() : record.getTimeMillis();
         namespace.setWallMillis(record.getTimeMillis());
+        namespace.setLegacyRules(record.getFormatVersion() == 0);
         LogResult.Builder result = LogResult.newBuilder();
         switch (record.getRecordCase()) {
             case INITIALIZE_CATALOG_ID -> catalogId = catalogId.isEmpty() ? record.getInitializeCatalogId() : catalogId;
@@ -223,17 +224,20 @@ public final class Catalog {
     private ChangeResult.Builder purgePath(String path, long timeMillis) {
         Set<String> readPaths = new TreeSet<>(Set.of(path));
         namespace
-                .listVersions(path)
+                .listPurgedVersions(path)
                 .forEach(file -> readPaths.addAll(file.getMetadata().getFormerPathsList()));
-        ChangeResult.Builder result =
-                namespace.purgePath(path, timeMillis).addAllDerivedOutputs(jobs.redactReports(readPaths));
+        if (!namespace.hasLegacyRules()) {
+            jobs.validatePurge(path, readPaths);
+        }
+        ChangeResult.Builder result = namespace.purgePath(path, timeMillis);
+        jobs.redactReports(readPaths, result);
         // An incomplete record may hold a report.
         parts.dropRecordsBefore(Long.MAX_VALUE);
         purgeCount++;
         // A mistyped path must not cost every job its log.
         if (!result.build().equals(ChangeResult.getDefaultInstance())) {
             lastPurgedJobId = jobs.getLastJobId();
-            runs.redactFailures();
+            runs.redactFailures(!namespace.hasLegacyRules());
         }
         return result;
     }

@@ -90,6 +90,13 @@ final class FileVersion implements PathNode {
         metadata = renamed.build();
     }
 
+    /** Records that this retired version had its present path. */
+    void addRetiredPath() {
+        if (!metadata.getRetiredPathsList().contains(getPath())) {
+            metadata = metadata.toBuilder().addRetiredPaths(getPath()).build();
+        }
+    }
+
     void setHeld(boolean held) {
         metadata = metadata.toBuilder().setHeld(held).build();
     }

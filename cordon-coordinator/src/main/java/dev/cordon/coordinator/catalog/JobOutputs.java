@@ -3,13 +3,16 @@ package dev.cordon.coordinator.catalog;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
 import dev.cordon.protocol.catalog.ExistingFileRule;
+import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.catalog.Publish;
 import dev.cordon.protocol.cataloglog.StoredJob;
 import dev.cordon.protocol.cataloglog.StoredJobOrBuilder;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.files.OutputKind;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.OutputRule;
 import io.grpc.Status;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -30,6 +33,30 @@ record JobOutputs(Namespace namespace, Publisher publisher) {
                         && file.getVersion() < firstVersion + job.getOutputFileCount())
                 .map(FileVersion::getPath)
                 .toList();
+    }
+
+    /** What the running job's tasks find in its output directory. The earlier output that the job replaces is left out. */
+    List<FileEntry> listExistingOutputs(StoredJob job) {
+        JobSpec spec = job.getSpec();
+        if (spec.getOutputPath().isEmpty() || (spec.getReplaceOutput() && !addsFiles(spec))) {
+            return List.of();
+        }
+        List<FileEntry> entries = new ArrayList<>();
+        long jobId = job.getReport().getId();
+        for (PathStatus status : namespace.listSubtree(spec.getOutputPath(), jobId)) {
+            FileEntry entry = status.getEntry();
+            long stageIndex = entry.getVersion() - job.getFirstOutputVersion();
+            if (status.getDirectory() || stageIndex < 0 || stageIndex >= job.getOutputFileCount()) {
+                entries.add(FileEntry.newBuilder()
+                        .setPath(entry.getPath())
+                        .setLength(entry.getLength())
+                        .setModifiedMillis(entry.getModifiedMillis())
+                        .setOutputKind(
+                                status.getDirectory() ? OutputKind.OUTPUT_KIND_DIRECTORY : OutputKind.OUTPUT_KIND_FILE)
+                        .build());
+            }
+        }
+        return entries;
     }
 
     /** Refuses a directory that holds another job's output. */
@@ -65,17 +92,17 @@ record JobOutputs(Namespace namespace, Publisher publisher) {
             publish.setExistingFileRule(ExistingFileRule.EXISTING_FILE_RULE_REPLACE);
         }
         for (FileEntry file : outputFiles) {
-            String path = directory + "/" + file.getPath();
+            String path = CatalogPaths.validatePath(directory + "/" + file.getPath());
             // An existing marker belongs to the output of the job that created the directory.
             boolean keepsMarker = addsFiles(spec)
                     && file.getPath().equals(SUCCESS_MARKER)
                     && namespace.findNode(path) != null
                     && !stageFiles.contains(path);
-            if (!keepsMarker) {
+            if (!keepsMarker && file.getOutputKind() == OutputKind.OUTPUT_KIND_FILE) {
                 publish.addFiles(file.toBuilder().setPath(path));
             }
         }
-        publisher.publishFiles(publish.build(), timeMillis, spec.getUser());
+        publisher.publishFiles(publish.build(), Set.copyOf(stageFiles), timeMillis, spec.getUser());
         for (String path : listStageFiles(job, directory)) {
             namespace.removeSubtree(path, Set.of(), timeMillis);
             if (!spec.getClientId().isEmpty()) {
@@ -85,7 +112,18 @@ record JobOutputs(Namespace namespace, Publisher publisher) {
         if (!addsFiles(spec) || !outputFiles.isEmpty()) {
             namespace.createDirectories(directory, timeMillis, spec.getUser());
         }
+        outputFiles.forEach(
+                entry -> applyOtherChange(directory + "/" + entry.getPath(), entry.getOutputKind(), spec, timeMillis));
         return publish.getFilesCount();
+    }
+
+    /** The files are published already, so this refuses nothing: another task's file takes precedence over a directory. */
+    private void applyOtherChange(String path, OutputKind kind, JobSpec spec, long timeMillis) {
+        if (kind == OutputKind.OUTPUT_KIND_DELETION && namespace.findNode(path) instanceof FileVersion) {
+            namespace.removeSubtree(path, Set.of(), timeMillis);
+        } else if (kind == OutputKind.OUTPUT_KIND_DIRECTORY && namespace.findFileOnPath(path) == null) {
+            namespace.createDirectories(path, timeMillis, spec.getUser());
+        }
     }
 
     private void removeEmptyDirectories(String path, String outputPath, long timeMillis) {

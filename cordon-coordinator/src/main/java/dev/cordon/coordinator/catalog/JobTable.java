@@ -4,7 +4,7 @@ import static dev.cordon.coordinator.catalog.Rejections.reject;
 
 import dev.cordon.coordinator.JobCatalog.RunningJob;
 import dev.cordon.protocol.InputManifest;
-import dev.cordon.protocol.catalog.DerivedOutput;
+import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.PathState;
 import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.cataloglog.JobLinkBytes;
@@ -384,11 +384,33 @@ final class JobTable {
         }
     }
 
-    /** Redacts the ended jobs that depend on one of {@code paths}, and returns their outputs. */
-    List<DerivedOutput> redactReports(Set<String> paths) {
+    /** Refuses a purge while a job that depends on one of {@code readPaths} runs, since it holds their data. */
+    void validatePurge(String path, Set<String> readPaths) {
+        ReportRedactor redactor = new ReportRedactor(namespace, readPaths);
+        jobs.forEach((jobId, job) -> {
+            if (!isRunning(jobId)) {
+                redactor.redactIfTainted(job);
+            } else if (redactor.isTainted(job.toBuilder()
+                    .addAllSideFilePaths(StoredJobs.listSideFilePaths(job.getSpec()))
+                    .addAllPathStates(listPathStates(job))
+                    .build())) {
+                throw reject(
+                        Status.FAILED_PRECONDITION,
+                        "%s is read by a running job, directly or through a derived output; wait for job %d or kill it",
+                        path,
+                        jobId);
+            }
+        });
+    }
+
+    /** Redacts the ended jobs that depend on one of {@code paths}, and adds their outputs to {@code result}. */
+    void redactReports(Set<String> paths, ChangeResult.Builder result) {
         ReportRedactor redactor = new ReportRedactor(namespace, paths);
         jobs.replaceAll((jobId, job) -> isRunning(jobId) ? job : redactor.redactIfTainted(job));
-        return redactor.getDerivedOutputs();
+        result.addAllDerivedOutputs(redactor.getDerivedOutputs());
+        if (!namespace.hasLegacyRules()) {
+            result.setRedactedJobCount(redactor.getRedactedCount());
+        }
     }
 
     StoredJob getJob(long jobId) {
@@ -437,7 +459,9 @@ final class JobTable {
         StoredJob job = getJob(jobId);
         return new RunningJob(
                 job.getReport(),
-                inputs.getManifest().attach(job.getSpec()),
+                inputs.getManifest().attach(job.getSpec()).toBuilder()
+                        .addAllExistingOutputs(outputs.listExistingOutputs(job))
+                        .build(),
                 inputs.getFiles(),
                 timeMillis - getSubmittedCatalogMillis(jobId));
     }

@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Directories, current file versions, and the retired versions that jobs and readers may still use. */
 final class Namespace {
+    /** The number of collected versions, other than ingested ones, whose former paths are kept. */
+    private static final int MAX_RENAMED_VERSIONS = 100_000;
+
     private final NavigableMap<String, PathNode> nodes = new TreeMap<>(Map.of(ROOT, new Directory(0, 0, "")));
     private final Set<FileVersion> retiredFiles = new LinkedHashSet<>();
     private final Set<FileVersion> changedFiles = new LinkedHashSet<>();
@@ -49,6 +52,7 @@ final class Namespace {
     private final StagedFiles stagedFiles;
     private long lastVersion;
     private long wallMillis;
+    private boolean hasLegacyRules;
     private long pinnedDisplacementCount;
 
     Namespace(BlockIndex blockIndex, RecoverySettings recoverySettings) {
@@ -68,6 +72,15 @@ final class Namespace {
     /** Sets the modification time that later changes display. Every {@code timeMillis} is on the catalog clock. */
     void setWallMillis(long millis) {
         wallMillis = millis;
+    }
+
+    /** Says whether the current record precedes format 4, and so must replay as an earlier release applied it. */
+    void setLegacyRules(boolean isLegacy) {
+        hasLegacyRules = isLegacy;
+    }
+
+    boolean hasLegacyRules() {
+        return hasLegacyRules;
     }
 
     long getWallMillis() {
@@ -185,6 +198,19 @@ final class Namespace {
         return statuses;
     }
 
+    /** The node at {@code path} and everything below it as a running job sees them, less what was purged since. */
+    List<PathStatus> listSubtree(String path, long jobId) {
+        Map<String, PathNode> subtree = new TreeMap<>(copySubtree(path));
+        history.forEachState(path, jobId, (changedPath, state) -> subtree.compute(changedPath, (_, _) -> state.node()));
+        if (history.findState(path, jobId) instanceof PathHistory.State state) {
+            subtree.compute(path, (_, _) -> state.node());
+        }
+        return subtree.entrySet().stream()
+                .map(entry ->
+                        captureStatus(entry.getKey(), entry.getValue(), false).get())
+                .toList();
+    }
+
     /** The node at {@code path}, if any, and everything below it. */
     private Map<String, PathNode> copySubtree(String path) {
         Map<String, PathNode> subtree = new LinkedHashMap<>();
@@ -209,11 +235,20 @@ final class Namespace {
                 .toList();
     }
 
-    void validateDirectoryPath(String path) {
+    /** Returns {@code path} or one of its ancestors, if that is a file. */
+    @Nullable
+    String findFileOnPath(String path) {
         for (String ancestor = validatePath(path); !ancestor.equals(ROOT); ancestor = getParent(ancestor)) {
             if (nodes.get(ancestor) instanceof FileVersion) {
-                throw reject(Status.ALREADY_EXISTS, "%s exists and is not a directory", ancestor);
+                return ancestor;
             }
+        }
+        return null;
+    }
+
+    void validateDirectoryPath(String path) {
+        if (findFileOnPath(path) instanceof String file) {
+            throw reject(Status.ALREADY_EXISTS, "%s exists and is not a directory", file);
         }
     }
 
@@ -303,6 +338,9 @@ final class Namespace {
         int fileCount = (int) streamCurrentFiles(source).count();
         // A retired version follows the file that replaced it, so that a purge of the new path reaches it.
         for (FileVersion file : listVersions(source)) {
+            if (file.isRetired() && !hasLegacyRules) {
+                file.addRetiredPath();
+            }
             file.setPath(target + file.getPath().substring(source.length()));
         }
         moved.forEach((path, node) -> {
@@ -342,8 +380,19 @@ final class Namespace {
         }
     }
 
+    /** As {@link #listVersions}, with those that were retired at or below {@code path} and renamed since. */
+    List<FileVersion> listPurgedVersions(String path) {
+        return Stream.concat(
+                        listVersions(path).stream(),
+                        retiredFiles.stream()
+                                .filter(file -> file.getMetadata().getRetiredPathsList().stream()
+                                        .anyMatch(earlier -> isWithin(earlier, path))))
+                .distinct()
+                .toList();
+    }
+
     ChangeResult.Builder purgePath(String path, long timeMillis) {
-        List<FileVersion> versions = listVersions(path);
+        List<FileVersion> versions = listPurgedVersions(path);
         CatalogPaths.validateOutsideDictionary(path);
         if (versions.stream().anyMatch(FileVersion::isPinned)) {
             throw reject(Status.FAILED_PRECONDITION, "%s is read by a running job; wait for it or kill it", path);
@@ -415,13 +464,16 @@ final class Namespace {
 
     /**
      * Forgets the unpinned versions that were retired before the horizon. Of an ingested version, the path and content
-     * hash remain, so that a later purge finds its dictionary segments.
+     * hash remain, so that a later purge finds its dictionary segments; of a renamed one, the paths under which jobs read it.
      */
     void dropRetiredFiles() {
         stagedFiles.dropExpiredFiles();
         SnapshotHeader backup = recoverySettings.getLatestBackup();
         Set<List<Object>> keptContents = new HashSet<>();
+        long renamedCount =
+                retiredFiles.stream().filter(Namespace::isRenamedRawFile).count();
         for (FileVersion file : List.copyOf(retiredFiles)) {
+            boolean keepsPaths = !hasLegacyRules && isRenamedRawFile(file) && renamedCount-- <= MAX_RENAMED_VERSIONS;
             if (file.isPinned()
                     || file.getRetiredMillis() >= blockIndex.getHorizonMillis()
                     || isNeededByBackup(file, backup)) {
@@ -430,7 +482,7 @@ final class Namespace {
             retiredFiles.remove(file);
             file.getBlocks().forEach(blockIndex::removeReference);
             String contentHash = file.getMetadata().getContentHash();
-            if (!contentHash.isEmpty()
+            if ((keepsPaths || !contentHash.isEmpty())
                     && keptContents.add(List.of(
                             file.getPath(),
                             contentHash,
@@ -442,10 +494,16 @@ final class Namespace {
                                 .setVersion(file.getVersion())
                                 .setContentHash(contentHash)
                                 .addAllFormerPaths(file.getMetadata().getFormerPathsList())
+                                .addAllRetiredPaths(file.getMetadata().getRetiredPathsList())
                                 .build(),
                         file.getRetiredMillis());
             }
         }
+    }
+
+    private static boolean isRenamedRawFile(FileVersion file) {
+        return file.getMetadata().getContentHash().isEmpty()
+                && file.getMetadata().getFormerPathsCount() > 0;
     }
 
     /** The versions for which {@link FileVersion#isReleased} or the withdrawn blocks may have changed since the last call. */

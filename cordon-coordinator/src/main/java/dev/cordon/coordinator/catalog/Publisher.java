@@ -19,13 +19,20 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Publishes several files in one step: it validates all of them before it adds the first. */
 record Publisher(Namespace namespace, BlockIndex blockIndex) {
     private static final Pattern CONTENT_HASH = Pattern.compile("[0-9a-f]{0,128}");
 
     ChangeResult publishFiles(Publish request, long timeMillis, String user) {
+        return publishFiles(request, Set.of(), timeMillis, user);
+    }
+
+    /** @param supersededPaths files that the caller deletes next, and that may therefore make way for a directory */
+    ChangeResult publishFiles(Publish request, Set<String> supersededPaths, long timeMillis, String user) {
         String replacedDirectory = request.getReplacedDirectory();
         if (!replacedDirectory.isEmpty()) {
             namespace.validateDirectoryPath(replacedDirectory);
@@ -35,6 +42,7 @@ record Publisher(Namespace namespace, BlockIndex blockIndex) {
         Set<String> filePaths = new HashSet<>();
         Set<String> directoryPaths = new HashSet<>();
         List<FileEntry> addedFiles = new ArrayList<>();
+        Set<String> obstacles = new TreeSet<>();
         ChangeResult.Builder result = ChangeResult.newBuilder();
         for (FileEntry file : request.getFilesList()) {
             String path = CatalogPaths.validatePath(file.getPath());
@@ -43,6 +51,12 @@ record Publisher(Namespace namespace, BlockIndex blockIndex) {
                 throw reject(Status.INVALID_ARGUMENT, "%s is published twice in one request", path);
             }
             addAncestors(path, directoryPaths);
+            if (findRemovableObstacle(path, request, supersededPaths) instanceof String obstacle) {
+                validateBlocks(file);
+                addedFiles.add(file);
+                obstacles.add(obstacle);
+                continue;
+            }
             namespace.validateDirectoryPath(getParent(path));
             if (!request.containsExpectedVersions(path) && isSkipped(file, request.getExistingFileRule())) {
                 result.addSkippedPaths(path);
@@ -56,6 +70,8 @@ record Publisher(Namespace namespace, BlockIndex blockIndex) {
                 throw reject(Status.INVALID_ARGUMENT, "%s is published as a file and as a directory", file.getPath());
             }
         }
+        obstacles.forEach(path -> namespace.removeSubtree(path, Set.of(), timeMillis));
+        addedFiles.forEach(file -> describeHold(file, result));
         if (!replacedDirectory.isEmpty()) {
             for (String path : request.getExpectedVersionsMap().keySet()) {
                 filePaths.add(path);
@@ -77,6 +93,40 @@ record Publisher(Namespace namespace, BlockIndex blockIndex) {
             dictionary.removeSupersededSegments(request.getSupersededSegmentPathsList(), addedFiles, timeMillis, user);
         }
         return result.setFileCount(addedFiles.size()).build();
+    }
+
+    /** Returns the directory at {@code path}, or the file above it, if the request does away with that anyway. */
+    private @Nullable String findRemovableObstacle(String path, Publish request, Set<String> supersededPaths) {
+        String obstacle = namespace.findNode(path) instanceof PathNode.Directory
+                ? path
+                : namespace.findFileOnPath(getParent(path));
+        if (obstacle == null || namespace.hasLegacyRules()) {
+            return null;
+        }
+        String replaced = request.getReplacedDirectory();
+        boolean isReplaced = !replaced.isEmpty() && CatalogPaths.isWithin(obstacle, replaced);
+        return (isReplaced || !supersededPaths.isEmpty())
+                        && namespace
+                                .streamCurrentFiles(obstacle)
+                                .map(FileVersion::getPath)
+                                .allMatch(file -> isReplaced
+                                        ? !request.containsExpectedVersions(file)
+                                        : supersededPaths.contains(file))
+                ? obstacle
+                : null;
+    }
+
+    private void describeHold(FileEntry file, ChangeResult.Builder result) {
+        boolean wasHeld = namespace.findNode(file.getPath()) instanceof FileVersion earlier
+                && earlier.getMetadata().getHeld();
+        if (namespace.hasLegacyRules() || !file.hasTable() || file.getHeld() == wasHeld) {
+            return;
+        }
+        if (wasHeld) {
+            result.addReleasedPaths(file.getPath());
+        } else {
+            result.addHeldPaths(file.getPath());
+        }
     }
 
     private static void addAncestors(String path, Set<String> directoryPaths) {

@@ -4,6 +4,7 @@ import dev.cordon.protocol.catalog.DerivedOutput;
 import dev.cordon.protocol.cataloglog.StoredJob;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobState;
+import dev.cordon.storage.PathDigests;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,6 +25,7 @@ final class ReportRedactor {
     private final NavigableSet<String> taintedPaths;
     private final NavigableMap<Long, FileVersion> renamedFiles = new TreeMap<>();
     private final List<DerivedOutput> derivedOutputs = new ArrayList<>();
+    private int redactedCount;
 
     ReportRedactor(Namespace namespace, Set<String> purgedPaths) {
         this.namespace = namespace;
@@ -33,12 +35,30 @@ final class ReportRedactor {
                 .forEach(file -> renamedFiles.put(file.getVersion(), file));
     }
 
+    boolean isTainted(StoredJob job) {
+        return Stream.concat(job.getReport().getInputPathsList().stream(), job.getSideFilePathsList().stream())
+                        .anyMatch(input -> CatalogPaths.isOverlappingAny(input, taintedPaths))
+                || job.getPathStatesList().stream()
+                        .filter(state ->
+                                !state.getWritten() && !state.getDigest().equals(PathDigests.ABSENT))
+                        .anyMatch(state -> isWithinTaintedPath(state.getPath()));
+    }
+
+    private boolean isWithinTaintedPath(String path) {
+        return taintedPaths.contains(path)
+                || (!path.equals(CatalogPaths.ROOT) && isWithinTaintedPath(CatalogPaths.getParent(path)));
+    }
+
+    int getRedactedCount() {
+        return redactedCount;
+    }
+
     StoredJob redactIfTainted(StoredJob job) {
         JobReport report = job.getReport();
-        if (Stream.concat(report.getInputPathsList().stream(), job.getSideFilePathsList().stream())
-                .noneMatch(input -> CatalogPaths.isOverlappingAny(input, taintedPaths))) {
+        if (!isTainted(job)) {
             return job;
         }
+        redactedCount += job.getRedacted() ? 0 : 1;
         if (report.getState() == JobState.JOB_STATE_SUCCEEDED
                 && !report.getOutputPath().isEmpty()) {
             taintOutput(job);

@@ -64,7 +64,15 @@ final class RunTable {
         }
         Map<String, DriverStatus> driversByName = new LinkedHashMap<>();
         run.getDriversList().forEach(driver -> driversByName.put(driver.getName(), driver));
-        update.getDriversList().forEach(driver -> driversByName.replace(driver.getName(), driver));
+        update.getDriversList()
+                .forEach(driver -> driversByName.computeIfPresent(
+                        driver.getName(),
+                        (_, earlier) -> earlier.getRedacted()
+                                ? driver.toBuilder()
+                                        .clearFailure()
+                                        .setRedacted(true)
+                                        .build()
+                                : driver));
         boolean isFirstSuccess = run.getSucceededMillis() == 0
                 && driversByName.values().stream()
                         .allMatch(driver -> driver.getState() == DriverState.DRIVER_STATE_SUCCEEDED);
@@ -78,11 +86,16 @@ final class RunTable {
                 .build());
     }
 
-    /** A driver may have read any file, so a purge erases every failure message. */
-    void redactFailures() {
+    /** A driver may have read any file, so a purge erases every failure message, and those that started drivers report later. */
+    void redactFailures(boolean redactsLaterFailures) {
         runsById.replaceAll((_, run) -> {
             Run.Builder redacted = run.toBuilder();
-            redacted.getDriversBuilderList().forEach(DriverStatus.Builder::clearFailure);
+            for (DriverStatus.Builder driver : redacted.getDriversBuilderList()) {
+                driver.clearFailure();
+                if (redactsLaterFailures && !run.getEnded() && driver.getState() == DriverState.DRIVER_STATE_RUNNING) {
+                    driver.setRedacted(true);
+                }
+            }
             return redacted.build();
         });
     }

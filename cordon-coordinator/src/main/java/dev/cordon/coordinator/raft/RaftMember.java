@@ -14,6 +14,7 @@ import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.transport.ClusterMembers;
 import dev.cordon.protocol.transport.GuardedService;
 import dev.cordon.protocol.transport.Identity;
 import dev.cordon.protocol.transport.Transport;
@@ -541,7 +542,7 @@ public final class RaftMember {
                             response.onError(createUnavailable(e.toString()));
                             return;
                         }
-                        response.onNext(state);
+                        response.onNext(isPeer ? state : ClusterMembers.addMembers(state, transport.getConfig()));
                         response.onCompleted();
                     }
                 },

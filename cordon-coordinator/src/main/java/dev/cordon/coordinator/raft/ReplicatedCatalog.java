@@ -62,6 +62,7 @@ public final class ReplicatedCatalog implements ClusterCatalog {
     private CompletableFuture<LogResult> appendEntry(LogRecord.Builder record) {
         byte[] encoded = CatalogFormat.encodeRecord(record.setTimeMillis(clock.getWallMillis())
                 .setCatalogMillis(clock.getCatalogMillis())
+                .setFormatVersion(CatalogFormat.VERSION)
                 .build());
         return member.submitRequest(
                         RaftClientRequest.writeRequestType(), Message.valueOf(UnsafeByteOperations.unsafeWrap(encoded)))

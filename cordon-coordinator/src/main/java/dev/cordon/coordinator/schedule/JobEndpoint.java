@@ -57,6 +57,11 @@ public final class JobEndpoint extends JobServiceGrpc.JobServiceImplBase {
                         .thenApplyAsync(
                                 report -> {
                                     accessLog.recordJob(caller, report);
+                                    if (spec.getReplaceOutput()
+                                            && !spec.getOutputPath().isEmpty()
+                                            && !report.getAdopted()) {
+                                        accessLog.recordReplacement(caller, report);
+                                    }
                                     return report;
                                 },
                                 Thread::startVirtualThread),

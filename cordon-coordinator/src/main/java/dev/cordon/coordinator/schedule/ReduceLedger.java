@@ -4,7 +4,6 @@ import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.CounterValue;
 import dev.cordon.protocol.shuffle.KeyRange;
 import dev.cordon.protocol.task.ReduceFinished;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -166,9 +165,9 @@ final class ReduceLedger {
         return finishedPartitions.values().stream().mapToInt(List::size).sum();
     }
 
-    /** The files that the ranges of one partition wrote under one path are concatenated. */
+    /** The files that the ranges of one partition wrote under one path are concatenated. A later partition replaces a file, as a later task does. */
     List<FileEntry> listFiles() {
-        List<FileEntry> files = new ArrayList<>();
+        Map<String, FileEntry> files = new LinkedHashMap<>();
         for (List<ReduceFinished> ranges : finishedPartitions.values()) {
             Map<String, FileEntry> filesByPath = new LinkedHashMap<>();
             ranges.stream()
@@ -180,9 +179,9 @@ final class ReduceLedger {
                                     .setLength(first.getLength() + second.getLength())
                                     .addAllBlocks(second.getBlocksList())
                                     .build()));
-            files.addAll(filesByPath.values());
+            files.putAll(filesByPath);
         }
-        return files;
+        return List.copyOf(files.values());
     }
 
     List<CounterValue> sumCounters() {

@@ -5,6 +5,7 @@ import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.cordon.coordinator.JobCatalog.RunningJob;
 import dev.cordon.coordinator.block.CompactFile;
+import dev.cordon.protocol.JobPlans;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
@@ -286,6 +287,13 @@ final class ScheduledJob {
             wholeBlockReasons.entrySet().stream()
                     .max(Comparator.comparingInt(Multiset.Entry::getCount))
                     .ifPresent(reason -> built.setMainReason(String.valueOf(reason.getElement())));
+        }
+        if (JobPlans.defersMapStage(plan)) {
+            built.getCountersList().stream()
+                    .filter(counter -> counter.getGroup().equals("org.apache.hadoop.mapreduce.TaskCounter")
+                            && counter.getName().equals("MAP_INPUT_RECORDS"))
+                    .findFirst()
+                    .ifPresent(counter -> built.setRowsMappedTrusted(counter.getValue()));
         }
         if (plan.getPartitionCount() > 0) {
             built.setMapProgress(1 - (double) ledger.getUnstoredCount() / Math.max(1, scan.getSliceCount()))

@@ -27,6 +27,7 @@ final class CatalogDriver {
     final Catalog catalog = new Catalog();
     long timeMillis = 1_000_000_000;
     Consumer<LogRecord> recordObserver = _ -> {};
+    int formatVersion = CatalogFormat.VERSION;
     private long idCount;
 
     FileEntry createFile(String path, String contentHash, String... sanitizedIds) {
@@ -49,8 +50,10 @@ final class CatalogDriver {
     }
 
     LogResult apply(LogRecord.Builder record) {
-        LogResult result = catalog.applyRecord(
-                record.setTimeMillis(++timeMillis).setCatalogMillis(timeMillis).build());
+        LogResult result = catalog.applyRecord(record.setFormatVersion(formatVersion)
+                .setTimeMillis(++timeMillis)
+                .setCatalogMillis(timeMillis)
+                .build());
         recordObserver.accept(record.build());
         return result;
     }

@@ -165,8 +165,15 @@ public class RecordLog<T extends MessageLite> implements Closeable {
         long oldRecordCount = 0;
         for (Path file : sealSegments()) {
             LongSummaryStatistics isOld = new LongSummaryStatistics();
-            readSegment(
-                    file, record -> isOld.accept(getTimeMillis.applyAsLong(record) < request.getUntilMillis() ? 1 : 0));
+            try {
+                readSegment(
+                        file,
+                        record -> isOld.accept(getTimeMillis.applyAsLong(record) < request.getUntilMillis() ? 1 : 0));
+            } catch (IOException e) {
+                if (!request.getAcceptsDamage()) {
+                    throw e;
+                }
+            }
             oldRecordCount += isOld.getSum();
             if (isOld.getSum() == isOld.getCount()) {
                 expiredSegments.add(file);

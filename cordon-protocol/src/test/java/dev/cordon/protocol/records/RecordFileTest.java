@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.StringValue;
+import dev.cordon.protocol.audit.PruneRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,5 +53,19 @@ class RecordFileTest {
             }
         }
         return values;
+    }
+
+    @Test
+    void pruneDeletesADamagedSegmentOnlyOnRequest() throws IOException {
+        byte[] damaged = CONTENT.clone();
+        damaged[damaged.length - 1] ^= 1;
+        Path segment = Files.write(directory.resolve("0000000001.log"), damaged);
+        PruneRequest.Builder request =
+                PruneRequest.newBuilder().setUntilMillis(1).setExportedRecordCount(1);
+        try (RecordLog<StringValue> log = new RecordLog<>(directory, StringValue.parser(), _ -> 0)) {
+            assertThatThrownBy(() -> log.pruneSegments(request.build(), _ -> 0)).hasMessageContaining("is damaged");
+            log.pruneSegments(request.setAcceptsDamage(true).build(), _ -> 0);
+        }
+        assertThat(segment).doesNotExist();
     }
 }

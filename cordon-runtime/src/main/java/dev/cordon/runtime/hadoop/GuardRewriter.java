@@ -24,7 +24,8 @@ public final class GuardRewriter {
             "java/lang/ProcessBuilder.start", "java/lang/ProcessBuilder.startPipeline", "java/lang/Runtime.exec");
 
     private static final Pattern CAUGHT_ERROR = Pattern.compile(
-            "java/lang/(Throwable|(|VirtualMachine|OutOfMemory|Linkage|NoClassDefFound|ExceptionInInitializer)Error)");
+            "java/lang/(Throwable|(|VirtualMachine|OutOfMemory|Linkage|NoClassDefFound|ExceptionInInitializer)Error|(Runtime)?Exception)"
+                    + "|java/io/((Unchecked)?IO|FileNotFound)Exception|java/nio/file/FileSystemException|org/apache/hadoop/fs/FSError");
 
     /** Any subclass of WritableComparator may be the owner of a call. */
     private static final String DEFINE_DESCRIPTOR = "(Ljava/lang/Class;Lorg/apache/hadoop/io/WritableComparator;)V";
@@ -32,7 +33,7 @@ public final class GuardRewriter {
     private GuardRewriter() {}
 
     public static byte[] rewriteClass(byte[] bytecode) {
-        ClassReader reader = new ClassReader(bytecode);
+        ClassReader reader = new ClassReader(LocalFileRewriter.rewriteClass(bytecode));
         ClassWriter writer = new ClassWriter(reader, 0);
         reader.accept(
                 new ClassVisitor(Opcodes.ASM9, new PinningRewriter(writer)) {
@@ -100,7 +101,7 @@ public final class GuardRewriter {
             super.visitTryCatchBlock(start, end, handler, type);
         }
 
-        /** A compiled handler starts by storing its exception. */
+        /** A compiled handler starts by storing or dropping its exception. */
         @Override
         public void visitVarInsn(int opcode, int index) {
             if (isAtErrorHandler && opcode == Opcodes.ASTORE) {
@@ -115,6 +116,10 @@ public final class GuardRewriter {
 
         @Override
         public void visitInsn(int opcode) {
+            if (isAtErrorHandler && opcode == Opcodes.POP) {
+                super.visitInsn(Opcodes.DUP);
+                super.visitMethodInsn(Opcodes.INVOKESTATIC, GUARD, "inspectCaught", "(Ljava/lang/Throwable;)V", false);
+            }
             isAtErrorHandler &= opcode == Opcodes.NOP;
             super.visitInsn(opcode);
         }

@@ -50,6 +50,7 @@ public final class JobExecution implements ProcessStateGuard.Listener {
     private final OutputStream log;
     private final Queue<Process> subprocesses = new ConcurrentLinkedQueue<>();
     private volatile Consumer<String> externalWriteListener = _ -> {};
+    private volatile Consumer<Throwable> caughtFailureListener = _ -> {};
     private volatile boolean cancelled;
     private volatile long cancelledNanos;
     private volatile @Nullable RuntimeException outcome;
@@ -188,6 +189,17 @@ public final class JobExecution implements ProcessStateGuard.Listener {
     /** Call before {@link #call}. {@code listener} gets each operation that may write outside the cluster, and throws to prevent it. */
     public void setExternalWriteListener(Consumer<String> listener) {
         externalWriteListener = listener;
+    }
+
+    /** Call before {@link #call}. {@code listener} gets each exception that job code catches, or that the JDK swallows for it. */
+    public void setCaughtFailureListener(Consumer<Throwable> listener) {
+        caughtFailureListener = listener;
+    }
+
+    static void inspectCaughtFailure(Throwable failure) {
+        if (CURRENT.get() instanceof JobExecution execution && execution.thread != null) {
+            execution.caughtFailureListener.accept(failure);
+        }
     }
 
     static void beforeOperationOfCurrent(String operation, ProcessStateGuard.Effect effect) {

@@ -33,8 +33,11 @@ public final class JobGuard {
         exit(status);
     }
 
-    /** Called first by each handler that can catch an error of the JVM. */
+    /** Called first by each handler that can catch an error of the JVM or of the disk. */
     public static void inspectCaught(Throwable caught) {
+        if (!(caught instanceof NumberFormatException)) {
+            JobExecution.inspectCaughtFailure(caught);
+        }
         if (caught instanceof Error) {
             JobExecution.inspectFailure(caught);
             JobExecution.inspectInitializationFailure(caught);

@@ -2,8 +2,12 @@ package dev.cordon.storage.hadoop;
 
 import java.io.IOException;
 import java.net.URI;
+import java.util.EnumSet;
+import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.ParentNotDirectoryException;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.util.Progressable;
@@ -28,6 +32,29 @@ public abstract class ClusterFileSystem extends FileSystem {
             Progressable progress)
             throws IOException {
         return createOutput(path, overwrite);
+    }
+
+    @Override
+    public final FSDataOutputStream createNonRecursive(
+            Path path,
+            FsPermission permission,
+            EnumSet<CreateFlag> flags,
+            int bufferSize,
+            short replication,
+            long blockSize,
+            Progressable progress)
+            throws IOException {
+        Path parent = makeQualified(path).getParent();
+        if (parent != null && !getFileStatus(parent).isDirectory()) {
+            throw new ParentNotDirectoryException(parent + " is not a directory");
+        }
+        return createOutput(path, flags.contains(CreateFlag.OVERWRITE));
+    }
+
+    /** The rename of {@code FileContext}, which Hadoop keeps protected. */
+    @SuppressWarnings("deprecation")
+    public void renameExactly(Path source, Path target, boolean overwrite) throws IOException {
+        rename(source, target, overwrite ? Options.Rename.OVERWRITE : Options.Rename.NONE);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.cordon.trusted.input;
 
+import com.google.common.io.MoreFiles;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.Isolation;
 import dev.cordon.runtime.ProcessRequiredException;
@@ -7,9 +8,9 @@ import dev.cordon.runtime.StorageException;
 import dev.cordon.trusted.TaskException;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +30,12 @@ public final class WorkingDirectory {
     /** How long a name may stay with the same attempts before a waiting job gets a working directory of its own. */
     private static final Duration LINK_TIMEOUT = Duration.ofSeconds(20);
 
+    /** What a worker, or its operator, may create in its directory while it runs. */
+    private static final Set<String> RESERVED_NAMES =
+            Set.of("cache", "dictionary", "external", "job-logs", "ready", "revoked.txt");
+
     private final Path directory;
+    private final boolean isNodeDirectory;
     private final Map<String, Link> links = new HashMap<>();
 
     private record Link(Path target, int userCount, long changedNanos) {
@@ -37,16 +44,23 @@ public final class WorkingDirectory {
         }
     }
 
-    /** Deletes the links into {@code scratchDirectory} that an earlier process left. */
-    public WorkingDirectory(Path directory, Path scratchDirectory) throws IOException {
+    /**
+     * Deletes the links into {@code scratchDirectory} that an earlier process left.
+     *
+     * @param isNodeDirectory whether the worker keeps its own files in {@code directory}
+     */
+    public WorkingDirectory(Path directory, Path scratchDirectory, boolean isNodeDirectory) throws IOException {
         this.directory = directory;
-        try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, Files::isSymbolicLink)) {
-            for (Path entry : entries) {
-                if (Files.readSymbolicLink(entry).startsWith(scratchDirectory)) {
-                    Files.delete(entry);
-                }
+        this.isNodeDirectory = isNodeDirectory;
+        for (Path entry : MoreFiles.listFiles(directory)) {
+            if (isSideFileLink(entry, scratchDirectory)) {
+                Files.delete(entry);
             }
         }
+    }
+
+    public static boolean isSideFileLink(Path entry, Path scratchDirectory) throws IOException {
+        return Files.isSymbolicLink(entry) && Files.readSymbolicLink(entry).startsWith(scratchDirectory);
     }
 
     /** Waits until every name is free or has the same target. The links last until the result is closed. */
@@ -61,6 +75,15 @@ public final class WorkingDirectory {
                         "a long task of another job uses the name of one of its side files");
             }
             TimeUnit.NANOSECONDS.timedWait(this, LINK_TIMEOUT.toNanos() - waitedNanos);
+        }
+        for (String name : targets.keySet()) {
+            if (isNodeDirectory
+                    && !links.containsKey(name)
+                    && (RESERVED_NAMES.contains(name)
+                            || Files.exists(directory.resolve(name), LinkOption.NOFOLLOW_LINKS))) {
+                throw new ProcessRequiredException(
+                        Isolation.ISOLATION_PROCESS, "the worker uses the name of its side file " + name);
+            }
         }
         List<String> linkedNames = new ArrayList<>();
         try {

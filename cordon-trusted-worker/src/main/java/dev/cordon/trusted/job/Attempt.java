@@ -1,9 +1,11 @@
 package dev.cordon.trusted.job;
 
+import dev.cordon.jvm.OpenFiles;
 import dev.cordon.jvm.ProcessStateGuard;
 import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.runtime.hadoop.JobExecution;
+import dev.cordon.trusted.NodeFaults;
 import dev.cordon.trusted.TaskException;
 import java.io.Closeable;
 import java.io.InterruptedIOException;
@@ -20,6 +22,7 @@ public final class Attempt {
     private final JobResources resources;
     private final @Nullable AttemptOutput output;
     private final JobExecution execution;
+    private final OpenFiles openFiles = new OpenFiles();
     private final AtomicReference<@Nullable TaskException> abortReason = new AtomicReference<>();
     private volatile long number;
     private volatile String kind = "";
@@ -38,6 +41,7 @@ public final class Attempt {
         resources = job.loadResources();
         execution = new JobExecution(resources.getJob().configuration().getClassLoader(), job.getLog());
         execution.setExternalWriteListener(this::beforeExternalWrite);
+        execution.setCaughtFailureListener(this::inspectCaughtFailure);
     }
 
     /** The attempt whose job code runs on this thread, or started it. */
@@ -83,14 +87,38 @@ public final class Attempt {
         try (Closeable _ = resources.linkSideFiles()) {
             execution.recordProgress();
             waitsForSideFiles = false;
-            return execution.call(body);
+            return execution.call(() -> {
+                T result = body.call();
+                openFiles.close();
+                return result;
+            });
         } catch (Throwable e) {
             TaskException reason = abortReason.get();
-            throw reason != null ? reason : TaskException.classify(e, FailureKind.FAILURE_KIND_JOB);
+            throw reason != null ? reason : classifyFailure(e);
         } finally {
             CURRENT.set(null);
             job.removeAttempt(this);
         }
+    }
+
+    /** A fault of this worker's disk is the job's own only if it recurs on other workers. */
+    static TaskException classifyFailure(Throwable error) {
+        TaskException failure = TaskException.classify(error, FailureKind.FAILURE_KIND_JOB);
+        return failure.getFailure().getKind() == FailureKind.FAILURE_KIND_JOB && NodeFaults.isLocalFault(error)
+                ? TaskException.forUnexplainedError(failure.getFailure().getMessage())
+                : failure;
+    }
+
+    /** Throws after a fault of the disk, so that the job's code keeps nothing that it has built from a partial file. */
+    private void inspectCaughtFailure(Throwable error) {
+        if (NodeFaults.isResourceFault(error)) {
+            abort(TaskException.forUnexplainedError("The job's code caught a failure of a local file: " + error));
+            execution.recordProgress();
+        }
+    }
+
+    OpenFiles getOpenFiles() {
+        return openFiles;
     }
 
     /** Ends the attempt with the first reason given, whatever the job's code does with the resulting exceptions. */

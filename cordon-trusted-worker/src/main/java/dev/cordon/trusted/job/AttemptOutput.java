@@ -1,6 +1,9 @@
 package dev.cordon.trusted.job;
 
+import com.google.common.io.MoreFiles;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.files.OutputKind;
+import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.runtime.shuffle.ByteLog;
 import dev.cordon.runtime.shuffle.SpillSpace;
 import dev.cordon.trusted.input.ClusterFiles;
@@ -10,18 +13,21 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.io.IOUtils;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
 import org.jspecify.annotations.Nullable;
 
-/** The local directory that stands in for a job's output directory during one attempt. */
+/** The local directory that stands in for a job's output directory during one attempt, above what that held already. */
 public final class AttemptOutput implements AutoCloseable {
     private final ClusterFiles files;
     private final String outputPath;
@@ -29,10 +35,15 @@ public final class AttemptOutput implements AutoCloseable {
     private final SpillSpace spillSpace;
     private final Map<String, ByteLog> bufferedFiles = new ConcurrentSkipListMap<>();
 
-    /** {@code outputPath} is empty when the job has no output directory. */
-    public AttemptOutput(TaskServices services, String outputPath) {
+    /** The entries of {@code JobSpec.existing_outputs} that the attempt has not deleted, by path. */
+    private final NavigableMap<String, FileEntry> existingEntries = new ConcurrentSkipListMap<>();
+
+    private final Set<String> deletedPaths = new ConcurrentSkipListSet<>();
+
+    public AttemptOutput(TaskServices services, JobSpec spec) {
         files = services.files();
-        this.outputPath = outputPath;
+        outputPath = spec.getOutputPath();
+        spec.getExistingOutputsList().forEach(entry -> existingEntries.put(entry.getPath(), entry));
         spillSpace = services.spillSpace();
         directory = services.createScratchPath("output");
     }
@@ -47,6 +58,33 @@ public final class AttemptOutput implements AutoCloseable {
             return directory;
         }
         return path.startsWith(outputPath + "/") ? directory.resolve(path.substring(outputPath.length() + 1)) : null;
+    }
+
+    @Nullable
+    FileEntry findExistingEntry(String path) {
+        return existingEntries.get(path);
+    }
+
+    /** The entries at and below {@code path}, each after its directory. */
+    List<FileEntry> listExistingEntries(String path) {
+        return Stream.concat(
+                        Stream.ofNullable(existingEntries.get(path)),
+                        existingEntries.subMap(path + "/", path + (char) ('/' + 1)).values().stream())
+                .toList();
+    }
+
+    /** The job's commit deletes the files at and below {@code path} that no task writes again. */
+    void deleteExistingEntries(String path) {
+        for (FileEntry entry : listExistingEntries(path)) {
+            existingEntries.remove(entry.getPath());
+            if (entry.getOutputKind() == OutputKind.OUTPUT_KIND_FILE) {
+                deletedPaths.add(entry.getPath());
+            }
+        }
+    }
+
+    boolean isDeleted(String path) {
+        return deletedPaths.contains(path);
     }
 
     /** Creates a file that is committed, but is not in the local directory, so job code cannot see it. */
@@ -69,29 +107,55 @@ public final class AttemptOutput implements AutoCloseable {
     /** Copies in a file that another attempt stored. */
     public void restoreFile(FileEntry file) throws IOException {
         Path target = directory.resolve(file.getPath());
-        Files.createDirectories(Objects.requireNonNull(target.getParent()));
-        try (InputStream input = files.openStoredFile(file)) {
-            Files.copy(input, target, StandardCopyOption.REPLACE_EXISTING);
+        switch (file.getOutputKind()) {
+            case OUTPUT_KIND_DIRECTORY -> Files.createDirectories(target);
+            case OUTPUT_KIND_DELETION -> deleteExistingEntries(outputPath + "/" + file.getPath());
+            case OUTPUT_KIND_FILE, UNRECOGNIZED -> {
+                Files.createDirectories(Objects.requireNonNull(target.getParent()));
+                try (InputStream input = files.openStoredFile(file)) {
+                    Files.copy(input, target, StandardCopyOption.REPLACE_EXISTING);
+                }
+            }
         }
     }
 
-    /** Stores the committed files as replicated blobs. The entries' paths are relative to the output directory. */
-    public List<FileEntry> storeFiles() throws IOException {
-        List<FileEntry> entries = new ArrayList<>();
+    /**
+     * Stores the files as replicated blobs, and adds the empty directories and the deletions. The entries' paths are
+     * relative to the output directory.
+     *
+     * @param keepsPendingFiles whether to include {@code _temporary}, from which a later commitJob may publish
+     */
+    public List<FileEntry> storeFiles(boolean keepsPendingFiles) throws IOException {
+        Map<String, FileEntry> entries = new LinkedHashMap<>();
+        for (String path : deletedPaths) {
+            addEntry(entries, path.substring(outputPath.length() + 1), OutputKind.OUTPUT_KIND_DELETION);
+        }
         for (Map.Entry<String, ByteLog> file : bufferedFiles.entrySet()) {
-            entries.add(files.storeFile(file.getValue().getContent()::writeTo, file.getKey()));
+            entries.put(file.getKey(), files.storeFile(file.getValue().getContent()::writeTo, file.getKey()));
         }
         if (Files.isDirectory(directory)) {
             try (Stream<Path> paths = Files.walk(directory)) {
-                for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+                for (Path file : paths.skip(1).sorted().toList()) {
                     Path relative = directory.relativize(file);
-                    if (!relative.startsWith(FileOutputCommitter.PENDING_DIR_NAME)) {
-                        entries.add(files.storeFile(stream -> Files.copy(file, stream), relative.toString()));
+                    if (!keepsPendingFiles && relative.startsWith(FileOutputCommitter.PENDING_DIR_NAME)) {
+                        continue;
+                    }
+                    if (!Files.isDirectory(file)) {
+                        entries.put(
+                                relative.toString(),
+                                files.storeFile(stream -> Files.copy(file, stream), relative.toString()));
+                    } else if (MoreFiles.listFiles(file).isEmpty()) {
+                        addEntry(entries, relative.toString(), OutputKind.OUTPUT_KIND_DIRECTORY);
                     }
                 }
             }
         }
-        return entries;
+        return List.copyOf(entries.values());
+    }
+
+    private static void addEntry(Map<String, FileEntry> entries, String path, OutputKind kind) {
+        entries.put(
+                path, FileEntry.newBuilder().setPath(path).setOutputKind(kind).build());
     }
 
     @Override

@@ -3,6 +3,8 @@ package dev.cordon.trusted.job;
 import static org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.SUCCEEDED_FILE_NAME;
 import static org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER;
 
+import dev.cordon.protocol.task.FailureKind;
+import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.hadoop.TaskCounters;
 import dev.cordon.runtime.hadoop.TaskReporter;
 import java.io.OutputStream;
@@ -21,6 +23,7 @@ import org.apache.hadoop.mapred.TaskAttemptContextImpl;
 import org.apache.hadoop.mapred.TaskAttemptID;
 import org.apache.hadoop.mapreduce.Counter;
 import org.apache.hadoop.mapreduce.JobID;
+import org.apache.hadoop.mapreduce.JobStatus;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.OutputCommitter;
 import org.apache.hadoop.mapreduce.OutputFormat;
@@ -47,6 +50,11 @@ public final class HadoopTask extends TaskReporter {
     private final TaskAttemptContextImpl context;
     private @Nullable OutputCommitter committer;
     private Map<Counters.Counter, Counters.Counter> liveCounters = Map.of();
+
+    /** Job code that returns nothing. */
+    public interface Step {
+        void run() throws Exception;
+    }
 
     /** Adds the task's settings to {@code configuration}, and makes its class loader the thread's. */
     public HadoopTask(Attempt attempt, JobConf configuration, TaskType type, int taskIndex) {
@@ -117,7 +125,41 @@ public final class HadoopTask extends TaskReporter {
         getCommitter().commitJob(createJobContext());
     }
 
-    public void setUpTask() throws Exception {
+    /** Calls abortJob if {@code failure} is certain to fail the job. */
+    public void abortJob(Throwable failure) {
+        if (Attempt.classifyFailure(failure).getFailure().getKind() == FailureKind.FAILURE_KIND_JOB) {
+            cleanUpAfter(failure, () -> getCommitter().abortJob(createJobContext(), JobStatus.State.FAILED));
+        }
+    }
+
+    /** Runs {@code body} between setupTask and commitTask, or abortTask, and returns the task's counters. */
+    public TaskCounters runAndCommit(Step body) throws Exception {
+        setUpTask();
+        try {
+            body.run();
+            attempt.getOpenFiles().flushStreams();
+            if (getCommitter().needsTaskCommit(context)) {
+                getCommitter().commitTask(context);
+            }
+        } catch (Exception | Error e) {
+            cleanUpAfter(e, () -> getCommitter().abortTask(context));
+            throw e;
+        }
+        return copyCounters();
+    }
+
+    private void cleanUpAfter(Throwable failure, Step cleanup) {
+        if (!JobExecution.isCurrentCancelled()) {
+            try {
+                Thread.currentThread().setContextClassLoader(configuration.getClassLoader());
+                cleanup.run();
+            } catch (Exception e) {
+                failure.addSuppressed(e);
+            }
+        }
+    }
+
+    private void setUpTask() throws Exception {
         Path outputPath = FileOutputFormat.getOutputPath(configuration);
         if (outputPath != null) {
             FileOutputFormat.setWorkOutputPath(
@@ -127,14 +169,6 @@ public final class HadoopTask extends TaskReporter {
                             : outputPath);
         }
         getCommitter().setupTask(context);
-    }
-
-    /** Commits the task's files to the attempt's directory, and returns its counters. */
-    public TaskCounters commitTask() throws Exception {
-        if (getCommitter().needsTaskCommit(context)) {
-            getCommitter().commitTask(context);
-        }
-        return copyCounters();
     }
 
     void resetCounters() {

@@ -20,6 +20,7 @@ import dev.cordon.runtime.map.BlockMapper.SplitRange;
 import dev.cordon.runtime.replay.PrefixSettings;
 import dev.cordon.runtime.shuffle.OrderedShuffle;
 import dev.cordon.runtime.shuffle.Shuffle;
+import dev.cordon.runtime.shuffle.SpillSpace;
 import dev.cordon.trusted.TaskException;
 import dev.cordon.trusted.input.ColumnarSplits;
 import dev.cordon.trusted.input.JobInput;
@@ -85,7 +86,11 @@ public final class JobResources {
         configuration.set(MRConfig.LOCAL_DIR, directory.toString());
         configuration.set(MRJobConfig.JOB_LOCAL_DIR, directory.toString());
         // An attempt's directory is private until the job commits, so its files may take their final names at once.
-        configuration.setInt(FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION, 2);
+        // Another committer may write elsewhere, where version 1 shows nothing before commitJob.
+        String algorithmSetting = FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION;
+        configuration.set(
+                algorithmSetting,
+                definition.getPlan().getHasOwnCommitter() ? spec.getSettingsOrDefault(algorithmSetting, "1") : "2");
         clusterFileSystem = services.files().openFileSystem(definition.getJobId());
         sideFiles = SideFiles.localize(configuration, clusterFileSystem, directory);
         try {
@@ -133,6 +138,14 @@ public final class JobResources {
 
     public long getJobId() {
         return definition.getJobId();
+    }
+
+    SpillSpace getSpillSpace() {
+        return services.spillSpace();
+    }
+
+    JobPlan getPlan() {
+        return definition.getPlan();
     }
 
     public JobSpec getSpec() {

@@ -91,14 +91,16 @@ public final class PrintedOutput {
         boolean hasGroup = input.nextGroup();
         for (int taskIndex : taskIndexes) {
             HadoopTask task = new HadoopTask(attempt, configuration, TaskType.MAP, taskIndex);
-            task.setUpTask();
-            try (RecordSink sink = task.openOutput(TaskCounter.MAP_OUTPUT_RECORDS)) {
-                if (hasGroup && input.getKey() instanceof IntWritable key && key.get() == taskIndex) {
-                    writeRecords(input.getValues(), EmissionCodec.forValues(configuration), sink);
-                    hasGroup = input.nextGroup();
+            boolean hasRecords = hasGroup && input.getKey() instanceof IntWritable key && key.get() == taskIndex;
+            task.runAndCommit(() -> {
+                try (RecordSink sink = task.openOutput(TaskCounter.MAP_OUTPUT_RECORDS)) {
+                    if (hasRecords) {
+                        writeRecords(input.getValues(), EmissionCodec.forValues(configuration), sink);
+                    }
+                    sink.markComplete();
                 }
-            }
-            task.commitTask();
+            });
+            hasGroup = hasRecords ? input.nextGroup() : hasGroup;
         }
         JobClassLoaders.releaseLoader(configuration);
     }

@@ -1,6 +1,10 @@
 package dev.cordon.trusted.job;
 
 import dev.cordon.api.RowLayout;
+import dev.cordon.jvm.OpenFiles;
+import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.files.OutputKind;
+import dev.cordon.storage.hadoop.ClusterFileContext;
 import dev.cordon.storage.hadoop.ClusterFileSystem;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import dev.cordon.trusted.input.ClusterFiles;
@@ -8,13 +12,18 @@ import java.io.BufferedOutputStream;
 import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
@@ -44,6 +53,8 @@ public final class TaskFileSystem extends ClusterFileSystem {
             ClusterFiles.ROOT.toString(),
             "fs." + ClusterFiles.ROOT.getScheme() + ".impl",
             TaskFileSystem.class.getName(),
+            ClusterFileContext.SETTING,
+            ClusterFileContext.class.getName(),
             // An instance belongs to the attempt that created it.
             "fs." + ClusterFiles.ROOT.getScheme() + ".impl.disable.cache",
             "true");
@@ -51,6 +62,8 @@ public final class TaskFileSystem extends ClusterFileSystem {
 
     private FileSystem cluster;
     private FaultBarrier barrier;
+    private OpenFiles openFiles;
+    private boolean replacesOutput;
     private @Nullable AttemptOutput output;
 
     @Override
@@ -66,6 +79,8 @@ public final class TaskFileSystem extends ClusterFileSystem {
         }
         barrier = new FaultBarrier(attempt);
         output = attempt.getOutput();
+        openFiles = attempt.getOpenFiles();
+        replacesOutput = attempt.getResources().getSpec().getReplaceOutput();
         setWorkingDirectory(attempt.getResources().getWorkingDirectory());
     }
 
@@ -79,6 +94,9 @@ public final class TaskFileSystem extends ClusterFileSystem {
         java.nio.file.Path local = findLocalPath(path);
         return barrier.guardInput(barrier.call(() -> {
             if (local == null || !Files.exists(local)) {
+                if (output != null && output.isDeleted(getAbsolutePath(path))) {
+                    throw new FileNotFoundException(path + " does not exist");
+                }
                 return cluster.open(makeQualified(path), bufferSize);
             }
             RawLocalFileSystem disk = new RawLocalFileSystem();
@@ -103,7 +121,8 @@ public final class TaskFileSystem extends ClusterFileSystem {
         if (local == null) {
             return bufferOutput(barrier.call(() -> cluster.create(makeQualified(path), overwrite)), 0);
         }
-        if (Files.isDirectory(local) || (!overwrite && Files.exists(local))) {
+        FileStatus existing = findOutputStatus(path, local);
+        if (existing != null && (existing.isDirectory() || (!overwrite && (!replacesOutput || Files.exists(local))))) {
             throw new FileAlreadyExistsException(path + " already exists");
         }
         createDirectories(Objects.requireNonNull(local.getParent()), path);
@@ -116,7 +135,8 @@ public final class TaskFileSystem extends ClusterFileSystem {
         if (local == null) {
             throw new PathIOException(path.toString(), "A task can append only to its own output files");
         }
-        long length = readLocalStatus(path, local).getLen();
+        copyExistingEntries(path);
+        long length = getFileStatus(path).getLen();
         return bufferOutput(barrier.call(() -> new FileOutputStream(local.toFile(), true)), length);
     }
 
@@ -130,15 +150,18 @@ public final class TaskFileSystem extends ClusterFileSystem {
         if (localSource == null || localTarget == null) {
             return exists(source) && FileUtil.copy(this, source, this, target, true, false, getConf());
         }
-        java.nio.file.Path destination =
-                Files.isDirectory(localTarget) ? localTarget.resolve(source.getName()) : localTarget;
-        if (!Files.exists(localSource)
-                || Files.exists(destination)
-                || !Files.isDirectory(Objects.requireNonNull(destination.getParent()))
-                || destination.startsWith(localSource)) {
+        Path destination = isOutputDirectory(target) ? resolveName(target, source.getName()) : makeQualified(target);
+        java.nio.file.Path localDestination = Objects.requireNonNull(findLocalPath(destination));
+        if (!exists(source)
+                || exists(destination)
+                || localDestination.startsWith(localSource)
+                || !isOutputDirectory(destination.getParent())) {
             return false;
         }
-        barrier.call(() -> Files.move(localSource, destination));
+        copyExistingEntries(source);
+        createDirectories(Objects.requireNonNull(localDestination.getParent()), destination);
+        barrier.call(() -> Files.move(localSource, localDestination));
+        Objects.requireNonNull(output).deleteExistingEntries(getAbsolutePath(source));
         return true;
     }
 
@@ -148,10 +171,28 @@ public final class TaskFileSystem extends ClusterFileSystem {
         if (local == null) {
             return barrier.call(() -> cluster.delete(makeQualified(path), recursive));
         }
-        if (!recursive && Files.isDirectory(local) && listStatus(path).length > 0) {
+        if (!exists(path)) {
+            return false;
+        }
+        if (!recursive && isOutputDirectory(path) && listStatus(path).length > 0) {
             throw new PathIsNotEmptyDirectoryException(path.toString());
         }
-        return Files.exists(local) && FileUtil.fullyDelete(local.toFile());
+        Objects.requireNonNull(output).deleteExistingEntries(getAbsolutePath(path));
+        return !Files.exists(local) || FileUtil.fullyDelete(local.toFile());
+    }
+
+    @Override
+    public boolean deleteOnExit(Path path) throws IOException {
+        boolean exists = exists(path);
+        if (exists) {
+            openFiles.deleteOnExit(this, path);
+        }
+        return exists;
+    }
+
+    @Override
+    public boolean cancelDeleteOnExit(Path path) {
+        return openFiles.cancelDeleteOnExit(this, path);
     }
 
     @Override
@@ -170,46 +211,99 @@ public final class TaskFileSystem extends ClusterFileSystem {
         if (local == null) {
             return barrier.call(() -> cluster.listStatus(makeQualified(path)));
         }
-        FileStatus status = readLocalStatus(path, local);
+        FileStatus status = getFileStatus(path);
         if (status.isFile()) {
             return new FileStatus[] {status};
         }
-        String[] names = barrier.call(() -> FileUtil.list(local.toFile()));
-        Arrays.sort(names);
-        FileStatus[] children = new FileStatus[names.length];
-        for (int index = 0; index < names.length; index++) {
-            children[index] = readLocalStatus(
-                    new Path(path, new Path(null, null, "./" + names[index])), local.resolve(names[index]));
+        Set<String> names = new TreeSet<>();
+        if (Files.isDirectory(local)) {
+            Collections.addAll(names, barrier.call(() -> FileUtil.list(local.toFile())));
         }
-        return children;
+        String directory = getAbsolutePath(path);
+        for (FileEntry entry : Objects.requireNonNull(output).listExistingEntries(directory)) {
+            if (entry.getPath().lastIndexOf('/') == directory.length()) {
+                names.add(entry.getPath().substring(directory.length() + 1));
+            }
+        }
+        List<FileStatus> children = new ArrayList<>();
+        for (String name : names) {
+            children.add(getFileStatus(resolveName(path, name)));
+        }
+        return children.toArray(FileStatus[]::new);
     }
 
     @Override
     public FileStatus getFileStatus(Path path) throws IOException {
         java.nio.file.Path local = findLocalPath(path);
-        return local == null
+        FileStatus status = local == null
                 ? barrier.call(() -> cluster.getFileStatus(makeQualified(path)))
-                : readLocalStatus(path, local);
+                : findOutputStatus(path, local);
+        if (status == null) {
+            throw new FileNotFoundException(path + " does not exist");
+        }
+        return status;
+    }
+
+    private String getAbsolutePath(Path path) {
+        return makeQualified(path).toUri().getPath();
+    }
+
+    private Path resolveName(Path directory, String name) {
+        return new Path(makeQualified(directory), new Path(null, null, "./" + name));
     }
 
     private java.nio.file.@Nullable Path findLocalPath(Path path) {
-        return output == null
-                ? null
-                : output.findLocalPath(makeQualified(path).toUri().getPath());
+        return output == null ? null : output.findLocalPath(getAbsolutePath(path));
     }
 
-    private FileStatus readLocalStatus(Path path, java.nio.file.Path local) throws IOException {
-        if (!Files.exists(local)) {
-            throw new FileNotFoundException(path + " does not exist");
+    private boolean isOutputDirectory(Path path) throws IOException {
+        return findLocalPath(path) instanceof java.nio.file.Path local
+                && findOutputStatus(path, local) instanceof FileStatus status
+                && status.isDirectory();
+    }
+
+    private @Nullable FileStatus findOutputStatus(Path path, java.nio.file.Path local) throws IOException {
+        if (Files.exists(local)) {
+            BasicFileAttributes attributes = barrier.call(() -> Files.readAttributes(local, BasicFileAttributes.class));
+            return createStatus(
+                    path,
+                    attributes.isDirectory(),
+                    attributes.size(),
+                    attributes.lastModifiedTime().toMillis());
         }
-        BasicFileAttributes attributes = barrier.call(() -> Files.readAttributes(local, BasicFileAttributes.class));
+        return Objects.requireNonNull(output).findExistingEntry(getAbsolutePath(path)) instanceof FileEntry entry
+                ? createStatus(
+                        path,
+                        entry.getOutputKind() == OutputKind.OUTPUT_KIND_DIRECTORY,
+                        entry.getLength(),
+                        entry.getModifiedMillis())
+                : null;
+    }
+
+    private FileStatus createStatus(Path path, boolean isDirectory, long length, long modifiedMillis) {
         return new FileStatus(
-                attributes.isDirectory() ? 0 : attributes.size(),
-                attributes.isDirectory(),
+                isDirectory ? 0 : length,
+                isDirectory,
                 1,
                 cluster.getDefaultBlockSize(path),
-                attributes.lastModifiedTime().toMillis(),
+                modifiedMillis,
                 makeQualified(path));
+    }
+
+    /** Gives the attempt its own copy of what the output directory held at and below {@code path}. */
+    private void copyExistingEntries(Path path) throws IOException {
+        for (FileEntry entry : Objects.requireNonNull(output).listExistingEntries(getAbsolutePath(path))) {
+            Path source = ClusterFiles.qualifyPath(entry.getPath());
+            java.nio.file.Path local = Objects.requireNonNull(findLocalPath(source));
+            if (entry.getOutputKind() == OutputKind.OUTPUT_KIND_DIRECTORY) {
+                createDirectories(local, source);
+            } else if (!Files.exists(local)) {
+                try (InputStream input = open(source);
+                        OutputStream copy = create(source)) {
+                    input.transferTo(copy);
+                }
+            }
+        }
     }
 
     private void createDirectories(java.nio.file.Path local, Path path) throws IOException {
@@ -224,7 +318,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
     }
 
     private FSDataOutputStream bufferOutput(OutputStream stream, long position) {
-        return new FSDataOutputStream(
-                new BufferedOutputStream(barrier.guardOutput(stream), WRITE_BUFFER_BYTES), null, position);
+        return openFiles.trackStream(new FSDataOutputStream(
+                new BufferedOutputStream(barrier.guardOutput(stream), WRITE_BUFFER_BYTES), null, position));
     }
 }

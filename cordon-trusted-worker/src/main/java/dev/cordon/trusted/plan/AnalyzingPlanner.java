@@ -162,7 +162,7 @@ public final class AnalyzingPlanner implements JobPlanner {
             }
             if (result instanceof StateSlicer.Sliced sliced) {
                 ReplayPlanning replay = new ReplayPlanning(code, variant, sliced);
-                return replay.hasUnslicedDependence(wiring)
+                return bySplit.getMapsInCommitTask() || replay.hasUnslicedDependence(wiring)
                         ? bySplit
                         : replay.combinePlans(
                                 planMappers(
@@ -298,7 +298,7 @@ public final class AnalyzingPlanner implements JobPlanner {
             }
             int writerCount = mapsBlocks ? Math.clamp(spec.getSplitsCount(), 1, MAX_WRITER_TASKS) : 1;
             int partitionCount = wiring.hasReducer() ? configuration.getNumReduceTasks() : writerCount;
-            plan.setHasOwnCommitter(classes.hasOwnCommitter());
+            new Committers(code, wiring).addToPlan(plan);
             if (feedsReducer && wiring.hasReducer()) {
                 sharedState
                         .or(() -> ReduceSplitting.findRefusalReason(wiring, analyzer, plan.getHasOwnCommitter()))

@@ -47,7 +47,7 @@ final class CacheKeys {
     private static final Set<String> COVERED_FIELDS = Set.of(String.join(
                     " ",
                     "slice_kind mapper_traits rewrite_mapper reducer_decomposed partition_count has_side_effects",
-                    "has_unstable_partitions",
+                    "has_unstable_partitions maps_in_commit_task",
                     "untrusted_code aliased_texts explanation has_own_committer splits_reduce keeps_reduce_key",
                     "mapper_indexes trapped_classes trap_reasons redacted_code column_settings date_dependence columnar_mappers",
                     "deterministic independent survives_deferral has_split_effects has_mutable_statics",

@@ -6,12 +6,9 @@ import dev.cordon.runtime.map.RowSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.lib.input.MultipleInputs;
-import org.apache.hadoop.mapreduce.lib.output.LazyOutputFormat;
-import org.apache.hadoop.mapreduce.lib.output.PathOutputCommitterFactory;
 
 /** The names of a job's classes, for either API. Reading them loads none of the classes. */
 record JobWiring(JobConf configuration) {
@@ -95,19 +92,6 @@ record JobWiring(JobConf configuration) {
     boolean writesLines() {
         return List.of(NEW_LIBRARY + "lib.output.TextOutputFormat", OLD_LIBRARY + "TextOutputFormat")
                 .contains(getOutputFormat());
-    }
-
-    /** The classes that are, or may create, the job's output committer. */
-    List<String> listCommitterSources() {
-        return Stream.concat(
-                        Stream.of(getOutputFormat()),
-                        Stream.of(
-                                        "mapred.output.committer.class",
-                                        LazyOutputFormat.OUTPUT_FORMAT,
-                                        PathOutputCommitterFactory.COMMITTER_FACTORY_CLASS,
-                                        PathOutputCommitterFactory.NAMED_COMMITTER_CLASS)
-                                .map(name -> configuration.getTrimmed(name, "")))
-                .toList();
     }
 
     boolean hasReducer() {

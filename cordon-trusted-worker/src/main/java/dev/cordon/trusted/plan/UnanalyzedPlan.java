@@ -1,7 +1,6 @@
 package dev.cordon.trusted.plan;
 
 import dev.cordon.analysis.JobCode;
-import dev.cordon.analysis.mapper.MapperAnalyzer;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.SliceKind;
 import dev.cordon.protocol.untrusted.MapperTraits;
@@ -13,13 +12,11 @@ public final class UnanalyzedPlan {
 
     public static JobPlan create(JobCode code, JobConf configuration, String reason) {
         JobWiring wiring = new JobWiring(configuration);
-        boolean hasOwnCommitter = new WiredClasses(code, wiring, new MapperAnalyzer(code)).hasOwnCommitter();
-        JobPlan.Builder plan = JobPlan.newBuilder()
-                .setSliceKind(SliceKind.SLICE_KIND_SPLIT)
+        JobPlan.Builder plan = new Committers(code, wiring).addToPlan(JobPlan.newBuilder());
+        plan.setSliceKind(SliceKind.SLICE_KIND_SPLIT)
                 .setMapperTraits(
                         MapperTraits.newBuilder().setHasMutableStatics(true).setHasSplitEffects(true))
-                .setPartitionCount(hasOwnCommitter ? 1 : Math.max(1, configuration.getNumReduceTasks()))
-                .setHasOwnCommitter(hasOwnCommitter)
+                .setPartitionCount(plan.getHasOwnCommitter() ? 1 : Math.max(1, configuration.getNumReduceTasks()))
                 .setSortsInMapTask(wiring.hasReducer())
                 .setHasSideEffects(true)
                 .setHasUnstablePartitions(true)

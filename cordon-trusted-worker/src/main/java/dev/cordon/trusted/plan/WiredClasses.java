@@ -2,7 +2,6 @@ package dev.cordon.trusted.plan;
 
 import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.mapper.MapperAnalyzer;
-import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
@@ -12,10 +11,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** What the plan needs to know about the key, value, format and committer classes that a job names. */
+/** What the plan needs to know about the key, value and format classes that a job names. */
 record WiredClasses(JobCode code, JobWiring wiring, MapperAnalyzer analyzer) {
     private static final String WRITABLE = "org/apache/hadoop/io/Writable";
-    private static final String OUTPUT_COMMITTER = "org/apache/hadoop/mapreduce/OutputCommitter";
+
     /** Library classes that act only on the job's own input and output. */
     private static final Set<String> HARMLESS_LIBRARY_CLASSES = Stream.of(
                     "Reducer IdentityReducer IntSumReducer LongSumReducer HashPartitioner KeyFieldBasedPartitioner",
@@ -32,13 +31,6 @@ record WiredClasses(JobCode code, JobWiring wiring, MapperAnalyzer analyzer) {
                         "no combiner: a value may hold one of the job's Writables that uses a static variable",
                         "use a value class of the job's own")
                 : Optional.empty();
-    }
-
-    /** The committer's commitJob must see the files of all tasks. */
-    boolean hasOwnCommitter() {
-        ClassHierarchy hierarchy = analyzer.getHierarchy();
-        return wiring.listCommitterSources().stream().anyMatch(name -> hierarchy.isJobClass(name.replace('.', '/')))
-                && code.getClassNames().stream().anyMatch(name -> hierarchy.isSubtype(name, OUTPUT_COMMITTER));
     }
 
     Optional<PlacementReason> checkOutputClasses() {

@@ -1,16 +1,22 @@
 package dev.cordon.trusted.reduce;
 
+import dev.cordon.protocol.JobPlans;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.shuffle.KeyRange;
 import dev.cordon.protocol.shuffle.PartitionQuery;
 import dev.cordon.protocol.task.FailureKind;
+import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.ReduceFinished;
 import dev.cordon.protocol.task.ReduceTask;
+import dev.cordon.protocol.task.SliceKind;
+import dev.cordon.protocol.task.StoreKind;
 import dev.cordon.protocol.task.TaskFailure;
 import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.runtime.ThreadCpuTime;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.TaskCounters;
+import dev.cordon.runtime.shuffle.ByteLog;
 import dev.cordon.runtime.shuffle.KeyRanges;
 import dev.cordon.runtime.shuffle.Shuffle;
 import dev.cordon.runtime.shuffle.StatefulMerge;
@@ -19,18 +25,21 @@ import dev.cordon.trusted.TaskException;
 import dev.cordon.trusted.job.Attempt;
 import dev.cordon.trusted.job.AttemptOutput;
 import dev.cordon.trusted.job.HadoopTask;
+import dev.cordon.trusted.job.JobResources;
 import dev.cordon.trusted.job.JobTable;
 import dev.cordon.trusted.job.PrintedOutput;
 import dev.cordon.trusted.job.RecordSink;
+import dev.cordon.trusted.job.SplitRunner;
 import dev.cordon.trusted.job.Task;
 import dev.cordon.trusted.job.TaskServices;
 import dev.cordon.trusted.job.WorkerJob;
 import dev.cordon.trusted.store.CounterValues;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.TaskCounter;
@@ -40,7 +49,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reduces one partition, or one key range of it, and stores its files; or answers with the ranges of a large partition.
  * The first range of partition 0 also runs the job's committer, on its own files; when the job has its own committer
- * class, it is the only task, and holds all files.
+ * class, it is the only task, and holds all files. It then also maps the splits, if they must follow setupJob.
  */
 public final class Reduction extends Task {
     private final TaskServices services;
@@ -66,7 +75,7 @@ public final class Reduction extends Task {
         query = (message.hasRange() ? selected.setRange(message.getRange()) : selected).build();
         job = jobs.findJob(message.getJobId());
         fetched = new FetchedPartition(services, localStores);
-        output = new AttemptOutput(services, job == null ? "" : job.getSpec().getOutputPath());
+        output = new AttemptOutput(services, job == null ? JobSpec.getDefaultInstance() : job.getSpec());
     }
 
     @Override
@@ -87,19 +96,8 @@ public final class Reduction extends Task {
         }
         fetched.fetchStores(message, query, this);
         if (!hasOwnCommitter()) {
-            fetched.getFiles().forEach(file -> files.put(file.getPath(), file));
+            listMapFiles().forEach(file -> files.put(file.getPath(), file));
             return;
-        }
-        for (FileEntry file : fetched.getFiles()) {
-            try {
-                output.restoreFile(file);
-            } catch (IOException e) {
-                // Nothing repairs an unpublished blob, so only its map task can supply the file again.
-                throw NodeFaults.isLocalFault(e)
-                        ? new UncheckedIOException(e)
-                        : TaskException.forLostStores(
-                                "A file of the map stage is unreadable: " + e, message.getStoresList());
-            }
         }
         for (int partition = 1; partition < getJob().getSpec().getReduceCount(); partition++) {
             laterPartitions.add(new FetchedPartition(services, localStores));
@@ -124,7 +122,7 @@ public final class Reduction extends Task {
             }
             return hasOwnCommitter()
                     ? runWithCommitter(attempt)
-                    : runReducer(attempt, fetched, partition, KeyRanges.isFirstRange(query));
+                    : runReducer(attempt, fetched.listMapOutputs(), partition, KeyRanges.isFirstRange(query));
         });
         CounterValues.addAll(fetched.getCounters(), counters);
         cpuNanos += ThreadCpuTime.readNanos() - startNanos;
@@ -132,7 +130,7 @@ public final class Reduction extends Task {
 
     @Override
     public void finish() throws IOException {
-        output.storeFiles().forEach(file -> files.put(file.getPath(), file));
+        output.storeFiles(hasOwnCommitter()).forEach(file -> files.put(file.getPath(), file));
     }
 
     @Override
@@ -203,21 +201,83 @@ public final class Reduction extends Task {
         HadoopTask committer = new HadoopTask(attempt, configuration, hasReducer ? TaskType.REDUCE : TaskType.MAP, 0);
         committer.setUpJob();
         TaskCounters counters = new TaskCounters();
-        if (hasReducer) {
-            counters.addAll(runReducer(attempt, fetched, 0, false));
-            for (int index = 0; index < laterPartitions.size(); index++) {
-                counters.addAll(runReducer(attempt, laterPartitions.get(index), index + 1, false));
+        JobPlan plan = getJob().getPlan();
+        try {
+            if (JobPlans.defersMapStage(plan)) {
+                runBothStages(attempt, counters);
+            } else {
+                runFetchedPartitions(attempt, counters);
             }
-        } else {
-            writeMapOutput(attempt);
+            Thread.currentThread().setContextClassLoader(configuration.getClassLoader());
+            committer.commitJob();
+        } catch (Exception | Error e) {
+            // If this worker died before its answer, another attempt would lack what separate map tasks have committed.
+            if (plan.getMapsInCommitTask() || plan.getSliceKind() == SliceKind.SLICE_KIND_BLOCK) {
+                committer.abortJob(e);
+            }
+            throw e;
         }
-        Thread.currentThread().setContextClassLoader(configuration.getClassLoader());
-        committer.commitJob();
         JobClassLoaders.releaseLoader(configuration);
         return counters;
     }
 
-    private TaskCounters runReducer(Attempt attempt, FetchedPartition data, int partition, boolean commitsJob)
+    private void runFetchedPartitions(Attempt attempt, TaskCounters counters) throws Exception {
+        if (hasOwnCommitter()) {
+            restoreMapFiles(attempt);
+        }
+        if (getJob().getSpec().getReduceCount() == 0) {
+            writeMapOutput(attempt);
+            return;
+        }
+        counters.addAll(runReducer(attempt, fetched.listMapOutputs(), 0, false));
+        for (int index = 0; index < laterPartitions.size(); index++) {
+            counters.addAll(runReducer(attempt, laterPartitions.get(index).listMapOutputs(), index + 1, false));
+        }
+    }
+
+    private void runBothStages(Attempt attempt, TaskCounters counters) throws Exception {
+        JobResources resources = attempt.getResources();
+        int reduceCount = resources.getSpec().getReduceCount();
+        try (Shuffle.MapOutputBuffer buffer =
+                reduceCount == 0 ? null : resources.getOutputShuffle().createBuffer(services.spillSpace())) {
+            for (int index = 0; index < resources.getSpec().getSplitsCount(); index++) {
+                counters.addAll(new SplitRunner(
+                                attempt, index, StoreKind.STORE_KIND_MAIN, _ -> Objects.requireNonNull(buffer), _ -> {})
+                        .mapSplit());
+            }
+            for (int partition = 0; partition < reduceCount; partition++) {
+                try (ByteLog mapOutput = new ByteLog(services.spillSpace())) {
+                    Objects.requireNonNull(buffer).writePartition(partition, mapOutput);
+                    counters.addAll(runReducer(attempt, List.of(mapOutput.getContent()), partition, false));
+                }
+            }
+        }
+    }
+
+    /** In the order of their tasks, whose numbers they carry as their versions. */
+    private List<FileEntry> listMapFiles() {
+        return fetched.getFiles().stream()
+                .sorted(Comparator.comparingLong(FileEntry::getVersion))
+                .map(file -> file.toBuilder().clearVersion().build())
+                .toList();
+    }
+
+    private void restoreMapFiles(Attempt attempt) {
+        for (FileEntry file : listMapFiles()) {
+            attempt.recordProgress();
+            try {
+                output.restoreFile(file);
+            } catch (IOException e) {
+                // Nothing repairs an unpublished blob, so only its map task can supply the file again.
+                throw NodeFaults.isLocalFault(e)
+                        ? TaskException.classify(e, FailureKind.FAILURE_KIND_TRANSIENT)
+                        : TaskException.forLostStores(
+                                "A file of the map stage is unreadable: " + e, message.getStoresList());
+            }
+        }
+    }
+
+    private TaskCounters runReducer(Attempt attempt, List<ByteLog.Range> data, int partition, boolean commitsJob)
             throws Exception {
         try (Shuffle.ReduceInput input = openInput(attempt.getResources().getOutputShuffle(), data, partition)) {
             HadoopTask task = new HadoopTask(attempt, input.getConfiguration(), TaskType.REDUCE, partition);
@@ -235,10 +295,8 @@ public final class Reduction extends Task {
             if (commitsJob) {
                 task.setUpJob();
             }
-            task.setUpTask();
-            ReducerRunner.runReducer(
-                    task, input, task.openOutput(TaskCounter.REDUCE_OUTPUT_RECORDS), task.getCommitter());
-            TaskCounters counters = task.commitTask();
+            TaskCounters counters = task.runAndCommit(() -> ReducerRunner.runReducer(
+                    task, input, task.openOutput(TaskCounter.REDUCE_OUTPUT_RECORDS), task.getCommitter()));
             if (commitsJob) {
                 task.commitJob();
             }
@@ -250,17 +308,17 @@ public final class Reduction extends Task {
     private TaskCounters writeMapOutput(Attempt attempt) throws Exception {
         PrintedOutput printed = attempt.getResources().findPrintedOutput();
         if (printed != null) {
-            try (Shuffle.ReduceInput input = openInput(printed.getShuffle(), fetched, message.getPartition())) {
+            try (Shuffle.ReduceInput input =
+                    openInput(printed.getShuffle(), fetched.listMapOutputs(), message.getPartition())) {
                 printed.writeFiles(attempt, message.getPartition(), input);
             }
         }
         return new TaskCounters();
     }
 
-    private Shuffle.ReduceInput openInput(Shuffle shuffle, FetchedPartition data, int partition) throws IOException {
+    private Shuffle.ReduceInput openInput(Shuffle shuffle, List<ByteLog.Range> data, int partition) throws IOException {
         return getJob().getPlan().getSortsInMapTask()
-                ? StatefulMerge.openPartition(
-                        getJob().loadResources().getJob(), data.listMapOutputs(), services.spillSpace())
-                : shuffle.openPartition(partition, data.listMapOutputs(), services.spillSpace());
+                ? StatefulMerge.openPartition(getJob().loadResources().getJob(), data, services.spillSpace())
+                : shuffle.openPartition(partition, data, services.spillSpace());
     }
 }

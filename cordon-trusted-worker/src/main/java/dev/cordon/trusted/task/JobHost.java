@@ -52,7 +52,10 @@ final class JobHost implements AutoCloseable {
                 files,
                 new JarCache(files, scratch.resolve("jars")),
                 new JobLogs(config.directory().resolve("job-logs"), transport.getCoordinator()),
-                new WorkingDirectory(Path.of("").toAbsolutePath(), scratch),
+                new WorkingDirectory(
+                        Path.of("").toAbsolutePath(),
+                        scratch,
+                        Files.isSameFile(Path.of("").toAbsolutePath(), config.directory())),
                 new SpillSpace(scratch, (long) (Runtime.getRuntime().maxMemory() * BUFFER_HEAP_FRACTION)),
                 new ResultCache(config.directory().resolve("cache")),
                 scratch);

@@ -47,7 +47,7 @@ final class JobProcess {
     private static final long DEFAULT_HEAP_BYTES = Math.min(Runtime.getRuntime().maxMemory(), 4L << 30);
 
     private static final Duration CONNECT_INTERVAL = Duration.ofMillis(10);
-    private static final String LOG_FILE = "process.log";
+
     private static final int QUOTED_LOG_BYTES = 1000;
     /** The JVM sends a heartbeat twice a second, whatever its tasks do. */
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(30);
@@ -158,13 +158,17 @@ final class JobProcess {
         try {
             // The engine's buffers take a quarter of the heap, and the job's own objects get what it asked for.
             long heapBytes = Math.max(DEFAULT_HEAP_BYTES, options.heapBytes() / 3 * 4) >> 20 << 20;
-            Process started = options.createProcess(
+            Path temporaryDirectory = Files.createDirectories(directory.resolve(JobProcessMain.TEMPORARY_DIRECTORY));
+            Process started = options.withDefaultProperty(
+                            "java.io.tmpdir",
+                            temporaryDirectory.toAbsolutePath().toString())
+                    .createProcess(
                             heapBytes,
                             JobProcessMain.class,
                             List.of(config.directory().toString(), isolation.name()))
-                    .directory(Files.createDirectories(directory).toFile())
+                    .directory(directory.toFile())
                     .redirectErrorStream(true)
-                    .redirectOutput(directory.resolve(LOG_FILE).toFile())
+                    .redirectOutput(directory.resolve(JobProcessMain.LOG_FILE).toFile())
                     .start();
             process = started;
             exchangeMessages(started);
@@ -227,8 +231,8 @@ final class JobProcess {
     private TaskFailure describeExit(Process ended) throws IOException {
         Files.write(directory.resolve(".disk-probe"), new byte[DISK_PROBE_BYTES]);
         String log;
-        try (InputStream input = Files.newInputStream(directory.resolve(LOG_FILE))) {
-            input.skipNBytes(Math.max(0, Files.size(directory.resolve(LOG_FILE)) - QUOTED_LOG_BYTES));
+        try (InputStream input = Files.newInputStream(directory.resolve(JobProcessMain.LOG_FILE))) {
+            input.skipNBytes(Math.max(0, Files.size(directory.resolve(JobProcessMain.LOG_FILE)) - QUOTED_LOG_BYTES));
             log = new String(input.readAllBytes(), StandardCharsets.UTF_8);
         }
         String status = ended.isAlive() ? "stopped answering" : "exited with status " + ended.exitValue();

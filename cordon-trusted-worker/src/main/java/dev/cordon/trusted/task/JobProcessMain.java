@@ -1,5 +1,6 @@
 package dev.cordon.trusted.task;
 
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.cordon.format.NativeLibraries;
@@ -19,6 +20,7 @@ import dev.cordon.storage.StorageClient;
 import dev.cordon.storage.hadoop.AccessListener;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import dev.cordon.trusted.TaskException;
+import dev.cordon.trusted.input.WorkingDirectory;
 import dev.cordon.trusted.job.StoredClusterFiles;
 import dev.cordon.trusted.reduce.MapOutputEndpoint;
 import java.io.BufferedInputStream;
@@ -33,9 +35,11 @@ import java.nio.channels.Channels;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.apache.hadoop.io.IOUtils;
@@ -51,6 +55,9 @@ public final class JobProcessMain {
     static final String COMMAND_SOCKET = ".commands.sock";
     static final String FETCH_SOCKET = ".fetch.sock";
     static final String READY_FILE = ".ready";
+    static final String LOG_FILE = ".process.log";
+    static final String TEMPORARY_DIRECTORY = ".tmp";
+    private static final String SCRATCH_DIRECTORY = ".tasks";
     private static final Duration MONITOR_INTERVAL = Duration.ofMillis(500);
     private static final int CHUNK_BYTES = 256 << 10;
 
@@ -122,11 +129,41 @@ public final class JobProcessMain {
         JobClassLoaders.disableSharing();
         StorageClient storage = StorageClient.create(transport);
         CordonFileSystem.install(storage, AccessListener.NONE);
+        ProcessState initialState = ProcessState.capture();
         TaskQueue queue = isolation == Isolation.ISOLATION_EXCLUSIVE
-                ? new TaskQueue(1, ProcessState.capture())
+                ? new TaskQueue(1, () -> {
+                    initialState.restore();
+                    deleteTaskFiles();
+                })
                 : new TaskQueue(transport.getConfig().threadCount(), null);
         return new JobHost(
-                transport, new StoredClusterFiles(storage), Path.of(".tasks").toAbsolutePath(), queue, (_, _) -> null);
+                transport,
+                new StoredClusterFiles(storage),
+                Path.of(SCRATCH_DIRECTORY).toAbsolutePath(),
+                queue,
+                (_, _) -> null);
+    }
+
+    /** Leaves the next task empty working and temporary directories, or else ends the process. */
+    private static void deleteTaskFiles() {
+        Set<String> ownNames = Set.of(COMMAND_SOCKET, FETCH_SOCKET, READY_FILE, LOG_FILE, SCRATCH_DIRECTORY);
+        Path directory = Path.of("").toAbsolutePath();
+        try {
+            for (Path entry : MoreFiles.listFiles(directory)) {
+                // A fetch may still use the links to the side files.
+                if (!ownNames.contains(entry.getFileName().toString())
+                        && !entry.endsWith(TEMPORARY_DIRECTORY)
+                        && !WorkingDirectory.isSideFileLink(entry, directory.resolve(SCRATCH_DIRECTORY))) {
+                    MoreFiles.deleteRecursively(entry);
+                }
+            }
+            MoreFiles.deleteDirectoryContents(Files.createDirectories(directory.resolve(TEMPORARY_DIRECTORY)));
+        } catch (NoSuchFileException e) {
+            // A fetch has removed a link meanwhile.
+            deleteTaskFiles();
+        } catch (IOException e) {
+            NodeProcess.exitForRestart("Cannot delete the files of a task: " + e);
+        }
     }
 
     private static void serveFetch(MapOutputEndpoint stores, SocketChannel socket) {

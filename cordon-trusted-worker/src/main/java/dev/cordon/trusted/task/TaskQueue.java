@@ -1,7 +1,6 @@
 package dev.cordon.trusted.task;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.cordon.jvm.ProcessState;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.TaskFailure;
 import dev.cordon.protocol.task.WorkerEvent;
@@ -59,8 +58,8 @@ final class TaskQueue implements AutoCloseable {
     private final AtomicLong arrivalCount = new AtomicLong();
     private final int threadCount;
 
-    /** Restored after each task, when the process runs one task at a time. */
-    private final @Nullable ProcessState initialState;
+    /** Runs after each task, when the process runs one task at a time. */
+    private final @Nullable Runnable processReset;
 
     private Map<Long, Long> stalledJobIdsByTask = Map.of();
 
@@ -68,9 +67,9 @@ final class TaskQueue implements AutoCloseable {
         void run() throws IOException;
     }
 
-    TaskQueue(int threadCount, @Nullable ProcessState initialState) {
+    TaskQueue(int threadCount, @Nullable Runnable processReset) {
         this.threadCount = threadCount;
-        this.initialState = initialState;
+        this.processReset = processReset;
         Comparator<Runnable> order = Comparator.comparing(
                 Entry.class::cast,
                 Comparator.comparing((Entry entry) -> entry.task.getKind())
@@ -138,7 +137,7 @@ final class TaskQueue implements AutoCloseable {
         abandoned.removeIf(entry -> !entry.holdsCpuThread);
         stalledJobIdsByTask = stalled;
         int poolSize =
-                initialState != null ? threadCount : threadCount + abandoned.size() + stalled.size() + blockedCount;
+                processReset != null ? threadCount : threadCount + abandoned.size() + stalled.size() + blockedCount;
         if (poolSize != cpuThreads.getCorePoolSize()) {
             cpuThreads.setMaximumPoolSize(Math.max(poolSize, cpuThreads.getCorePoolSize()));
             cpuThreads.setCorePoolSize(poolSize);
@@ -186,8 +185,8 @@ final class TaskQueue implements AutoCloseable {
                 runStep(task::run, () -> ioThreads.execute(() -> runStep(task::finish, () -> answer(null))));
             } finally {
                 holdsCpuThread = false;
-                if (initialState != null) {
-                    initialState.restore();
+                if (processReset != null) {
+                    processReset.run();
                 }
             }
         }

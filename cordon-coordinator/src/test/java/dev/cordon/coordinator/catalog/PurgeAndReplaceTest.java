@@ -1,0 +1,140 @@
+package dev.cordon.coordinator.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cordon.protocol.catalog.ChangeResult;
+import dev.cordon.protocol.catalog.DerivedOutput;
+import dev.cordon.protocol.cataloglog.LogResult;
+import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.job.JobSpec;
+import dev.cordon.protocol.job.JobState;
+import dev.cordon.protocol.run.DriverState;
+import dev.cordon.protocol.run.DriverStatus;
+import dev.cordon.protocol.run.Run;
+import io.grpc.Status;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a purge reaches, what a replacement removes, and what a publication reports. */
+class PurgeAndReplaceTest {
+    private final CatalogDriver driver = new CatalogDriver();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void purgeWaitsForAJobWithItsSideFileOrItsDerivedOutput(boolean isSideFile) {
+        writeFiles("/cohort", "/visits");
+        runJob("/first", "/cohort", "part");
+        JobSpec.Builder spec = isSideFile
+                ? driver.createJob("/second", "/visits").putSettings("mapreduce.job.cache.files", "cordon:/cohort#link")
+                : driver.createJob("/second", "/first/part");
+        long jobId = driver.submitJob(spec).getJobReport().getId();
+
+        assertThat(driver.purgePath("/cohort").getStatusCode()).isEqualTo(Status.Code.FAILED_PRECONDITION.value());
+        assertThat(driver.listFilePaths()).contains("/cohort");
+
+        driver.endJob(jobId, JobState.JOB_STATE_SUCCEEDED, driver.createFile("part", ""));
+        assertThat(purgePath("/cohort").getDerivedOutputsList())
+                .extracting(DerivedOutput::getOutputPath)
+                .containsExactly("/first", "/second");
+    }
+
+    @Test
+    void purgeFindsTheReadersOfCollectedVersions() {
+        writeFiles("/renamed", "/deleted");
+        runJob("/counts", "/renamed", "part");
+        long failedId = driver.submitJob(driver.createJob("/parsed", "/deleted"))
+                .getJobReport()
+                .getId();
+        driver.endJob(failedId, JobState.JOB_STATE_FAILED);
+        driver.renamePath("/renamed", "/cohort", false);
+        writeFiles("/cohort");
+        driver.deletePath("/deleted");
+        driver.advanceHorizonToNow();
+
+        assertThat(purgePath("/deleted").getRedactedJobCount()).isEqualTo(1);
+        assertThat(driver.catalog.getPurgeState().getLastPurgedJobId()).isEqualTo(failedId);
+        assertThat(purgePath("/cohort").getDerivedOutputsList())
+                .extracting(DerivedOutput::getOutputPath)
+                .containsExactly("/counts");
+    }
+
+    @Test
+    void purgeOfTheOldPathErasesOnlyWhatWasDeletedThere() {
+        writeFiles("/old/deleted", "/old/moved");
+        driver.deletePath("/old/deleted");
+        driver.renamePath("/old", "/new", false);
+        writeFiles("/new/moved");
+
+        assertThat(purgePath("/old").getPurgedBlockCount()).isEqualTo(1);
+        assertThat(purgePath("/new/moved").getPurgedBlockCount()).isEqualTo(2);
+    }
+
+    @Test
+    void driverThatRanDuringAPurgeRecordsNoFailure() {
+        RunTable runs = new RunTable();
+        Run.Builder run = Run.newBuilder().setId("night");
+        run.addDriversBuilder().setName("earlier").setState(DriverState.DRIVER_STATE_RUNNING);
+        run.addDriversBuilder().setName("later");
+        runs.startRun(run.build(), 1, 1, "alice");
+        runs.redactFailures(true);
+        run.getDriversBuilderList()
+                .forEach(status ->
+                        status.setState(DriverState.DRIVER_STATE_FAILED).setFailure("MRN"));
+        runs.updateRun(run.build(), 2, 2);
+
+        assertThat(runs.listRuns().getFirst().getDriversList())
+                .extracting(DriverStatus::getFailure)
+                .containsExactly("", "MRN");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacementChangesFilesAndDirectoriesUnlessItsRecordIsOld(boolean isOldRecord) {
+        writeFiles("/input", "/out/a", "/out/b/data");
+        driver.formatVersion = isOldRecord ? 0 : driver.formatVersion;
+        long jobId = driver.submitJob(driver.createJob("/out", "/input").setReplaceOutput(true))
+                .getJobReport()
+                .getId();
+        driver.endJob(jobId, JobState.JOB_STATE_SUCCEEDED, driver.createFile("a/data", ""), driver.createFile("b", ""));
+
+        assertThat(driver.listFilePaths())
+                .containsExactly(
+                        "/input", isOldRecord ? "/out/a" : "/out/a/data", isOldRecord ? "/out/b/data" : "/out/b");
+    }
+
+    @Test
+    void publicationNamesTheFilesThatItHoldsOrReleases() {
+        FileEntry held = driver.createFile("/table", "aa", "block").toBuilder()
+                .setHeld(true)
+                .build();
+        assertThat(driver.replaceFiles(held).getChangeResult().getHeldPathsList())
+                .containsExactly("/table");
+        assertThat(driver.replaceFiles(held).getChangeResult().getHeldPathsList())
+                .isEmpty();
+        assertThat(driver.replaceFiles(held.toBuilder().clearHeld().build())
+                        .getChangeResult()
+                        .getReleasedPathsList())
+                .containsExactly("/table");
+    }
+
+    private void writeFiles(String... paths) {
+        for (String path : paths) {
+            assertThat(driver.replaceFiles(driver.createFile(path, "")).getStatusCode())
+                    .isZero();
+        }
+    }
+
+    private void runJob(String outputPath, String inputPath, String fileName) {
+        long jobId = driver.submitJob(driver.createJob(outputPath, inputPath))
+                .getJobReport()
+                .getId();
+        driver.endJob(jobId, JobState.JOB_STATE_SUCCEEDED, driver.createFile(fileName, ""));
+    }
+
+    private ChangeResult purgePath(String path) {
+        LogResult result = driver.purgePath(path);
+        assertThat(result.getStatusDescription()).isEmpty();
+        return result.getChangeResult();
+    }
+}

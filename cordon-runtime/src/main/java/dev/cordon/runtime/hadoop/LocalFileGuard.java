@@ -1,0 +1,179 @@
+package dev.cordon.runtime.hadoop;
+
+import com.google.common.io.Files;
+import dev.cordon.jvm.ProcessStateGuard;
+import java.io.BufferedWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.File;
+import java.io.FileNotFoundException;
+import java.io.FileOutputStream;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.PrintStream;
+import java.io.UnsupportedEncodingException;
+import java.io.Writer;
+import java.net.URI;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Scanner;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.util.functional.InvocationRaisingIOE;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The methods that {@link LocalFileRewriter} makes job code call. On Hadoop a task has its own working and temporary
+ * directories, so a job that changes this process's gets a process that runs one task at a time.
+ */
+public final class LocalFileGuard {
+    private static final List<String> PRIVATE_DIRECTORIES = Stream.of("user.dir", "java.io.tmpdir")
+            .map(name -> normalizePath(System.getProperty(name)))
+            .toList();
+
+    /** What a subprocess writes is unknown. */
+    private static final Pattern UNCONDITIONAL_METHOD =
+            Pattern.compile("(ProcessBuilder|Runtime|Shell).*|.*\\.createTemp.*");
+
+    private LocalFileGuard() {}
+
+    /** {@code operands} are the receiver, if any, and the arguments; null for a primitive. */
+    public static void beforeChange(String method, @Nullable Object[] operands) {
+        if (UNCONDITIONAL_METHOD.matcher(method).matches()
+                || (!opensForReading(method, operands)
+                        && listLocalPaths(method, operands)
+                                .map(LocalFileGuard::normalizePath)
+                                .anyMatch(path -> PRIVATE_DIRECTORIES.stream().anyMatch(path::startsWith)))) {
+            requireOwnDirectory(method);
+        }
+    }
+
+    public static void requireOwnDirectory(String method) {
+        JobExecution.beforeOperationOfCurrent(
+                method + ", which needs a working directory of its own", ProcessStateGuard.Effect.REPLACES_STATE);
+    }
+
+    private static boolean opensForReading(String method, @Nullable Object[] operands) {
+        if (method.equals("new RandomAccessFile")) {
+            return "r".equals(operands[1]);
+        }
+        return (method.endsWith("Channel") || method.endsWith("Channel.open"))
+                && (operands[1] instanceof Object[] options ? Arrays.asList(options) : operands[1])
+                        instanceof Collection<?> all
+                && all.stream().allMatch(option -> option == StandardOpenOption.READ);
+    }
+
+    private static Stream<String> listLocalPaths(String method, @Nullable Object[] operands) {
+        if (method.startsWith("new ") && operands.length > 0 && operands[0] instanceof String name) {
+            return Stream.of(name);
+        }
+        boolean namesLocalFiles = Arrays.stream(operands)
+                .anyMatch(operand -> operand instanceof FileSystem files
+                        && "file".equals(files.getUri().getScheme()));
+        List<Object> objects = Arrays.stream(operands).filter(Objects::nonNull).toList();
+        return (method.contains("ToLocal") ? objects.stream().skip(2) : objects.stream())
+                .flatMap(operand -> switch (operand) {
+                    case File file -> Stream.of(file.getPath());
+                    case Path path -> Stream.of(path.toString());
+                    case org.apache.hadoop.fs.Path path -> {
+                        URI uri = path.toUri();
+                        yield namesLocalFiles || method.contains("ToLocal") || "file".equals(uri.getScheme())
+                                ? Stream.ofNullable(uri.getPath())
+                                : Stream.empty();
+                    }
+                    default -> Stream.empty();
+                });
+    }
+
+    private static String normalizePath(String path) {
+        return Files.simplifyPath(new File(path).getAbsolutePath()) + "/";
+    }
+
+    public static void inspectScanner(Scanner scanner) {
+        if (scanner.ioException() instanceof IOException failure) {
+            JobExecution.inspectCaughtFailure(failure);
+        }
+    }
+
+    /** {@code charset} is a charset or its name. */
+    public static Charset getCharset(Object charset) throws UnsupportedEncodingException {
+        Charset found = charset instanceof String name
+                ? Charset.forName(name, null)
+                : (Charset) Objects.requireNonNull(charset);
+        if (found == null) {
+            throw new UnsupportedEncodingException(charset.toString());
+        }
+        return found;
+    }
+
+    /** {@code file} is a file or its name. */
+    public static @Nullable OutputStream openOutput(Object file) throws FileNotFoundException {
+        return watchOutput(new FileOutputStream(file instanceof String name ? new File(name) : (File) file));
+    }
+
+    /** Reports the failures of {@code output}, which a PrintWriter or PrintStream swallows. */
+    public static @Nullable OutputStream watchOutput(@Nullable OutputStream output) {
+        if (output == null || output instanceof PrintStream || output instanceof ByteArrayOutputStream) {
+            return output;
+        }
+        return new FilterOutputStream(output) {
+            @Override
+            public void write(int value) throws IOException {
+                watchCall(() -> out.write(value));
+            }
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+                watchCall(() -> out.write(bytes, offset, length));
+            }
+
+            @Override
+            public void flush() throws IOException {
+                watchCall(out::flush);
+            }
+
+            @Override
+            public void close() throws IOException {
+                watchCall(out::close);
+            }
+        };
+    }
+
+    public static @Nullable Writer watchOutput(@Nullable Writer output) {
+        if (!(output instanceof BufferedWriter || output instanceof OutputStreamWriter)) {
+            return output;
+        }
+        return new Writer(output) {
+            @Override
+            public void write(char[] characters, int offset, int length) throws IOException {
+                watchCall(() -> output.write(characters, offset, length));
+            }
+
+            @Override
+            public void flush() throws IOException {
+                watchCall(output::flush);
+            }
+
+            @Override
+            public void close() throws IOException {
+                watchCall(output::close);
+            }
+        };
+    }
+
+    private static void watchCall(InvocationRaisingIOE call) throws IOException {
+        try {
+            call.apply();
+        } catch (IOException e) {
+            JobExecution.inspectCaughtFailure(e);
+            throw e;
+        }
+    }
+}

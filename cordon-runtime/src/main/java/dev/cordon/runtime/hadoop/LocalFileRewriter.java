@@ -1,0 +1,173 @@
+package dev.cordon.runtime.hadoop;
+
+import dev.cordon.jvm.ConstantPool;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.IntInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/** Shows {@link LocalFileGuard} each call that may change a local file, and each class of the JDK that swallows an IOException. */
+final class LocalFileRewriter implements Opcodes {
+    private static final String GUARD = Type.getInternalName(LocalFileGuard.class);
+    private static final String OUTPUT_STREAM = "Ljava/io/OutputStream;";
+    private static final String CHARSET = "Ljava/nio/charset/Charset;";
+
+    private static final Pattern RELEVANT_CLASS = Pattern.compile(
+            "java/io/(File|Print|RandomAccess).*|java/nio/(file|channels)/.*|java/util/(Scanner|Formatter)|java/lang/(ProcessBuilder|Runtime)"
+                    + "|org/apache/hadoop/(fs/.*|io/\\w+File.*|util/Shell.*)|.*/io/File(s|Utils)|.*/databind/Object(Mapper|Writer)");
+
+    /** Matches OWNER.NAME with the descriptor appended. */
+    private static final Pattern CHANGING_CALL = Pattern.compile(
+            "(java/io/(FileOutputStream|FileWriter|RandomAccessFile|PrintWriter|PrintStream)|java/util/Formatter)\\.<init>\\(Ljava/(lang/String|io/File);.*"
+                    + "|java/io/File\\.(create|mkdir|delete|renameTo).*"
+                    + "|java/nio/file/Files\\.(write|create|copy|move|delete|new(OutputStream|BufferedWriter|ByteChannel)).*"
+                    + "|java/nio/channels/\\w*FileChannel\\.open.*"
+                    + "|java/lang/(ProcessBuilder\\.start|Runtime\\.exec).*|org/apache/hadoop/util/Shell(\\$\\w+)?\\.exec.*"
+                    + "|(org/apache/commons/io/(file/Path|File)Utils|com/google/common/io/(More)?Files|org/apache/hadoop/fs/FileUtil)"
+                    + "\\.(write|append|copy|move|touch|create|delete|force|clean|fullyDelete|un(Zip|Tar)|symLink|openOutput|newWriter|as\\w+Sink).*"
+                    + "|com/fasterxml/jackson/databind/Object(Mapper|Writer)\\.writeValues?\\(Ljava/io/File;.*"
+                    + "|org/apache/hadoop/fs/\\w*FileSystem\\.(create|append|mkdirs|delete|rename|(copy|move)ToLocal).*"
+                    + "|org/apache/hadoop/io/(SequenceFile\\.createWriter|\\w+File\\$Writer\\.(<init>|file)).*");
+
+    private static final Pattern PRINTER_CONSTRUCTOR = Pattern.compile("java/io/Print(Writer|Stream)\\.<init>");
+
+    private LocalFileRewriter() {}
+
+    static byte[] rewriteClass(byte[] bytecode) {
+        if (ConstantPool.listStrings(bytecode).stream().noneMatch(RELEVANT_CLASS.asMatchPredicate())) {
+            return bytecode;
+        }
+        ClassNode node = new ClassNode();
+        new ClassReader(bytecode).accept(node, 0);
+        for (MethodNode method : node.methods) {
+            int firstLocal = method.maxLocals;
+            for (AbstractInsnNode instruction : method.instructions.toArray()) {
+                if (instruction instanceof MethodInsnNode call) {
+                    rewriteCall(method, call, firstLocal, call.owner.equals(node.superName));
+                } else if (instruction instanceof InvokeDynamicInsnNode site) {
+                    guardReferences(method, site);
+                }
+            }
+            method.maxStack += method.instructions.size() == 0 ? 0 : 5;
+        }
+        ClassWriter writer = new ClassWriter(0);
+        node.accept(writer);
+        return writer.toByteArray();
+    }
+
+    /** The operands of a method reference are unknown where it is created. */
+    private static void guardReferences(MethodNode method, InvokeDynamicInsnNode site) {
+        for (Object argument : site.bsmArgs) {
+            if (argument instanceof Handle handle
+                    && CHANGING_CALL
+                            .matcher(handle.getOwner() + "." + handle.getName() + handle.getDesc())
+                            .matches()) {
+                InsnList guard = new InsnList();
+                guard.add(new LdcInsnNode(describeMethod(handle.getOwner(), handle.getName())));
+                guard.add(callGuard("requireOwnDirectory", "(Ljava/lang/String;)V"));
+                method.instructions.insertBefore(site, guard);
+            }
+        }
+    }
+
+    /** Keeps the operands in new local variables, which no frame has to declare, since no jump lies between their uses. */
+    private static void rewriteCall(MethodNode method, MethodInsnNode call, int firstLocal, boolean isInherited) {
+        String name = call.owner + "." + call.name;
+        boolean changesFile = CHANGING_CALL.matcher(name + call.desc).matches();
+        boolean createsPrinter = PRINTER_CONSTRUCTOR.matcher(name).matches() && !isInherited;
+        boolean scans = call.owner.equals("java/util/Scanner") && call.name.startsWith("hasNext");
+        if (!changesFile && !createsPrinter && !scans) {
+            return;
+        }
+        boolean hasReceiver = call.getOpcode() != INVOKESTATIC && !call.name.equals("<init>");
+        Type[] types =
+                Type.getArgumentTypes(hasReceiver ? "(L" + call.owner + ";" + call.desc.substring(1) : call.desc);
+        int[] locals = new int[types.length];
+        InsnList before = new InsnList();
+        for (int index = types.length - 1, next = firstLocal; index >= 0; next += types[index--].getSize()) {
+            locals[index] = next;
+            method.maxLocals = Math.max(method.maxLocals, next + types[index].getSize());
+            before.add(new VarInsnNode(types[index].getOpcode(ISTORE), next));
+        }
+        if (changesFile) {
+            addOperandCheck(before, describeMethod(call.owner, call.name), types, locals);
+        }
+        if (createsPrinter) {
+            addPrinterOperands(before, call, types, locals);
+        } else {
+            loadOperands(before, types, locals, 0);
+        }
+        method.instructions.insertBefore(call, before);
+        if (scans) {
+            InsnList after = new InsnList();
+            after.add(new VarInsnNode(ALOAD, locals[0]));
+            after.add(callGuard("inspectScanner", "(Ljava/util/Scanner;)V"));
+            method.instructions.insert(call, after);
+        }
+    }
+
+    private static void addOperandCheck(InsnList code, String methodName, Type[] types, int[] locals) {
+        code.add(new LdcInsnNode(methodName));
+        code.add(new IntInsnNode(SIPUSH, types.length));
+        code.add(new TypeInsnNode(ANEWARRAY, "java/lang/Object"));
+        for (int index = 0; index < types.length; index++) {
+            if (types[index].getSort() >= Type.ARRAY) {
+                code.add(new InsnNode(DUP));
+                code.add(new IntInsnNode(SIPUSH, index));
+                code.add(new VarInsnNode(ALOAD, locals[index]));
+                code.add(new InsnNode(AASTORE));
+            }
+        }
+        code.add(callGuard("beforeChange", "(Ljava/lang/String;[Ljava/lang/Object;)V"));
+    }
+
+    /** A constructor that opens a file becomes the one that takes the opened stream. */
+    private static void addPrinterOperands(InsnList code, MethodInsnNode call, Type[] types, int[] locals) {
+        String target = types[0].getDescriptor();
+        if (List.of(OUTPUT_STREAM, "Ljava/io/Writer;").contains(target)) {
+            code.add(new VarInsnNode(ALOAD, locals[0]));
+            code.add(callGuard("watchOutput", "(" + target + ")" + target));
+            loadOperands(code, types, locals, 1);
+            return;
+        }
+        if (types.length > 1) {
+            code.add(new VarInsnNode(ALOAD, locals[1]));
+            code.add(callGuard("getCharset", "(Ljava/lang/Object;)" + CHARSET));
+            code.add(new VarInsnNode(ASTORE, locals[1]));
+        }
+        code.add(new VarInsnNode(ALOAD, locals[0]));
+        code.add(callGuard("openOutput", "(Ljava/lang/Object;)" + OUTPUT_STREAM));
+        code.add(new InsnNode(ICONST_0));
+        loadOperands(code, types, locals, 1);
+        call.desc = "(" + OUTPUT_STREAM + "Z" + (types.length > 1 ? CHARSET : "") + ")V";
+    }
+
+    private static void loadOperands(InsnList code, Type[] types, int[] locals, int firstIndex) {
+        for (int index = firstIndex; index < types.length; index++) {
+            code.add(new VarInsnNode(types[index].getOpcode(ILOAD), locals[index]));
+        }
+    }
+
+    private static String describeMethod(String owner, String name) {
+        String className = owner.substring(owner.lastIndexOf('/') + 1);
+        return name.equals("<init>") ? "new " + className : className + "." + name;
+    }
+
+    private static MethodInsnNode callGuard(String name, String descriptor) {
+        return new MethodInsnNode(INVOKESTATIC, GUARD, name, descriptor);
+    }
+}

@@ -1,0 +1,177 @@
+package dev.cordon.tests.wiring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cordon.tests.CommandResult;
+import dev.cordon.tests.TestCluster;
+import dev.cordon.tests.TestJars;
+import dev.cordon.tests.wiring.jobs.CommitterFormats;
+import dev.cordon.tests.wiring.jobs.EnvironmentJobs;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Committers, file systems, local files and default resources, as a task has them on Hadoop. */
+@Timeout(600)
+class TaskEnvironmentTest {
+    private static final String JOBS = EnvironmentJobs.class.getName();
+    private static final String RECORDING =
+            "-Dmapreduce.job.outputformat.class=" + CommitterFormats.RecordingFormat.class.getName();
+    private static final String MANIFEST =
+            "-Dmapreduce.fileoutputcommitter.marksuccessfuljobs=false -Dmapreduce.outputcommitter.factory.class="
+                    + "org.apache.hadoop.mapreduce.lib.output.committer.manifest.ManifestCommitterFactory";
+
+    @TempDir
+    static Path directory;
+
+    private static TestCluster cordon;
+    private static Path input;
+    private static Path jar;
+    private static Path committerJar;
+
+    @BeforeAll
+    @Timeout(600)
+    static void startCluster() throws IOException {
+        cordon = TestCluster.start(directory, 2, 0);
+        jar = TestJars.writeJar(directory.resolve("jobs.jar"), EnvironmentJobs.class);
+        try (FileSystem entries = FileSystems.newFileSystem(jar)) {
+            Files.writeString(
+                    entries.getPath("factor.xml"),
+                    "<configuration><property><name>factor</name><value>100</value></property></configuration>");
+        }
+        committerJar =
+                TestJars.writeJar(directory.resolve("committers.jar"), EnvironmentJobs.class, CommitterFormats.class);
+        input = Files.createDirectory(directory.resolve("input"));
+        Files.writeString(input.resolve("a.txt"), "a\nb\n");
+        Files.writeString(input.resolve("b.txt"), "a\nc\nd\n");
+        cordon.run("fs", "-put", input, "/input").assertSuccess();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cordon.close();
+    }
+
+    @TestFactory
+    Stream<DynamicTest> outputsEqualThoseOfTheReference() throws IOException {
+        return new Comparison()
+                .add("manifest", jar, JOBS, MANIFEST + " rejects IN OUT")
+                .add("manifest-no-reducer", jar, JOBS, MANIFEST + " -Dreducers=0 rejects IN OUT")
+                .add("recording", committerJar, JOBS, RECORDING + " files IN OUT")
+                .add("recording-no-reducer", committerJar, JOBS, RECORDING + " -Dreducers=0 rejects IN OUT")
+                .add("elsewhere", jar, JOBS, "elsewhere IN OUT")
+                .add("files", jar, JOBS, "files IN OUT")
+                .add("existing", jar, JOBS, "existing IN OUT")
+                .add("pool", jar, JOBS, "pool IN OUT")
+                .add("link", jar, JOBS, "link IN OUT")
+                .run(cordon, input, "/input");
+    }
+
+    @Test
+    void unclosedStreamsAndEmptyDirectoriesAreKept() throws IOException {
+        cordon.run("jar", jar, JOBS, "files", "/input", "/kept").assertSuccess();
+        assertThat(cordon.downloadTree("/kept"))
+                .doesNotContainKey("marked-0")
+                .containsEntry("unclosed-0", "\0".repeat(40_000));
+        cordon.run("fs", "-test", "-d", "/kept/empty").assertSuccess();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void committerIsCalledInHadoopsOrder(boolean fails) throws IOException {
+        Path events = directory.resolve("events-" + fails);
+        CommandResult result = cordon.run(
+                "jar",
+                committerJar,
+                JOBS,
+                RECORDING,
+                "-Devents=" + events,
+                "-Dfails=" + fails,
+                "-Dreducers=1",
+                "rejects",
+                "/input",
+                "/order-" + fails);
+
+        assertThat(result.exitStatus()).isEqualTo(fails ? 1 : 0);
+        assertThat(Files.readAllLines(events))
+                .isEqualTo(
+                        fails
+                                ? List.of("setupJob", "abortTask", "abortJob")
+                                : List.of("setupJob", "commitTask", "commitTask", "commitTask", "commitJob"));
+    }
+
+    @Test
+    void eachTaskStartsInEmptyLocalDirectories() throws IOException {
+        cordon.run("jar", jar, JOBS, "scratch", "/input", "/scratch").assertSuccess();
+        assertThat(String.join("", cordon.downloadTree("/scratch").values())
+                        .lines()
+                        .filter(line -> line.startsWith("is new")))
+                .hasSize(6)
+                .containsOnly("is new: true");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"swallowed-fault", "caught-fault", "thrown-fault"})
+    void attemptRunsAgainAfterAFaultOfTheDisk(String kind) throws IOException {
+        Path marker = directory.resolve(kind);
+        cordon.run("jar", jar, JOBS, "-Dmarker=" + marker, "-Dreducers=1", kind, "/input", "/" + kind)
+                .assertSuccess();
+        assertThat(marker).exists();
+        assertThat(cordon.downloadTree("/" + kind)).containsEntry("part-r-00000", "a\t2\nb\t1\nc\t1\nd\t1\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void defaultResourceStaysWithItsDriver(boolean usesReference) throws IOException {
+        Path manifest = Files.writeString(directory.resolve("defaults.yaml"), """
+                jobs:
+                - {name: first, jar: jobs.jar, class: %1$s, args: [defaults, "${IN}", "${OUT}/first"]}
+                - {name: second, jar: jobs.jar, class: %1$s, args: [plain, "${IN}", "${OUT}/second"], after: [first]}
+                """.formatted(JOBS));
+        Map<String, String> files;
+        if (usesReference) {
+            Path output = directory.resolve("defaults");
+            cordon.run("batch", "--reference", "--set=IN=" + input, "--set=OUT=" + output, manifest)
+                    .assertSuccess();
+            files = TestCluster.readTree(output);
+        } else {
+            cordon.run("batch", "--set=IN=/input", "--set=OUT=/defaults", manifest)
+                    .assertSuccess();
+            files = cordon.downloadTree("/defaults");
+        }
+        assertThat(files.get("first/part-r-00002")).contains("a\t200\n");
+        assertThat(files.get("second/part-r-00002")).contains("a\t2\n");
+    }
+
+    @Test
+    void nodesEncodeFileNamesInUtf8() throws IOException {
+        long processId =
+                cordon.getCluster().findProcess("trusted-1").orElseThrow().pid();
+        assertThat(Files.readString(Path.of("/proc/" + processId + "/environ"), StandardCharsets.ISO_8859_1)
+                        .split("\0"))
+                .contains("LC_ALL=C.UTF-8");
+    }
+
+    @Test
+    void shellTakesGenericOptionsAndSetsNoTimeSilently() throws IOException {
+        cordon.run("fs", "-D", "io.file.buffer.size=65536", "-touch", "/marker").assertSuccess();
+        cordon.run("fs", "-touch", "/marker").assertSuccess();
+        cordon.run("fs", "-touch", "-t", "20200615:120000", "/marker").assertFailure(1, "time of its publication");
+        cordon.run("fs", "-truncate", "1", "/input/a.txt").assertFailure(1, "immutable");
+    }
+}

@@ -1,0 +1,208 @@
+package dev.cordon.tests.wiring.jobs;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.util.EnumSet;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.FileContext;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.io.LongWritable;
+import org.apache.hadoop.io.Text;
+import org.apache.hadoop.mapreduce.Job;
+import org.apache.hadoop.mapreduce.JobContext;
+import org.apache.hadoop.mapreduce.Mapper;
+import org.apache.hadoop.mapreduce.OutputCommitter;
+import org.apache.hadoop.mapreduce.Reducer;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
+import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
+import org.apache.hadoop.mapreduce.lib.output.MultipleOutputs;
+import org.apache.hadoop.mapreduce.lib.output.TextOutputFormat;
+import org.apache.hadoop.util.GenericOptionsParser;
+
+/** Jobs that use their committer, their file systems or local files. Arguments: generic options, KIND, INPUT, OUTPUT. */
+public final class EnvironmentJobs {
+    private EnvironmentJobs() {}
+
+    private static String getKind(JobContext context) {
+        return context.getConfiguration().get("kind");
+    }
+
+    private static void writeText(OutputStream output, String text) throws IOException {
+        try (output) {
+            output.write(text.getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    public static class LineMapper extends Mapper<LongWritable, Text, Text, LongWritable> {
+        @Override
+        protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
+            context.write(line, new LongWritable(context.getConfiguration().getLong("factor", 1)));
+        }
+
+        @Override
+        protected void cleanup(Context context) throws IOException, InterruptedException {
+            if (getKind(context).matches("rejects|files")) {
+
+                MultipleOutputs<Text, LongWritable> outputs = new MultipleOutputs<>(context);
+                outputs.write(new Text("rejected"), new LongWritable(1), "rejected");
+                outputs.close();
+            }
+            // The manifest committer renames files of one name concurrently.
+            if (getKind(context).equals("files")) {
+                Path last = new Path(FileOutputFormat.getWorkOutputPath(context), "last-mapper");
+                writeText(
+                        last.getFileSystem(context.getConfiguration()).create(last),
+                        "" + context.getTaskAttemptID().getTaskID().getId());
+            }
+            if (context.getConfiguration().getBoolean("fails", false)) {
+                throw new IOException("fails is true");
+            }
+        }
+    }
+
+    public static class SumReducer extends Reducer<Text, LongWritable, Text, LongWritable> {
+        @Override
+        protected void reduce(Text key, Iterable<LongWritable> values, Context context)
+                throws IOException, InterruptedException {
+            long sum = 0;
+            for (LongWritable value : values) {
+                sum += value.get();
+            }
+            context.write(key, new LongWritable(sum));
+        }
+
+        @Override
+        protected void cleanup(Context context) throws IOException, InterruptedException {
+            switch (getKind(context)) {
+                case "files" -> writeSideFiles(context);
+                case "existing" -> useExistingFiles(context);
+                case "link" -> context.write(new Text(Files.readString(java.nio.file.Path.of("tmp"))), null);
+                case "scratch" -> {
+                    context.write(new Text("is new: " + new File("values.tmp").createNewFile()), null);
+                    File temporary = new File(System.getProperty("java.io.tmpdir"), "values.tmp");
+                    context.write(new Text("is new: " + temporary.createNewFile()), null);
+                }
+                case "swallowed-fault", "caught-fault", "thrown-fault" -> writeToFullDiskOnce(context);
+                default -> {}
+            }
+        }
+
+        private static void writeSideFiles(Context context) throws IOException, InterruptedException {
+            Path directory = FileOutputFormat.getWorkOutputPath(context);
+            FileSystem files = directory.getFileSystem(context.getConfiguration());
+            int partition = context.getTaskAttemptID().getTaskID().getId();
+            writeText(files.create(new Path(directory, "last-reducer")), "" + partition);
+            writeText(
+                    files.createFile(new Path(directory, "built-" + partition)).build(), "built");
+            files.create(new Path(directory, "unclosed-" + partition)).write(new byte[40_000]);
+            files.mkdirs(new Path(directory, "empty"));
+            Path marked = new Path(FileOutputFormat.getOutputPath(context), "marked-" + partition);
+            files.create(marked).close();
+            files.deleteOnExit(marked);
+
+            FileContext fileContext = FileContext.getFileContext(directory.toUri(), context.getConfiguration());
+            Path draft = new Path(directory, "draft");
+            writeText(fileContext.create(draft, EnumSet.of(CreateFlag.CREATE)), "renamed");
+            fileContext.rename(draft, new Path(directory, "built-" + partition), Options.Rename.OVERWRITE);
+        }
+
+        private static void useExistingFiles(Context context) throws IOException, InterruptedException {
+            Path directory = new Path(FileOutputFormat.getOutputPath(context), "side");
+            FileSystem files = directory.getFileSystem(context.getConfiguration());
+            if (context.getTaskAttemptID().getTaskID().getId() == 0) {
+                files.delete(new Path(directory, "deleted"), false);
+                files.rename(new Path(directory, "moved"), new Path(directory, "target"));
+                for (FileStatus file : files.listStatus(directory)) {
+                    context.write(new Text(file.getPath().getName()), new LongWritable(file.getLen()));
+                }
+            }
+        }
+
+        /** Only the job's first reducer meets the fault, and only once. */
+        private static void writeToFullDiskOnce(Context context) throws IOException, InterruptedException {
+            if (!new File(context.getConfiguration().get("marker")).createNewFile()) {
+                return;
+            }
+            if (getKind(context).equals("swallowed-fault")) {
+                try (PrintWriter writer = new PrintWriter("/dev/full", StandardCharsets.UTF_8)) {
+                    writer.println("lost");
+                }
+            } else if (getKind(context).equals("thrown-fault")) {
+                Files.writeString(java.nio.file.Path.of("/dev/full"), "lost");
+            } else {
+                try {
+                    Files.writeString(java.nio.file.Path.of("/dev/full"), "lost");
+                } catch (IOException e) {
+                    System.err.println("The disk is full");
+                }
+            }
+            context.write(new Text("went on after the fault"), null);
+        }
+    }
+
+    public static class AddingFormat extends TextOutputFormat<Text, LongWritable> {
+        @Override
+        public void checkOutputSpecs(JobContext job) {}
+    }
+
+    /** Commits to a directory other than the job's output path. Its jar has no committer of its own. */
+    public static class ElsewhereFormat extends AddingFormat {
+        @Override
+        public synchronized OutputCommitter getOutputCommitter(TaskAttemptContext context) throws IOException {
+            return new FileOutputCommitter(new Path(context.getConfiguration().get("directory")), context);
+        }
+    }
+
+    private static Configuration createInPool() throws InterruptedException {
+        BlockingQueue<Configuration> result = new LinkedBlockingQueue<>();
+        ForkJoinPool.commonPool().execute(() -> result.add(new Configuration()));
+        return result.take();
+    }
+
+    public static void main(String[] allArguments) throws Exception {
+        if (allArguments[0].equals("defaults")) {
+            Configuration.addDefaultResource("factor.xml");
+        }
+        Configuration configuration = allArguments[0].equals("pool") ? createInPool() : new Configuration();
+        String[] arguments = new GenericOptionsParser(configuration, allArguments).getRemainingArgs();
+        configuration.set("kind", arguments[0]);
+        configuration.set("directory", arguments[2]);
+        Job job = Job.getInstance(configuration);
+        job.setJarByClass(EnvironmentJobs.class);
+        job.setMapperClass(LineMapper.class);
+        job.setReducerClass(SumReducer.class);
+        job.setNumReduceTasks(configuration.getInt("reducers", 3));
+        job.setOutputKeyClass(Text.class);
+        job.setOutputValueClass(LongWritable.class);
+        FileInputFormat.addInputPath(job, new Path(arguments[1]));
+        Path output = new Path(arguments[2]);
+        if (arguments[0].equals("elsewhere")) {
+            job.setOutputFormatClass(ElsewhereFormat.class);
+        } else {
+            FileOutputFormat.setOutputPath(job, output);
+        }
+        if (arguments[0].equals("link")) {
+            job.addCacheFile(URI.create(arguments[1] + "/a.txt#tmp"));
+        } else if (arguments[0].equals("existing")) {
+            job.setOutputFormatClass(AddingFormat.class);
+            for (String name : new String[] {"kept", "deleted", "moved"}) {
+                writeText(output.getFileSystem(configuration).create(new Path(output, "side/" + name)), name);
+            }
+        }
+        System.exit(job.waitForCompletion(false) ? 0 : 1);
+    }
+}
