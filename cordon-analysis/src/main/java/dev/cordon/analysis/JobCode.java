@@ -1,5 +1,7 @@
 package dev.cordon.analysis;
+import java.util.stream.IntStream;
 
+import com.google.common.hash.Hashing;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import dev.cordon.bytecode.ClassHierarchy;
@@ -44,7 +46,8 @@ public final class JobCode {
     private final List<Path> jars;
     private final Set<String> untestedPackages;
     private final ClassHierarchy hierarchy;
-    private final Supplier<Set<String>> strings = Suppliers.memoize(this::collectStrings);
+    /** Sorted. The strings themselves would take nearly as much heap as the class files. */
+    private final Supplier<long[]> stringHashes = Suppliers.memoize(this::hashStrings);
     private final Map<Object, JobCode> variants = new ConcurrentHashMap<>();
 
     public JobCode(Map<String, byte[]> classFiles, List<Path> jars) {
@@ -130,9 +133,9 @@ public final class JobCode {
         return classFiles.keySet();
     }
 
-    /** Every name and string constant of the job's classes. */
-    public Set<String> getStrings() {
-        return strings.get();
+    /** Whether {@code text} is a name or a string constant in one of the job's classes. */
+    public boolean containsString(String text) {
+        return Arrays.binarySearch(stringHashes.get(), hashString(text)) >= 0;
     }
 
     /** The jars that hold the job's resources; empty in the untrusted pool. */
@@ -191,9 +194,20 @@ public final class JobCode {
         }
     }
 
-    private Set<String> collectStrings() {
-        return classFiles.values().stream()
+    private long[] hashStrings() {
+        // LongStream.distinct would box every element.
+        long[] hashes = classFiles.values().stream()
                 .flatMap(classFile -> ConstantPool.listStrings(classFile).stream())
-                .collect(Collectors.toSet());
+                .mapToLong(JobCode::hashString)
+                .sorted()
+                .toArray();
+        return IntStream.range(0, hashes.length)
+                .filter(index -> index == 0 || hashes[index] != hashes[index - 1])
+                .mapToLong(index -> hashes[index])
+                .toArray();
+    }
+
+    private static long hashString(String text) {
+        return Hashing.murmur3_128().hashUnencodedChars(text).asLong();
     }
 }

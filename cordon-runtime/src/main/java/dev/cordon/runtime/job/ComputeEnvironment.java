@@ -61,11 +61,11 @@ public final class ComputeEnvironment {
 
     /** Returns this process's digest of each part that {@code code} may depend on, by the part's description. */
     public static Map<String, Long> describe(JobCode code) {
-        Set<String> strings = code.getStrings();
+        
         Map<String, Long> digests = new TreeMap<>();
         List.of(BASE, ZONE_RULES, LOCALE_DATA).forEach(part -> digests.put(part, getDigest(part)));
         for (String function : MATH_FUNCTIONS.keySet()) {
-            if (strings.contains("java/lang/Math") && strings.contains(function)) {
+            if (code.containsString("java/lang/Math") && code.containsString(function)) {
                 digests.put("Math." + function, getDigest("Math." + function));
             }
         }

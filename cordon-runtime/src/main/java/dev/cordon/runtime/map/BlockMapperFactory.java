@@ -43,6 +43,7 @@ public final class BlockMapperFactory {
         REWRITTEN_CODES.invalidateAll(variants);
         CONTAINER_CODES.invalidateAll(variants);
         ColumnarSplitMapper.REWRITTEN_CODES.invalidate(code);
+        LibraryStandIns.releaseCode(code);
     }
 
     /** Creates a mapper for one thread at a time. It copies the configuration, so keep it for many blocks. */

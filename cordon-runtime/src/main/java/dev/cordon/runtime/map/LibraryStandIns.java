@@ -61,19 +61,24 @@ public final class LibraryStandIns {
         Map<String, String> names = new HashMap<>();
         STAND_INS_BY_PACKAGE.forEach((prefix, standIns) -> {
             if (!code.isUntestedLibrary(prefix)
-                    && standIns.stream().anyMatch(type -> code.getStrings().contains(prefix + type.getSimpleName()))) {
+                    && standIns.stream().anyMatch(type -> code.containsString(prefix + type.getSimpleName()))) {
                 standIns.forEach(type -> names.put(Type.getInternalName(type), prefix + type.getSimpleName()));
             }
         });
         if (names.isEmpty()
                 && code.findClassFile(COMMONS_CSV + "CSVParser") == null
-                && !code.getStrings().contains("readValue")) {
+                && !code.containsString("readValue")) {
             return code;
         }
         return REPLACED_CODES.get(code, _ -> removeCommonsCsv(code.replaceClasses(createClasses(code, names))));
     }
 
-    /**
+    /** The cache would keep the class files of a collected key until its next maintenance. */
+    public static void releaseCode(JobCode code) {
+        REPLACED_CODES.invalidate(code);
+    }
+
+/**
      * The engine's Commons CSV stands in for a tested version that the job bundles. They read a well-formed row alike, and
      * no other text is parsed in a row of a sanitized block. They do not print alike.
      */
