@@ -1,9 +1,8 @@
 package dev.cordon.analysis;
-import java.util.stream.IntStream;
 
-import com.google.common.hash.Hashing;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
 import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.jvm.ConstantPool;
 import dev.cordon.jvm.HadoopClassPath;
@@ -28,6 +27,7 @@ import java.util.function.Supplier;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
@@ -48,6 +48,7 @@ public final class JobCode {
     private final ClassHierarchy hierarchy;
     /** Sorted. The strings themselves would take nearly as much heap as the class files. */
     private final Supplier<long[]> stringHashes = Suppliers.memoize(this::hashStrings);
+
     private final Map<Object, JobCode> variants = new ConcurrentHashMap<>();
 
     public JobCode(Map<String, byte[]> classFiles, List<Path> jars) {

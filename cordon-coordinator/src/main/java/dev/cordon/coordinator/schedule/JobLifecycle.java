@@ -75,7 +75,10 @@ final class JobLifecycle {
                 newest = expandSummary(store.getPlan(), plan);
             }
         }
-        if (plan.hasUntrustedCode()
+        if (plan.getUntrustedCode().getCode().size() > JobLimits.MAX_UNTRUSTED_CODE_BYTES) {
+            job.addReason("the map stage stays inside, because its code exceeds "
+                    + (JobLimits.MAX_UNTRUSTED_CODE_BYTES >> 20) + " MiB");
+        } else if (plan.hasUntrustedCode()
                 && job.spec.getPlacement() != Placement.PLACEMENT_TRUSTED
                 && JobPlans.areEquivalent(
                         plan,

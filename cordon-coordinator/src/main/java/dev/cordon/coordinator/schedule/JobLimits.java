@@ -1,6 +1,7 @@
 package dev.cordon.coordinator.schedule;
 
 import dev.cordon.protocol.job.CounterValue;
+import dev.cordon.protocol.transport.Transport;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -12,6 +13,9 @@ import org.apache.hadoop.mapreduce.counters.LimitExceededException;
 final class JobLimits {
     /** The scheduler keeps the result of each reduce task in memory. */
     static final int MAX_REDUCE_COUNT = 100_000;
+
+    /** A job's code crosses the link in one message, and one over the limit would detach the group each time. */
+    static final int MAX_UNTRUSTED_CODE_BYTES = Transport.MAX_UNTRUSTED_MESSAGE_BYTES / 2;
 
     private JobLimits() {}
 

@@ -3,6 +3,7 @@ package dev.cordon.coordinator.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import dev.cordon.coordinator.schedule.ScriptedCluster.Call;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
@@ -198,6 +199,22 @@ class FaultContainmentTest {
         long jobId = cluster.submit();
         cluster.runFor(5);
 
+        assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+    }
+
+    @Test
+    void codeThatExceedsAMessageOfTheLinkStaysInside() {
+        cluster.plan
+                .setSliceKind(SliceKind.SLICE_KIND_BLOCK)
+                .getUntrustedCodeBuilder()
+                .setCode(ByteString.copyFrom(new byte[JobLimits.MAX_UNTRUSTED_CODE_BYTES + 1]));
+        cluster.clock.repeat(0.25, () -> cluster.deliver(scheduler -> scheduler.onGroupStatus(0, 8, 0)));
+        cluster.runFor(1);
+        long jobId = cluster.submit(
+                "/input", JobSpec.newBuilder().setReduceCount(3).setPlacement(Placement.PLACEMENT_UNTRUSTED));
+        cluster.runFor(5);
+
+        assertThat(cluster.untrustedTasks).isEmpty();
         assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
     }
 

@@ -14,7 +14,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -61,7 +60,7 @@ public final class ComputeEnvironment {
 
     /** Returns this process's digest of each part that {@code code} may depend on, by the part's description. */
     public static Map<String, Long> describe(JobCode code) {
-        
+
         Map<String, Long> digests = new TreeMap<>();
         List.of(BASE, ZONE_RULES, LOCALE_DATA).forEach(part -> digests.put(part, getDigest(part)));
         for (String function : MATH_FUNCTIONS.keySet()) {

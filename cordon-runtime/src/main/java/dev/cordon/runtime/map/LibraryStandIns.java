@@ -78,7 +78,7 @@ public final class LibraryStandIns {
         REPLACED_CODES.invalidate(code);
     }
 
-/**
+    /**
      * The engine's Commons CSV stands in for a tested version that the job bundles. They read a well-formed row alike, and
      * no other text is parsed in a row of a sanitized block. They do not print alike.
      */

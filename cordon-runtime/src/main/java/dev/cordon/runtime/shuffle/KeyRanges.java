@@ -24,6 +24,9 @@ public final class KeyRanges {
     private static final int SAMPLES_PER_RANGE = 64;
     private static final int MAX_SAMPLES_PER_STORE = 512;
     /** Bounds the messages that carry samples and ranges. */
+    /** Each sample that falls on a huge key reads it again. Fewer samples only make the ranges less even. */
+    private static final int MAX_SKIPPED_KEY_BYTES = 64 << 20;
+
     private static final int MAX_SAMPLED_KEY_BYTES = 1024;
     /** A sample decodes part of a frame, so a small store gives few. */
     private static final int MIN_BYTES_PER_SAMPLE = 4096;
@@ -112,7 +115,8 @@ public final class KeyRanges {
         long sampleCount = Math.min(maxCount, Math.ceilDiv(byteCount, MIN_BYTES_PER_SAMPLE));
         int runIndex = 0;
         long runStart = 0;
-        for (int index = 0; index < sampleCount; index++) {
+        long skippedBytes = 0;
+        for (int index = 0; index < sampleCount && skippedBytes < MAX_SKIPPED_KEY_BYTES; index++) {
             // With one phase in every interval, runs of equal length would all be sampled at the same keys.
             double phase = index * (Math.sqrt(5) - 1) / 2 % 1;
             long offset = Math.min(byteCount - 1, (long) ((index + phase) * byteCount / sampleCount));
@@ -122,6 +126,8 @@ public final class KeyRanges {
             ShuffleKey key = runs.get(runIndex).readKey(offset - runStart, order);
             if (key.getData().size() <= MAX_SAMPLED_KEY_BYTES) {
                 layout.addSamples(key);
+            } else {
+                skippedBytes += key.getData().size();
             }
         }
     }

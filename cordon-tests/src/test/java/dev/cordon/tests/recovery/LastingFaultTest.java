@@ -2,15 +2,21 @@ package dev.cordon.tests.recovery;
 
 import static dev.cordon.tests.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cordon.client.JobClient;
 import dev.cordon.local.LaunchOptions;
 import dev.cordon.local.LocalCluster;
+import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.transport.Transport;
+import dev.cordon.storage.CatalogClient;
 import dev.cordon.tests.CommandResult;
 import dev.cordon.tests.TestCluster;
 import dev.cordon.tests.TestJars;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -232,9 +238,45 @@ class LastingFaultTest {
                 .isEmpty());
     }
 
-    /** It comes last, since a worker with an abandoned thread restarts once it is idle. */
+    @Test
+    void longRefusalReachesItsCaller() throws IOException {
+        CatalogClient catalog = new CatalogClient(administrator.getCoordinator());
+
+        assertThatThrownBy(() -> catalog.getFile(("/" + "病".repeat(80)).repeat(15)))
+                .isInstanceOf(FileNotFoundException.class);
+    }
+
+    /** It comes last, since its partition never heals. */
     @Test
     @Order(Integer.MAX_VALUE)
+    void jobsAvoidAWorkerThatIsPartitionedFromTheOthers() throws IOException {
+        try (Socket unanswered = new Socket()) {
+            // A port that is bound and does not listen refuses every connection.
+            unanswered.bind(new InetSocketAddress(
+                    cordon.getCluster().getConfig().getMember("trusted-1").host(), 0));
+            for (String workerId : WORKER_IDS) {
+                Path file = cordon.getCluster().getNodeDirectory(workerId).resolve(NodeConfig.CONFIG_FILE);
+                String peers = workerId.equals("trusted-1") ? "trusted-[23]" : "trusted-1";
+                Files.writeString(
+                        file,
+                        Files.readString(file)
+                                .replaceAll("(member\\." + peers + "\\.port=)\\d+", "$1" + unanswered.getLocalPort()));
+                cordon.getCluster().killNode(workerId);
+            }
+            cordon.getCluster().start();
+            recordWorkers();
+
+            runJob("-Dmapreduce.job.reduces=3").assertSuccess();
+            assertThat(cordon.run("fs", "-cat", "/output-" + outputCount + "/part-*")
+                            .output()
+                            .lines())
+                    .containsExactlyInAnyOrderElementsOf(LINES);
+        }
+    }
+
+    /** It comes late, since a worker with an abandoned thread restarts once it is idle. */
+    @Test
+    @Order(Integer.MAX_VALUE - 1)
     void loopInThePlannersProbeFailsOnlyItsJob() throws IOException {
         TestCluster.RunningCommand looping =
                 startJob(selectMapper("BacktrackingMapper"), "-Dmapreduce.task.timeout=3000");

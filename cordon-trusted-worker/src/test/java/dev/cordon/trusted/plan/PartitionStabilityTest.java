@@ -1,9 +1,12 @@
 package dev.cordon.trusted.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
 import dev.cordon.analysis.JobCode;
+import dev.cordon.analysis.mapper.AnalysisCancellation;
+import dev.cordon.analysis.mapper.MapperAnalyzer;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.ingest.testing.MemoryIngest;
 import dev.cordon.protocol.files.FileEntry;
@@ -29,6 +32,7 @@ import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.Partitioner;
 import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -118,12 +122,7 @@ class PartitionStabilityTest {
                 .putSettings(MRJobConfig.MAP_OUTPUT_KEY_CLASS, Text.class.getName())
                 .putSettings(setting, getClass().getName() + "$" + className)
                 .build();
-        Map<String, byte[]> classFiles = new HashMap<>();
-        for (Class<?> member : getClass().getDeclaredClasses()) {
-            String name = member.getName().replace('.', '/');
-            classFiles.put(name, Resources.toByteArray(Resources.getResource(name + ".class")));
-        }
-        JobCode code = new JobCode(classFiles, List.of());
+        JobCode code = readCode();
         MemoryIngest.IngestedFile file = MemoryIngest.ingest("format: csv\ndefault: public\n", FILE);
         FileEntry entry = FileEntry.newBuilder()
                 .setPath("/visits.csv")
@@ -146,5 +145,26 @@ class PartitionStabilityTest {
                         System.nanoTime());
 
         assertThat(plan.getHasUnstablePartitions()).isEqualTo(isUnstable);
+    }
+
+    @Test
+    void cancelledAnalysisLeavesNoVerdict() throws IOException {
+        MapperAnalyzer analyzer = new MapperAnalyzer(readCode());
+        MapperAnalyzer.Subject subject = new MapperAnalyzer.Subject(
+                SaltingMapper.class.getName(), Text.class.getName(), Text.class.getName(), false);
+
+        assertThatThrownBy(() -> AnalysisCancellation.call(() -> true, () -> analyzer.analyzeMapper(subject)))
+                .isInstanceOf(Error.class);
+
+        assertThat(analyzer.analyzeMapper(subject).reasons().toString()).contains("random");
+    }
+
+    private JobCode readCode() throws IOException {
+        Map<String, byte[]> classFiles = new HashMap<>();
+        for (Class<?> member : getClass().getDeclaredClasses()) {
+            String name = member.getName().replace('.', '/');
+            classFiles.put(name, Resources.toByteArray(Resources.getResource(name + ".class")));
+        }
+        return new JobCode(classFiles, List.of());
     }
 }

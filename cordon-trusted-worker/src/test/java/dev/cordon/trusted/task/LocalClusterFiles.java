@@ -6,9 +6,11 @@ import dev.cordon.protocol.InputManifest;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobSpec;
+import dev.cordon.protocol.transport.Failures;
 import dev.cordon.storage.ResolvedManifests;
 import dev.cordon.trusted.input.ClusterFiles;
 import dev.cordon.trusted.input.JobInput;
+import io.grpc.Status;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -26,7 +28,7 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.util.functional.ConsumerRaisingIOE;
 
-/** Cluster paths are local paths, and blobs are in memory. A file named "unreachable" cannot be opened. */
+/** Cluster paths are local paths, and blobs are in memory. A file named "unreachable" or "under-replicated" cannot be opened. */
 final class LocalClusterFiles implements ClusterFiles {
     private final Map<String, byte[]> blobs = new ConcurrentHashMap<>();
 
@@ -55,6 +57,11 @@ final class LocalClusterFiles implements ClusterFiles {
 
             @Override
             public FSDataInputStream open(org.apache.hadoop.fs.Path path, int bufferSize) throws IOException {
+                if (path.getName().equals("under-replicated")) {
+                    throw new IOException(Status.FAILED_PRECONDITION
+                            .withDescription("blob 1 has 1 replicas" + Failures.RETRY_ADVICE)
+                            .asRuntimeException());
+                }
                 if (path.getName().equals("unreachable")) {
                     throw new IOException("No replica answered");
                 }

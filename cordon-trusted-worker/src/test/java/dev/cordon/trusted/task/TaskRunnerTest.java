@@ -133,6 +133,19 @@ class TaskRunnerTest {
         }
     }
 
+    public static class IgnoresRefusals extends BracketingMapper {
+        @Override
+        protected void setup(Context context) {
+            try {
+                FileSystem.get(context.getConfiguration())
+                        .open(new org.apache.hadoop.fs.Path("/under-replicated"))
+                        .close();
+            } catch (IOException e) {
+                context.setStatus("refused");
+            }
+        }
+    }
+
     public static class FailsAfterManyEmissions extends IgnoresReadErrors {
         @Override
         protected void setup(Context context) {
@@ -320,6 +333,12 @@ class TaskRunnerTest {
 
         assertThat(outcome.getFailure().getKind()).isEqualTo(FailureKind.FAILURE_KIND_TRANSIENT);
         assertThat(outcome.getFailure().getMessage()).contains("No replica answered");
+    }
+
+    @Test
+    void refusalThatAFaultCausedFailsTheAttemptAlthoughTheJobCatchesIt() throws Exception {
+        defineJob(IgnoresRefusals.class, SliceKind.SLICE_KIND_SPLIT, 2, 12);
+        assertThat(mapSplit(workers[0], 0, 1).getFailure().getMessage()).contains("has 1 replicas");
     }
 
     @Test
