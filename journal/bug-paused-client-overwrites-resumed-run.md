@@ -1,0 +1,8 @@
+# paused-client-overwrites-resumed-run
+
+- **Found by:** an independent tester, a model (reuse).
+- **Showed as:** A paused `batch` command continued after a resume, and replaced its output.
+- **Cause:** Submissions and file changes named the run, but not the command.
+- **Fix:** They carry the command's ID, and the catalog refuses one that another has replaced. Before a driver changes a database or starts a process, the client asks the catalog too; a pause between that check and the statement is not covered.
+- **Test:** `ResumeTest.earlierCommandChangesNothingAfterAResume`, `WriterFencingTest.replacedClientChangesNothingAndItsUnadoptedJobsEndWithTheResume`
+- **Cost:** One log record for each such statement of a batch's driver.
