@@ -48,7 +48,6 @@
     <dependency>
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-compress</artifactId>
-      <version>1.26.1</version>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>

@@ -1,4 +1,5 @@
 format: csv
+subject: PATIENTID
 columns:
   ID: public
   CLAIMID: public

@@ -1,4 +1,5 @@
 format: csv
+subject: PATIENT
 columns:
   Id: public
   START: public

@@ -1,4 +1,5 @@
 format: csv
+subject: Id
 columns:            # unlisted columns (IDs, names, address, coordinates) are sensitive
   MARITAL: public
   RACE: public

@@ -1,33 +1,29 @@
 package dev.cordon.api;
 
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CommonConfigurationKeysPublic;
-import org.apache.hadoop.io.compress.BZip2Codec;
 import org.apache.hadoop.io.compress.CompressionCodec;
 import org.apache.hadoop.io.compress.GzipCodec;
 import org.apache.hadoop.util.ReflectionUtils;
 
 /** The compressions that ingest and {@link RowInputFormat} read. As in Hadoop, a file's name selects one. */
 public enum Compression {
-    GZIP(".gz", GzipCodec::new),
-    BZIP2(".bz2", BZip2Codec::new),
-    ZSTD(".zst", ZstdCodec::new);
+    GZIP(".gz"),
+    BZIP2(".bz2"),
+    ZSTD(".zst");
 
     private static final int BUFFER_BYTES = 1 << 16;
 
     private final String suffix;
 
-    @SuppressWarnings("ImmutableEnumChecker")
-    private final Supplier<CompressionCodec> codecFactory;
-
-    Compression(String suffix, Supplier<CompressionCodec> codecFactory) {
+    Compression(String suffix) {
         this.suffix = suffix;
-        this.codecFactory = codecFactory;
     }
 
     public static Optional<Compression> findByFileName(String name) {
@@ -40,11 +36,26 @@ public enum Compression {
                 .orElse(name);
     }
 
-    /** With the codec that a job's line reader uses, so that both accept the same files. */
+    /** Reading fails on damage. A file of no bytes is empty, as it is for a job's line reader. */
     public InputStream decompressStream(InputStream compressed) throws IOException {
+        return switch (this) {
+            case GZIP -> openCodec(new GzipCodec(), compressed);
+            case BZIP2 -> openBzip2(new BufferedInputStream(compressed, BUFFER_BYTES));
+            case ZSTD -> openCodec(new ZstdCodec(), compressed);
+        };
+    }
+
+    /** Hadoop's codec searches for the next block marker, and so silently skips a block whose marker is damaged. */
+    private static InputStream openBzip2(InputStream compressed) throws IOException {
+        compressed.mark(1);
+        boolean isEmpty = compressed.read() < 0;
+        compressed.reset();
+        return isEmpty ? compressed : new BZip2CompressorInputStream(compressed, true);
+    }
+
+    private static InputStream openCodec(CompressionCodec codec, InputStream compressed) throws IOException {
         Configuration configuration = new Configuration(false);
         configuration.setInt(CommonConfigurationKeysPublic.IO_FILE_BUFFER_SIZE_KEY, BUFFER_BYTES);
-        CompressionCodec codec = codecFactory.get();
         ReflectionUtils.setConf(codec, configuration);
         return codec.createInputStream(compressed, codec.createDecompressor());
     }

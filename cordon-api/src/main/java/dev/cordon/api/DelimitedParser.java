@@ -26,20 +26,34 @@ final class DelimitedParser implements RowParser {
     private final Iterator<CSVRecord> records;
     private final Charset encoding;
     private final RowLocation.Source location;
+    private final LeadingQuotes quotes;
     private @Nullable RowHeader header;
+    /** The column names of a file without a header, until its first record is parsed. */
+    private List<String> expectedNames;
 
-    /** The first record is the header, unless {@code header} is given. {@code input} must support marks. */
-    DelimitedParser(InputStream input, RowLayout layout, @Nullable RowHeader header, RowLocation.Source location)
+    /**
+     * The first record is the header, unless {@code header} or {@code columnNames} is given. {@code input} must support marks.
+     *
+     * @param columnNames for a whole file without a header, and otherwise empty
+     */
+    DelimitedParser(
+            InputStream input,
+            RowLayout layout,
+            @Nullable RowHeader header,
+            List<String> columnNames,
+            RowLocation.Source location)
             throws IOException {
-        this.header = header;
+        this.header = columnNames.isEmpty() ? header : new RowHeader(columnNames);
+        expectedNames = columnNames;
         this.location = location;
         CSVFormat format = CSVFormat.RFC4180
                 .builder()
                 .setDelimiter(layout.delimiter())
                 .setTrailingData(true)
-                .setIgnoreSurroundingSpaces(header == null && hasPaddedHeader(input, layout.delimiter()))
+                .setIgnoreSurroundingSpaces(this.header == null && hasPaddedHeader(input, layout.delimiter()))
                 .get();
-        parser = format.parse(new InputStreamReader(input, ISO_8859_1));
+        quotes = new LeadingQuotes(new InputStreamReader(input, ISO_8859_1));
+        parser = format.parse(quotes);
         records = parser.iterator();
         encoding = layout.encoding();
     }
@@ -52,7 +66,11 @@ final class DelimitedParser implements RowParser {
                 return null;
             }
             CSVRecord record = records.next();
-            if (record.size() == 1 && record.get(0).isBlank()) {
+            // In a table of one column, quotes tell an empty value from a blank line.
+            boolean isQuotedValue = quotes.startsWithQuote(record.getCharacterPosition())
+                    && header != null
+                    && header.getColumnCount() == 1;
+            if ((record.size() == 1 && record.get(0).isBlank() && !isQuotedValue) || skipsHeader(record)) {
                 continue;
             }
             if (header == null) {
@@ -72,6 +90,16 @@ final class DelimitedParser implements RowParser {
                 return new ParsedRecord(record.getCharacterPosition(), lineNumber, null, problem, false);
             }
         }
+    }
+
+    /** As in ingest, a first record of the column names is a header, although the policy expects none. */
+    private boolean skipsHeader(CSVRecord record) {
+        List<String> names = expectedNames;
+        expectedNames = List.of();
+        return record.size() == names.size()
+                && IntStream.range(0, names.size())
+                        .allMatch(index -> RowHeader.normalizeName(decodeField(record, index))
+                                .equals(RowHeader.normalizeName(names.get(index))));
     }
 
     private static boolean hasPaddedHeader(InputStream input, char delimiter) throws IOException {

@@ -16,13 +16,14 @@ import org.jspecify.annotations.Nullable;
  * <p>The settings are {@code cordon.row.format} (csv, tsv or jsonl), {@code cordon.row.delimiter} (one ASCII character,
  * or {@code tab}), {@code cordon.row.encoding} and {@code cordon.row.title-rows}. A setting whose name ends in a dot and
  * a file's absolute path applies to that file, and takes precedence. By default the extension gives the format (.tsv,
- * .jsonl, .ndjson; otherwise CSV), the encoding is UTF-8 and there is no title.
+ * .jsonl, .ndjson; otherwise CSV), the encoding is UTF-8 and there is no title. For an ingested file, the defaults are
+ * how it was ingested.
  *
  * @param encoding a superset of ASCII: UTF-8 or a single-byte encoding
  * @param titleRowCount physical lines to skip before the header, blank ones included
  */
 public record RowLayout(Format format, char delimiter, Charset encoding, int titleRowCount) {
-    /** The setting, and the option of {@code FileSystem.openFile}, for reading the table that ingest derived from a file. */
+    /** The option of {@code FileSystem.openFile} for reading the table that ingest derived from a file. */
     public static final String CONVERTED = "cordon.row.converted";
 
     private static final String FORMAT = "cordon.row.format";
@@ -57,36 +58,58 @@ public record RowLayout(Format format, char delimiter, Charset encoding, int tit
 
     public static RowLayout readFrom(Configuration configuration, Path file) {
         String name = Compression.removeSuffix(file.getName().toLowerCase(Locale.ROOT));
-        String defaultFormat =
-                name.endsWith(".tsv") ? "tsv" : name.endsWith(".jsonl") || name.endsWith(".ndjson") ? "jsonl" : "csv";
-        String formatName = getSetting(configuration, FORMAT, file, defaultFormat);
+        Format namedFormat = name.endsWith(".tsv")
+                ? Format.TSV
+                : name.endsWith(".jsonl") || name.endsWith(".ndjson") ? Format.JSONL : Format.CSV;
+        IngestedLayout ingested = IngestedLayout.readFrom(configuration, file)
+                .orElse(new IngestedLayout(
+                        new RowLayout(namedFormat, getDefaultDelimiter(namedFormat), StandardCharsets.UTF_8, 0),
+                        IngestedLayout.Conversion.NONE,
+                        List.of()));
+        RowLayout defaults = ingested.layout();
+        if (ingested.conversion() == IngestedLayout.Conversion.PARQUET) {
+            return defaults;
+        }
+        String formatName =
+                getSetting(configuration, FORMAT, file, defaults.format().name());
         Format format = Arrays.stream(Format.values())
                 .filter(candidate -> candidate.name().equalsIgnoreCase(formatName))
                 .findFirst()
                 .orElseThrow(
                         () -> new IllegalArgumentException(FORMAT + " must be csv, tsv or jsonl, not " + formatName));
-        String delimiter = getSetting(configuration, DELIMITER, file, format == Format.TSV ? "tab" : ",");
+        String delimiter = getSetting(
+                configuration,
+                DELIMITER,
+                file,
+                String.valueOf(format == defaults.format() ? defaults.delimiter() : getDefaultDelimiter(format)));
         if (delimiter.length() != 1 && !delimiter.equals("tab")) {
             throw new IllegalArgumentException(DELIMITER + " must be one character or 'tab', not '" + delimiter + "'");
         }
         return new RowLayout(
                 format,
                 delimiter.equals("tab") ? '\t' : delimiter.charAt(0),
-                Charset.forName(getSetting(configuration, ENCODING, file, "UTF-8")),
-                Integer.parseInt(getSetting(configuration, TITLE_ROWS, file, "0")));
+                ingested.conversion() == IngestedLayout.Conversion.TRANSCODED
+                        ? defaults.encoding()
+                        : Charset.forName(getSetting(
+                                configuration,
+                                ENCODING,
+                                file,
+                                defaults.encoding().name())),
+                Integer.parseInt(
+                        getSetting(configuration, TITLE_ROWS, file, Integer.toString(defaults.titleRowCount()))));
+    }
+
+    private static char getDefaultDelimiter(Format format) {
+        return format == Format.TSV ? '\t' : ',';
     }
 
     /** The unparsed values of the layout settings that apply to {@code file}; each is empty when it is not set. */
     public static List<String> listSettings(Configuration configuration, Path file) {
-        return Stream.of(FORMAT, DELIMITER, ENCODING, TITLE_ROWS, CONVERTED)
-                .map(name -> getSetting(configuration, name, file, ""))
+        return Stream.concat(
+                        Stream.of(FORMAT, DELIMITER, ENCODING, TITLE_ROWS)
+                                .map(name -> getSetting(configuration, name, file, "")),
+                        Stream.of(IngestedLayout.getSetting(configuration, file)))
                 .toList();
-    }
-
-    /** Whether any layout setting is set, for one file or for all. */
-    public static boolean isConfigured(Configuration configuration) {
-        return Stream.of(FORMAT, DELIMITER, ENCODING, TITLE_ROWS, CONVERTED)
-                .anyMatch(name -> !configuration.getPropsWithPrefix(name).isEmpty());
     }
 
     /** Records this layout for {@code file} alone, or with null for every file that has none of its own. */
@@ -97,20 +120,11 @@ public record RowLayout(Format format, char delimiter, Charset encoding, int tit
         configuration.setInt(qualify(TITLE_ROWS, file), titleRowCount);
     }
 
-    /** For {@code file} alone, or with null for every file that has no such setting. */
-    public static void setConverted(Configuration configuration, @Nullable Path file, boolean isConverted) {
-        configuration.setBoolean(qualify(CONVERTED, file), isConverted);
-    }
-
-    static boolean isConverted(Configuration configuration, Path file) {
-        return Boolean.parseBoolean(getSetting(configuration, CONVERTED, file, "false"));
-    }
-
-    private static String getSetting(Configuration configuration, String name, Path file, String defaultValue) {
+    static String getSetting(Configuration configuration, String name, Path file, String defaultValue) {
         return configuration.get(qualify(name, file), configuration.get(name, defaultValue));
     }
 
-    private static String qualify(String name, @Nullable Path file) {
+    static String qualify(String name, @Nullable Path file) {
         return file == null ? name : name + "." + file.toUri().getPath();
     }
 }

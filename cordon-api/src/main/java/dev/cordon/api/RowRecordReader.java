@@ -6,6 +6,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -69,7 +70,9 @@ public final class RowRecordReader extends RecordReader<LongWritable, Row> {
     /** The split of a file that is converted or decompressed does not measure the bytes that are parsed. */
     private InputStream openFile(Configuration configuration, Path file) throws IOException {
         FileSystem files = file.getFileSystem(configuration);
-        boolean isConverted = RowLayout.isConverted(configuration, file);
+        boolean isConverted = IngestedLayout.readFrom(configuration, file)
+                .filter(ingested -> ingested.conversion() != IngestedLayout.Conversion.NONE)
+                .isPresent();
         Optional<Compression> compression = Compression.findByFileName(file.getName());
         if (!isConverted && compression.isEmpty()) {
             return files.open(file);
@@ -92,7 +95,19 @@ public final class RowRecordReader extends RecordReader<LongWritable, Row> {
         }
         parser = layout.format() == RowLayout.Format.JSONL
                 ? new JsonLinesParser(input, layout, this::locateCurrentRecord)
-                : new DelimitedParser(input, layout, offset == 0 ? null : fragmentHeader, this::locateCurrentRecord);
+                : new DelimitedParser(
+                        input,
+                        layout,
+                        offset == 0 ? null : fragmentHeader,
+                        offset == 0 ? listColumnNames() : List.of(),
+                        this::locateCurrentRecord);
+    }
+
+    /** Empty unless the file was ingested without a header. */
+    private List<String> listColumnNames() {
+        return IngestedLayout.readFrom(context.getConfiguration(), split.getPath())
+                .map(IngestedLayout::columnNames)
+                .orElse(List.of());
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.loader.DryRun;
 import dev.cordon.loader.ExternalFileClient;
 import dev.cordon.loader.Ingester;
+import dev.cordon.loader.InheritedPolicy;
 import dev.cordon.loader.Source;
 import dev.cordon.loader.SourceList;
 import dev.cordon.protocol.files.FileEntry;
@@ -97,6 +98,13 @@ final class IngestCommand implements Callable<Integer> {
         checkUsage(!hasUris || !dryRun, "--dry-run reads only local files; copy a sample to this machine");
         String directory = new IngestOptions.ClusterPathConverter().convert(arguments.getLast());
         Policy givenPolicy = policyFile == null ? null : PolicyParser.read(policyFile);
+        if (givenPolicy != null
+                && givenPolicy.subject() == null
+                && !(givenPolicy.matchWords().isEmpty()
+                        && givenPolicy.commonValues().isEmpty())) {
+            System.err.println("cordon: warning: the policy has no subject, so match_words and common_values withhold"
+                    + " a value only within its own record");
+        }
         if (dryRun) {
             checkUsage(givenPolicy != null, "--dry-run needs --policy");
             printSummaries(
@@ -106,9 +114,14 @@ final class IngestCommand implements Callable<Integer> {
         try (Transport transport = cluster.openTransport();
                 ProgressBar bar = new ProgressBar();
                 Ingester ingester = options.createIngester(transport, bar)) {
-            Policy policy = givenPolicy == null ? ingester.findInheritedPolicy(directory) : givenPolicy;
+            InheritedPolicy inherited = givenPolicy == null ? ingester.findInheritedPolicy(directory) : null;
+            Policy policy = inherited == null ? Objects.requireNonNull(givenPolicy) : inherited.policy();
             SourceList sources =
                     hasUris ? listExternalSources(transport, policy, directory) : listSources(policy, directory);
+            if (inherited != null) {
+                inherited.verifySources(sources.getSources());
+                bar.printLine("Using the policy of the files below " + inherited.directory());
+            }
             List<String> prunedPaths = prune
                     ? sources.listPrunedPaths(new CatalogClient(transport.getCoordinator()).listFilePaths(directory))
                     : List.of();

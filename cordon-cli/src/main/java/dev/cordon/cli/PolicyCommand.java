@@ -2,6 +2,7 @@ package dev.cordon.cli;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.cordon.api.Compression;
+import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.loader.SourceList;
@@ -38,6 +39,15 @@ final class PolicyCommand {
                     Policy.@Nullable Format format,
             @Option(names = "--encoding", paramLabel = "NAME", description = "Default: UTF-8.") @Nullable
                     String encoding,
+            @Option(names = "--delimiter", paramLabel = "CHARACTER", description = "For a file in which two fit.")
+                    @Nullable
+                    String delimiter,
+            @Option(
+                            names = "--title-rows",
+                            paramLabel = "N",
+                            description = "The lines above the header, if two lines could be the header.")
+                    @Nullable
+                    Integer titleRowCount,
             @Parameters(paramLabel = "FILE") Path file)
             throws IOException {
         String name = String.valueOf(file.getFileName());
@@ -45,6 +55,12 @@ final class PolicyCommand {
                 + (format == null ? guessFormat(name) : format).name().toLowerCase(Locale.ROOT) + "\n");
         if (encoding != null) {
             policy.append("encoding: ").append(TextNode.valueOf(encoding)).append('\n');
+        }
+        if (delimiter != null) {
+            policy.append("delimiter: ").append(TextNode.valueOf(delimiter)).append('\n');
+        }
+        if (titleRowCount != null) {
+            policy.append("title_rows: ").append(titleRowCount).append('\n');
         }
         SourceList sources = new SourceList(PolicyParser.parse(policy.toString()), "/");
         sources.addFile(file, file.toString(), name);
@@ -54,7 +70,7 @@ final class PolicyCommand {
                 # labeled values). 'cordon ingest --dry-run' shows the effect.
                 columns:
                 """);
-        if (!List.of("", ",", "\t", "\n").contains(table.getDelimiter())) {
+        if (delimiter == null && !List.of("", ",", "\t", "\n").contains(table.getDelimiter())) {
             policy.append("delimiter: ")
                     .append(TextNode.valueOf(table.getDelimiter()))
                     .append('\n');
@@ -68,6 +84,9 @@ final class PolicyCommand {
                 names.add(columnName);
                 columns.append("  ").append(quoteName(columnName)).append(": sensitive\n");
             }
+        }
+        if (table.getColumnsList().stream().allMatch(column -> column.getName().isBlank())) {
+            throw new InvalidInputException(file + ": the file is empty or names no column; give another sample");
         }
         System.out.print(policy.append(columns).append(proposeKeys(names, name)));
         return 0;

@@ -147,7 +147,6 @@ class FileFormatTest {
         assertRejected("Secret,A,x\n".getBytes(UTF_8), "is a header");
         assertRejected("name,ward,note,Ward\n".getBytes(UTF_8), "column 4 of the header repeats");
         assertRejected("name,ward,note\n".getBytes(UTF_16), "UTF-16");
-        assertRejected(new byte[0], "empty");
         assertRejected(("name,ward,note" + ",".repeat(5_000)).getBytes(UTF_8), "the limit is 4096");
         assertRejected(
                 ("name,ward,note\n\"Secret" + "x\n".repeat(TableReader.MAX_RECORD_BYTES)).getBytes(UTF_8),

@@ -17,6 +17,7 @@ import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.catalog.WithdrawnBlock;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.ingest.RecordLabels;
 import dev.cordon.storage.BlobNames;
 import dev.cordon.storage.CatalogClient;
@@ -223,6 +224,9 @@ final class DictionaryUpgrade {
             readFile(
                     file,
                     batch -> {
+                        if (labeledBytes == 0) {
+                            verifyReading(batch.schema());
+                        }
                         addLabels(batch, Schema.parse(file.getTable()), workers.labelRecords(batch, indexHash));
                         compareLabeledBlocks();
                         meter.accept(batch.length());
@@ -236,6 +240,18 @@ final class DictionaryUpgrade {
                             .setSanitizedId(block.getSanitizedId())
                             .build())
                     .toList();
+        }
+
+        /** The stored columns are other fields than those labeled now, if the earlier release guessed another layout. */
+        private void verifyReading(Schema current) throws IOException {
+            ParquetStream.verifyStoredFile(storage, file, current.getPolicy());
+            Table stored = file.getTable();
+            if (current.getDelimiter() >= 0
+                    && !(stored.getDelimiter().equals(current.getTable().getDelimiter())
+                            && stored.getTitleRowCount() == current.getTable().getTitleRowCount())) {
+                throw new InvalidInputException(
+                        "the earlier release read it with another delimiter or header, which jobs use until you relabel it");
+            }
         }
 
         private void addLabels(Records batch, Schema stored, RecordLabels labels) {

@@ -6,22 +6,17 @@ import dev.cordon.ingest.policy.Policy;
 import dev.cordon.loader.ExternalFileSystems.Access;
 import dev.cordon.protocol.load.ExternalFiles;
 import dev.cordon.protocol.load.SourceLocation;
-import dev.hardwood.InputFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
-import org.jspecify.annotations.Nullable;
 
 /** Lists and opens the external files of one call on a trusted worker. Thread-safe. */
 final class ExternalSources implements Closeable {
@@ -109,7 +104,8 @@ final class ExternalSources implements Closeable {
                 clusterPath,
                 location.getLength(),
                 () -> fileSystem.open(path),
-                () -> new ParquetFile(fileSystem, path),
+                () -> new ParquetInput(
+                        path.getName(), () -> fileSystem.getFileStatus(path).getLen(), () -> fileSystem.open(path)),
                 null);
     }
 
@@ -129,48 +125,6 @@ final class ExternalSources implements Closeable {
     public synchronized void close() throws IOException {
         for (FileSystem fileSystem : fileSystemsByRoot.values()) {
             fileSystem.close();
-        }
-    }
-
-    private static final class ParquetFile implements InputFile {
-        private final FileSystem fileSystem;
-        private final Path path;
-        private @Nullable FSDataInputStream input;
-
-        ParquetFile(FileSystem fileSystem, Path path) {
-            this.fileSystem = fileSystem;
-            this.path = path;
-        }
-
-        @Override
-        public void open() throws IOException {
-            if (input == null) {
-                input = fileSystem.open(path);
-            }
-        }
-
-        @Override
-        public ByteBuffer readRange(long offset, int length) throws IOException {
-            byte[] bytes = new byte[length];
-            Objects.requireNonNull(input).readFully(offset, bytes);
-            return ByteBuffer.wrap(bytes);
-        }
-
-        @Override
-        public long length() throws IOException {
-            return fileSystem.getFileStatus(path).getLen();
-        }
-
-        @Override
-        public String name() {
-            return path.getName();
-        }
-
-        @Override
-        public void close() throws IOException {
-            if (input != null) {
-                input.close();
-            }
         }
     }
 }

@@ -4,10 +4,8 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
-import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.label.LabelSummary;
 import dev.cordon.ingest.policy.Policy;
-import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.catalog.Publish;
@@ -93,23 +91,9 @@ public final class Ingester implements AutoCloseable {
         lease = catalog.openLease();
     }
 
-    /** The one policy of the ingested files in {@code directory}, or below its nearest ancestor that has files. */
-    public Policy findInheritedPolicy(String directory) throws IOException {
-        for (String path = directory; path.length() > 1; path = path.substring(0, path.lastIndexOf('/'))) {
-            List<String> policies = catalog.findStatus(path).isEmpty()
-                    ? List.of()
-                    : listIngestedFiles(path).stream()
-                            .map(file -> file.getTable().getPolicy())
-                            .distinct()
-                            .toList();
-            if (policies.size() > 1) {
-                throw new InvalidInputException("The files below " + path + " have different policies; give --policy");
-            }
-            if (!policies.isEmpty()) {
-                return PolicyParser.parse(policies.getFirst());
-            }
-        }
-        throw new InvalidInputException(directory + " is in no dataset whose policy it could inherit; give --policy");
+    public InheritedPolicy findInheritedPolicy(String directory) throws IOException {
+        return InheritedPolicy.findPolicy(
+                directory, path -> catalog.findStatus(path).isEmpty() ? List.of() : listIngestedFiles(path));
     }
 
     public Result ingestFiles(List<Source> sources, Options options) throws IOException {
@@ -189,6 +173,7 @@ public final class Ingester implements AutoCloseable {
         List<Source> sources = new ArrayList<>();
         for (FileEntry file : before) {
             sources.add(Source.openStoredFile(storage, file, policy));
+            ParquetStream.verifyStoredFile(storage, file, sources.getLast().policy());
         }
         Map<String, FileEntry> beforeByPath = Maps.uniqueIndex(before, FileEntry::getPath);
         Scan scan = scanFiles(sources, beforeByPath, true, true, true);
@@ -227,8 +212,9 @@ public final class Ingester implements AutoCloseable {
             List<ScannedFile> outdated = new ArrayList<>();
             for (FileEntry file : files) {
                 if (!file.getTable().getDictionaryVersion().equals(version)) {
-                    outdated.add(
-                            new ScannedFile(Source.openStoredFile(storage, file, null), file.getContentHash(), null));
+                    Source source = Source.openStoredFile(storage, file, null);
+                    ParquetStream.verifyStoredFile(storage, file, source.policy());
+                    outdated.add(new ScannedFile(source, file.getContentHash(), null));
                 }
             }
             Map<String, FileEntry> sanitizedByPath = outdated.isEmpty()

@@ -1,9 +1,13 @@
 package dev.cordon.loader;
 
 import com.google.common.base.Utf8;
+import com.google.common.io.ByteStreams;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.protocol.files.ColumnClass;
+import dev.cordon.protocol.files.Conversion;
+import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.storage.StorageClient;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.reader.ParquetFileReader;
@@ -18,6 +22,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
+import org.apache.hadoop.fs.FSDataInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * it is valid UTF-8, since Hive and Impala write strings without an annotation, and otherwise hexadecimal.
  */
 final class ParquetStream extends InputStream {
+    private static final byte[] MAGIC = {'P', 'A', 'R', '1'};
+
     private final ParquetFileReader file;
     private final Policy policy;
     private final RowReader rows;
@@ -37,7 +44,7 @@ final class ParquetStream extends InputStream {
         line = formatLine(file.getFileSchema().getColumns().stream().map(ColumnSchema::name));
     }
 
-    static InputStream open(InputFile input, Policy policy) throws IOException {
+    static ParquetStream open(InputFile input, Policy policy) throws IOException {
         ParquetFileReader file;
         try {
             file = ParquetFileReader.open(input);
@@ -48,7 +55,54 @@ final class ParquetStream extends InputStream {
             file.close();
             throw new InvalidInputException("the file has nested or repeated columns; flatten them first");
         }
-        return new ParquetStream(file, policy);
+        try {
+            return new ParquetStream(file, policy);
+        } catch (RuntimeException e) {
+            file.close();
+            throw createUnreadableError(e);
+        }
+    }
+
+    /**
+     * Refuses {@code policy} for an ingested file if an ingest would, since the stored CSV does not show which fields
+     * are hexadecimal.
+     */
+    static void verifyStoredFile(StorageClient storage, FileEntry stored, Policy policy) throws IOException {
+        boolean isParquet = false;
+        if (stored.getConversion() == Conversion.CONVERSION_TRANSCODED) {
+            try (InputStream original = storage.openFile(stored)) {
+                isParquet = Arrays.equals(original.readNBytes(MAGIC.length), MAGIC);
+            }
+        }
+        try {
+            if (isParquet) {
+                verifyBinaryColumns(
+                        new ParquetInput(
+                                stored.getPath(),
+                                stored::getLength,
+                                () -> new FSDataInputStream(storage.openFile(stored))),
+                        policy);
+            } else if (policy.format() == Policy.Format.PARQUET) {
+                throw new InvalidInputException("the file is not Parquet; correct the policy's key 'format'");
+            }
+        } catch (InvalidInputException e) {
+            throw new InvalidInputException(stored.getPath(), e);
+        }
+    }
+
+    private static void verifyBinaryColumns(InputFile input, Policy policy) throws IOException {
+        try (ParquetStream stream = open(input, policy)) {
+            if (stream.file.getFileSchema().getColumns().stream()
+                    .anyMatch(column -> !(column.logicalType() instanceof LogicalType.StringType)
+                            && column.type().name().endsWith("BYTE_ARRAY")
+                            && !stream.mayHoldHexadecimal(column.name()))) {
+                ByteStreams.exhaust(stream);
+            }
+        }
+    }
+
+    private boolean mayHoldHexadecimal(String column) {
+        return policy.hasHeader() && policy.getColumnClass(column) == ColumnClass.COLUMN_CLASS_SENSITIVE;
     }
 
     @Override
@@ -120,7 +174,7 @@ final class ParquetStream extends InputStream {
             return new String(bytes, StandardCharsets.UTF_8);
         }
         String column = file.getFileSchema().getColumns().get(columnIndex).name();
-        if (!policy.hasHeader() || policy.getColumnClass(column) != ColumnClass.COLUMN_CLASS_SENSITIVE) {
+        if (!mayHoldHexadecimal(column)) {
             throw new InvalidInputException(
                     "the column " + column + " has a binary value that is not UTF-8 and cannot"
                             + " be searched for labeled values; make the column sensitive, in a policy without 'header: false'");

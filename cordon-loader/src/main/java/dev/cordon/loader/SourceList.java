@@ -221,13 +221,21 @@ public final class SourceList {
     }
 
     private static InputStream decompress(InputStream compressed, Compression compression) throws IOException {
-        return new ProxyInputStream(compression.decompressStream(compressed)) {
-            @Override
-            protected void handleIOException(IOException e) throws InvalidInputException {
-                throw new InvalidInputException("the file is truncated or is not valid "
-                        + compression.name().toLowerCase(Locale.ROOT) + ": " + e.getMessage());
-            }
-        };
+        try {
+            return new ProxyInputStream(compression.decompressStream(compressed)) {
+                @Override
+                protected void handleIOException(IOException e) throws InvalidInputException {
+                    throw createDamageError(compression, e);
+                }
+            };
+        } catch (IOException e) {
+            throw createDamageError(compression, e);
+        }
+    }
+
+    private static InvalidInputException createDamageError(Compression compression, IOException cause) {
+        return new InvalidInputException("the file is truncated or is not valid "
+                + compression.name().toLowerCase(Locale.ROOT) + ": " + cause.getMessage());
     }
 
     /** Hadoop reads lines only in these encodings. */

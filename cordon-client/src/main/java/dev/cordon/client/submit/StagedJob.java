@@ -7,7 +7,6 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
-import dev.cordon.api.RowInputFormat;
 import dev.cordon.client.driver.HadoopResources;
 import dev.cordon.client.driver.JobJar;
 import dev.cordon.protocol.InputManifest;
@@ -292,9 +291,7 @@ final class StagedJob {
     }
 
     private void addRowLayouts(InputManifest manifest) throws IOException {
-        boolean readsRows = job.get(MRJobConfig.INPUT_FORMAT_CLASS_ATTR, "").equals(RowInputFormat.class.getName())
-                || job.get("mapreduce.input.multipleinputs.dir.formats", "").contains(RowInputFormat.class.getName());
-        if (readsRows) {
+        if (RowLayouts.mayReadRows(job)) {
             session.getRunner().getRowLayouts().writeLayouts(manifest, job);
         }
     }

@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cordon.ingest.label.Fragments.Fragment;
+import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.RecordParser.Status;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -59,13 +62,16 @@ final class BatchValues {
 
     /** The label of {@code record} has been read. */
     private void addRecord(RecordParser record) {
-        long subjectKey = labels.readSubjectKey(record, text);
+        long[] subjectKeys = labels.readSubjectKeys(record, text);
         for (int field = 0; field < record.getFieldCount(); field++) {
             if (labels.fields.holdsLabeledValue(field) && record.getFieldLength(field) > 0) {
-                Schema.Column column = field < schema.getColumnCount() ? schema.getColumn(field) : Schema.UNLISTED;
+                Schema.Column column = schema.getValueColumn(record, field);
                 text.setValue(record, field);
                 do {
-                    addSubjectValues(column, subjectKey, addDictionaryValue(column));
+                    boolean isFoundEverywhere = addDictionaryValue(column);
+                    for (long subjectKey : subjectKeys) {
+                        addSubjectValues(column, subjectKey, isFoundEverywhere);
+                    }
                 } while (text.decodeEscapes());
             }
         }
@@ -157,18 +163,49 @@ final class BatchValues {
             addFragments(Fragments.readMembers(line, schema));
             return;
         }
-        if (labels.framing.findNextLine(start) < record.getRecordEnd()) {
-            addFields(record);
-        }
+        // Whatever else the record may be, the values of its reading under RFC 4180 are labeled.
+        boolean hasAllFields = addWholeRecord(record);
+        labels.headers.findRecordBeforeHeader(record).map(this::parseLine).ifPresent(this::addWholeRecord);
+        List<String> lines = new ArrayList<>();
         for (int end; start < record.getRecordEnd(); start = end) {
             end = labels.framing.findNextLine(start);
-            String line = new String(records.bytes(), start, end - start, ISO_8859_1);
-            RecordParser parsed = parseLine(line);
-            if (parsed.getStatus() != Status.BLANK) {
-                addFields(parsed);
+            lines.add(new String(records.bytes(), start, end - start, ISO_8859_1));
+        }
+        if (lines.size() > 1) {
+            if (hasAllFields
+                    && lines.stream().skip(1).map(this::parseLine).noneMatch(labels.framing.getShapes()::mayBeRecord)) {
+                return;
             }
-            if (parsed.getStatus() == Status.MISALIGNED) {
-                removeStrayQuotes(line).ifPresent(this::addFields);
+            addFields(record);
+        }
+        lines.forEach(this::addLine);
+    }
+
+    /** Returns false, and adds nothing, unless {@code record} has one field for each column. */
+    private boolean addWholeRecord(RecordParser record) {
+        if (record.getFieldCount() != schema.getColumnCount()) {
+            return false;
+        }
+        labels.fields.readLabels(record);
+        addRecord(record);
+        return true;
+    }
+
+    private void addLine(String line) {
+        RecordParser parsed = parseLine(line);
+        if (parsed.getStatus() != Status.BLANK) {
+            addFields(parsed);
+        }
+        if (parsed.getStatus() == Status.MISALIGNED) {
+            removeStrayQuotes(line).ifPresent(this::addFields);
+        }
+        // The line may come from an export with another delimiter.
+        for (char delimiter : parsed.getStatus() == Status.MISALIGNED ? Policy.DELIMITERS : List.<Character>of()) {
+            RecordParser other = schema.createParser(line.getBytes(ISO_8859_1), delimiter);
+            if (other.parseNextRecord()
+                    && other.getStatus() == Status.WELL_FORMED
+                    && labels.framing.getShapes().mayBeRecord(other)) {
+                addFields(other);
             }
         }
     }
@@ -229,8 +266,12 @@ final class BatchValues {
         }
         byte[] bytes = fragment.text().getBytes(UTF_8);
         int shape = ColumnShapes.computeShape(bytes, 0, bytes.length);
-        boolean isOrdinary = labels.framing.getShapes().isPublicValue(text)
-                || (ColumnShapes.isStructured(shape) ? isOrdinaryCode(fragment, shape) : isOrdinaryText(fragment));
+        boolean isKnownSensitive = fragment.isCertain() && fragment.column() >= 0 && column.isSensitive();
+        boolean isOrdinary = !isKnownSensitive
+                && (labels.framing.getShapes().isPublicValue(text)
+                        || (ColumnShapes.isStructured(shape)
+                                ? isOrdinaryCode(fragment, shape)
+                                : isOrdinaryText(fragment)));
         if (!isOrdinary
                 && (fragment.isCertain()
                         || (text.getLength() >= MIN_UNCERTAIN_LENGTH && isDictionaryValue(text, column))

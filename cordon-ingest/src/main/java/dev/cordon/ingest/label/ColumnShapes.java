@@ -113,6 +113,16 @@ final class ColumnShapes {
         return knownValues.getFlags(value.computeKey()) != 0;
     }
 
+    /** False if {@code line} has no number or code, although each of the many sampled records has one in some column. */
+    boolean mayBeRecord(RecordParser line) {
+        return recordCount < MIN_RECORDS
+                || IntStream.range(0, shapesByColumn.size())
+                        .allMatch(column -> shapesByColumn.get(column).isEmpty()
+                                || hasShape(column, WORDS)
+                                || hasShape(column, EMPTY))
+                || IntStream.range(0, line.getFieldCount()).anyMatch(field -> isStructured(computeShape(line, field)));
+    }
+
     boolean isUnknownShape(int shape) {
         return recordCount >= MIN_RECORDS && shapesByColumn.stream().noneMatch(shapes -> shapes.contains(shape));
     }

@@ -3,6 +3,7 @@ package dev.cordon.ingest.label;
 import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor over a batch that reads which records are excluded, and which fields are labeled. */
@@ -11,8 +12,9 @@ final class LabelReader {
     final RecordParser record;
     final FieldLabels fields;
 
+    final RepeatedHeaders headers;
+
     private final Schema schema;
-    private final RepeatedHeaders headers;
     private @Nullable Exclusion exclusion;
     private @Nullable String problem;
 
@@ -37,7 +39,9 @@ final class LabelReader {
     private @Nullable Exclusion findExclusion() {
         RepeatedHeaders.Kind header = headers.classifyRecord(record);
         if (header == RepeatedHeaders.Kind.DIFFERENT) {
-            problem = "a second header has other columns, or another order; ingest each export as a file";
+            problem = "a second header has other columns, or another order; ingest each export as a file."
+                    + " If this line is the header below a title, set the policy's key 'title_rows'; if it is a record,"
+                    + " add 'single_header: true'";
         }
         if (header != RepeatedHeaders.Kind.NONE) {
             return Exclusion.HEADER;
@@ -68,10 +72,31 @@ final class LabelReader {
         return problem;
     }
 
-    /** Overwrites {@code buffer}. */
+    /**
+     * One key, or one for each scalar of a subject that is an array or object, since any may be the ID that other
+     * records have. Overwrites {@code buffer}.
+     */
+    long[] readSubjectKeys(RecordParser aligned, NormalizedText buffer) {
+        List<String> nested = aligned.listNestedValues(schema.getSubjectColumn());
+        if (nested.isEmpty()) {
+            return new long[] {readSubjectKey(aligned, buffer)};
+        }
+        return nested.stream()
+                .mapToLong(value -> {
+                    buffer.setValue(value);
+                    return ValueMatcher.computeSubjectKey(buffer);
+                })
+                .distinct()
+                .toArray();
+    }
+
+    /** The key for a search. A subject that is an array or object stands for every subject. Overwrites {@code buffer}. */
     long readSubjectKey(RecordParser aligned, NormalizedText buffer) {
         if (schema.getSubjectColumn() < 0) {
             return ValueMatcher.NO_SUBJECT;
+        }
+        if (!aligned.listNestedValues(schema.getSubjectColumn()).isEmpty()) {
+            return ValueMatcher.ANY_SUBJECT;
         }
         buffer.setValue(aligned, schema.getSubjectColumn());
         return ValueMatcher.computeSubjectKey(buffer);

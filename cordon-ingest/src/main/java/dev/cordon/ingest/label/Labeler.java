@@ -169,11 +169,11 @@ public final class Labeler {
         ownValues.clear();
         for (int field = 0; field < record.getFieldCount(); field++) {
             if (labels.fields.holdsLabeledValue(field)) {
+                int column = field < schema.getColumnCount() ? field : record.findParentColumn(field);
                 text.setValue(record, field);
                 do {
-                    ownValues.addValue(text, field == schema.getSubjectColumn());
-                    if (field < schema.getColumnCount()
-                            && schema.getColumn(field).matchWords()) {
+                    ownValues.addValue(text, column >= 0 && column == schema.getSubjectColumn());
+                    if (column >= 0 && schema.getColumn(column).matchWords()) {
                         OwnValues.listWords(text, (first, end) -> ownValues.addWord(text, first, end));
                     }
                 } while (text.decodeEscapes());

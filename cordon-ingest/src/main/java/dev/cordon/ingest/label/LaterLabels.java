@@ -122,6 +122,11 @@ public final class LaterLabels {
         if (subjects == null) {
             return ValueMatcher.ANY_SUBJECT;
         }
+        subjects.readField(row, field);
+        if (schema.getPolicy().format() == Policy.Format.JSONL
+                && new String(field.array, field.offset, field.length, UTF_8).matches("\\??[{\\[]")) {
+            return ValueMatcher.ANY_SUBJECT;
+        }
         readField(subjects, row);
         text.setValue(field.array, field.offset, field.length, encoding);
         return ValueMatcher.computeSubjectKey(text);

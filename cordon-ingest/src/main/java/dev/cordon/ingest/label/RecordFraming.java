@@ -74,7 +74,7 @@ final class RecordFraming {
     boolean isAligned() {
         return schema.getDelimiter() < 0
                 ? record.getStatus() != Status.MISALIGNED
-                : defect == null || defect == Exclusion.UNDECODABLE;
+                : defect == null || defect == Exclusion.UNDECODABLE || schema.isParquet();
     }
 
     ColumnShapes getShapes() {
@@ -93,7 +93,7 @@ final class RecordFraming {
     }
 
     private @Nullable Exclusion findDefect() {
-        Exclusion framingDefect = schema.getDelimiter() >= 0
+        Exclusion framingDefect = schema.getDelimiter() >= 0 && !schema.isParquet()
                 ? findDelimitedDefect()
                 : record.getStatus() == Status.WELL_FORMED ? null : Exclusion.MALFORMED;
         return framingDefect != null || isBatchDecodable || isDecodable(record.getRecordStart(), record.getContentEnd())

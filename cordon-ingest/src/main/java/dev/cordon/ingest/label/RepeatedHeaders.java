@@ -1,14 +1,26 @@
 package dev.cordon.ingest.label;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.cordon.ingest.policy.Policy;
+import dev.cordon.ingest.table.FieldKinds;
 import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.RecordParser.Status;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the headers within concatenated exports. After one that differs from the file's, the fields of sensitive
@@ -19,6 +31,7 @@ final class RepeatedHeaders {
     private static final Splitter ANY_DELIMITER = Splitter.on(CharMatcher.anyOf(",;|\t\u0001"));
 
     private static final int MAX_NAME_BYTES = 256;
+    private static final int SAMPLE_RECORDS = 2_000;
 
     enum Kind {
         NONE,
@@ -28,18 +41,24 @@ final class RepeatedHeaders {
 
     private final Records records;
     private final Schema schema;
-    private final boolean hasNumericName;
     private final EntrySet nameKeys = new EntrySet();
+    /** The {@link #computeEnds} of the column names. */
+    private final BitSet nameEnds = new BitSet();
+
     private final NormalizedText text = new NormalizedText();
     /** The previous record's offset if it has a number or a code, and otherwise -1. */
     private int structuredStart = -1;
+    /** The offset of the last well-formed record with a number or a code, or -1. */
+    private int referenceStart = -1;
+    /** The distinct lines of a sample that have a column's name as a value, by that field's index and that column. */
+    private @Nullable SetMultimap<List<Integer>, List<String>> linesByNamedField;
 
     RepeatedHeaders(Records records) {
         this.records = records;
         schema = records.schema();
-        hasNumericName = IntStream.range(0, schema.getColumnCount())
-                .anyMatch(column -> schema.getColumn(column).name().matches("\\d.*"));
         for (int column = 0; column < schema.getColumnCount(); column++) {
+            byte[] name = schema.getColumn(column).name().getBytes(UTF_8);
+            nameEnds.set(computeEnds(name, 0, name.length));
             text.setValue(schema.getColumn(column).name());
             if (text.getTokenCount() > 0) {
                 nameKeys.addEntry(text.computeKey() | Entries.VALUE);
@@ -49,33 +68,80 @@ final class RepeatedHeaders {
 
     /** Takes every record of the batch, in order. */
     Kind classifyRecord(RecordParser record) {
-        if (record.getStatus() == Status.BLANK) {
+        if (record.getStatus() == Status.BLANK || schema.getDelimiter() < 0 || schema.isParquet()) {
             return Kind.NONE;
         }
         int previousStart = structuredStart;
-        structuredStart = record.getRecordStart();
-        if (!hasNumericName && hasNumericField(record)) {
-            return Kind.NONE;
+        boolean hasNumber = hasNumericField(record);
+        int nameCount = countNames(record);
+        Kind kind = Kind.NONE;
+        if (nameCount >= (hasNumber ? Math.min(2, nameKeys.getSize()) : 1) || record.getStatus() == Status.MISALIGNED) {
+            kind = compareNames(record);
         }
-        Kind kind = mayListColumns(record) ? compareNames(record) : Kind.NONE;
-        if (kind != Kind.NONE || schema.getDelimiter() < 0 || hasStructuredField(record)) {
-            return kind;
+        if (kind == Kind.NONE && !hasNumber && previousStart >= 0 && separatesSwappedColumns(previousStart, record)) {
+            kind = Kind.DIFFERENT;
         }
-        structuredStart = -1;
-        return previousStart >= 0 && separatesSwappedColumns(previousStart, record) ? Kind.DIFFERENT : Kind.NONE;
+        structuredStart = hasNumber || hasStructuredField(record) ? record.getRecordStart() : -1;
+        if (kind == Kind.NONE && structuredStart >= 0 && record.getStatus() == Status.WELL_FORMED) {
+            referenceStart = structuredStart;
+        }
+        return kind == Kind.DIFFERENT && schema.getPolicy().hasSingleHeader() ? Kind.NONE : kind;
     }
 
-    /** A quick test that most records fail. */
-    private boolean mayListColumns(RecordParser record) {
+    /** The bytes, as ISO 8859-1, of a record that has no line terminator before a repetition of the file's header. */
+    Optional<String> findRecordBeforeHeader(RecordParser record) {
+        int last = schema.getColumnCount() - 1;
+        if (record.getFieldCount() != 2 * last + 1
+                || !IntStream.rangeClosed(1, last)
+                        .allMatch(column -> schema.getColumn(column)
+                                .name()
+                                .equals(normalizeName(record.getFieldText(last + column))))) {
+            return Optional.empty();
+        }
+        int end = record.getFieldStart(last) + record.getFieldLength(last);
+        String line = new String(records.bytes(), record.getRecordStart(), end - record.getRecordStart(), ISO_8859_1);
+        String name = Pattern.quote(
+                new String(schema.getTable().getColumns(0).getName().getBytes(schema.getEncoding()), ISO_8859_1));
+        Matcher header = Pattern.compile("(?i)(\\xEF\\xBB\\xBF)?(\"" + name + "\"|" + name + ")\\z")
+                .matcher(line);
+        return last > 0 && header.find() ? Optional.of(line.substring(0, header.start())) : Optional.empty();
+    }
+
+    /** A quick count of the fields that may be column names. */
+    private int countNames(RecordParser record) {
         int nameCount = 0;
         for (int field = 0; field < record.getFieldCount(); field++) {
-            if (record.getFieldLength(field) <= MAX_NAME_BYTES) {
+            int length = record.getFieldLength(field);
+            int ends = computeEnds(record.getFieldData(), record.getFieldStart(field), length);
+            if (length > 0 && length <= MAX_NAME_BYTES && (ends == 0 || nameEnds.get(ends))) {
                 text.setValue(record, field);
                 nameCount += nameKeys.getFlags(text.computeKey()) != 0 ? 1 : 0;
             }
         }
-        return nameCount >= Math.min(2, nameKeys.getSize())
-                || (record.getFieldCount() == 1 && record.getStatus() == Status.MISALIGNED);
+        return nameCount;
+    }
+
+    /** Combines the first and the last letter or digit, ignoring case. Returns 0 unless both exist and are ASCII. */
+    private static int computeEnds(byte[] data, int start, int length) {
+        int first = start;
+        int last = start + length - 1;
+        while (first <= last && data[first] >= 0 && !Character.isLetterOrDigit(data[first])) {
+            first++;
+        }
+        while (first < last && data[last] >= 0 && !Character.isLetterOrDigit(data[last])) {
+            last--;
+        }
+        return first > last || data[first] < 0 || data[last] < 0 ? 0 : (data[first] | ' ') << 7 | data[last] | ' ';
+    }
+
+    private static boolean hasNumericField(RecordParser record) {
+        for (int field = 0; field < record.getFieldCount(); field++) {
+            if (FieldKinds.isNumeric(
+                    record.getFieldData(), record.getFieldStart(field), record.getFieldLength(field))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean hasStructuredField(RecordParser record) {
@@ -87,47 +153,137 @@ final class RepeatedHeaders {
         return false;
     }
 
-    private Kind compareNames(RecordParser record) {
-        List<String> names = IntStream.range(0, record.getFieldCount())
+    private static List<String> listNames(RecordParser record) {
+        return IntStream.range(0, record.getFieldCount())
                 .mapToObj(field -> normalizeName(record.getFieldText(field)))
                 .toList();
-        boolean isAligned = names.size() == schema.getColumnCount();
-        if (isAligned
-                && IntStream.range(0, names.size())
-                        .allMatch(column -> schema.getColumn(column).name().equals(names.get(column))
-                                || (column == schema.getLabelColumn()
-                                        && column > 0
-                                        && names.get(column).isEmpty()))) {
+    }
+
+    private Kind compareNames(RecordParser record) {
+        List<String> names = listNames(record);
+        if (names.size() != schema.getColumnCount()) {
+            List<String> fields = names.size() == 1 ? ANY_DELIMITER.splitToList(names.getFirst()) : names;
+            return listsColumns(fields) || endsWithOtherHeader(record, names) ? Kind.DIFFERENT : Kind.NONE;
+        }
+        if (IntStream.range(0, names.size())
+                .allMatch(column -> schema.getColumn(column).name().equals(names.get(column))
+                        || (column == schema.getLabelColumn()
+                                && column > 0
+                                && names.get(column).isEmpty()))) {
             return Kind.SAME;
         }
-        return schema.getDelimiter() >= 0 && listsColumns(names, isAligned) ? Kind.DIFFERENT : Kind.NONE;
+        return isOtherHeader(record, names) ? Kind.DIFFERENT : Kind.NONE;
     }
 
-    private static boolean hasNumericField(RecordParser record) {
-        for (int field = 0; field < record.getFieldCount(); field++) {
-            if (record.getFieldLength(field) > 0
-                    && Character.isDigit(record.getFieldData()[record.getFieldStart(field)])) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Whether at least two fields, and a third of all, are names of columns. The label column holds names anyway. */
-    private boolean listsColumns(List<String> fields, boolean isAligned) {
-        List<String> names = isAligned
-                ? IntStream.range(0, fields.size())
-                        .filter(field ->
-                                field != schema.getLabelColumn() || schema.findColumn(fields.get(field)) == field)
-                        .mapToObj(fields::get)
-                        .toList()
-                : fields.size() == 1 ? ANY_DELIMITER.splitToList(fields.getFirst()) : fields;
-        long namedCount = names.stream()
-                .mapToInt(name -> name.isEmpty() ? -1 : schema.findSimilarColumn(name))
+    private long countNamedColumns(List<String> fields) {
+        return fields.stream()
+                .mapToInt(schema::findSimilarColumn)
                 .filter(column -> column >= 0)
                 .distinct()
                 .count();
-        return namedCount >= Math.max(2, names.size() / 3);
+    }
+
+    /** For a line of another field count: whether a third of its fields are column names, and fewer than half as many numbers. */
+    private boolean listsColumns(List<String> fields) {
+        long namedCount = countNamedColumns(fields);
+        long numberCount = fields.stream()
+                .filter(field -> FieldKinds.isNumeric(field) && schema.findSimilarColumn(field) < 0)
+                .count();
+        boolean mayFollowRecord = fields.size() > schema.getColumnCount()
+                && countNamedColumns(fields.subList(0, schema.getColumnCount())) == 0;
+        return namedCount >= Math.max(2, fields.size() / 3) && 2 * numberCount < namedCount && !mayFollowRecord;
+    }
+
+    /** An export without a final line terminator joins its last record and the next header. */
+    private boolean endsWithOtherHeader(RecordParser record, List<String> fields) {
+        int columnCount = schema.getColumnCount();
+        int surplus = fields.size() - columnCount;
+        if (surplus < Math.max(1, columnCount / 2)) {
+            return false;
+        }
+        boolean endsWithName = IntStream.range(0, columnCount)
+                .mapToObj(column -> schema.getColumn(column).name())
+                .anyMatch(name -> !name.isEmpty() && fields.get(columnCount - 1).endsWith(name));
+        long namedCount = countNamedColumns(fields.subList(columnCount, fields.size())) + (endsWithName ? 1 : 0);
+        return namedCount >= Math.max(2, (surplus + 2) / 3)
+                && findRecordBeforeHeader(record).isEmpty();
+    }
+
+    /** For a line with a field for each column, of which some are column names. */
+    private boolean isOtherHeader(RecordParser line, List<String> fields) {
+        int[] columns = findNamedColumns(fields);
+        int[] named = IntStream.range(0, columns.length)
+                .filter(field -> columns[field] >= 0)
+                .toArray();
+        long namedCount =
+                IntStream.of(named).map(field -> columns[field]).distinct().count();
+        int[] shapes = readShapes(referenceStart >= 0 ? referenceStart : line.getRecordEnd());
+        IntPredicate wasStructured = field -> field < shapes.length && ColumnShapes.isStructured(shapes[field]);
+        IntPredicate keepsShape =
+                field -> wasStructured.test(field) && shapes[field] == ColumnShapes.computeShape(line, field);
+        int[] values = IntStream.range(0, columns.length)
+                .filter(field ->
+                        columns[field] < 0 && (keepsShape.test(field) || FieldKinds.isNumeric(fields.get(field))))
+                .toArray();
+        boolean replacesNumber = IntStream.of(named).anyMatch(wasStructured.and(keepsShape.negate()));
+        if (namedCount < 2) {
+            return replacesNumber
+                    && values.length == 0
+                    && columns.length > 1
+                    && fields.stream().noneMatch(String::isEmpty);
+        }
+        // An ID or a date shows a record, but a year or the like may be a name.
+        boolean hasId = IntStream.of(values)
+                .anyMatch(field -> keepsShape.test(field) && !FieldKinds.isShortNumber(fields.get(field)));
+        if (replacesNumber || hasId) {
+            return replacesNumber && (!hasId || namedCount > 2L * values.length);
+        }
+        int[] misplaced =
+                IntStream.of(named).filter(field -> columns[field] != field).toArray();
+        if (IntStream.of(named).allMatch(field -> isUsualValue(field, columns[field]))) {
+            return false;
+        }
+        // In a record, the column that a value names holds a value of its own.
+        if (IntStream.of(misplaced).anyMatch(field -> columns[columns[field]] >= 0)
+                || (misplaced.length > 0 && misplaced.length < named.length && namedCount > values.length)) {
+            return true;
+        }
+        return values.length == 0
+                && fields.stream().skip(1).noneMatch(String::isEmpty)
+                && (namedCount >= columns.length / 3
+                        || IntStream.range(0, columns.length).anyMatch(wasStructured));
+    }
+
+    /** The column that each field names, or -1. The label column holds names anyway. */
+    private int[] findNamedColumns(List<String> fields) {
+        return IntStream.range(0, fields.size())
+                .map(field -> field == schema.getLabelColumn() && schema.findColumn(fields.get(field)) != field
+                        ? -1
+                        : schema.findSimilarColumn(fields.get(field)))
+                .toArray();
+    }
+
+    /** Whether different records of the batch have the name of {@code column} as their field {@code field}. */
+    private boolean isUsualValue(int field, int column) {
+        if (linesByNamedField == null) {
+            linesByNamedField = HashMultimap.create();
+            RecordParser record = records.createParser();
+            for (int count = 0; count < SAMPLE_RECORDS && record.parseNextRecord(); count++) {
+                if (record.getStatus() != Status.WELL_FORMED || countNames(record) == 0) {
+                    continue;
+                }
+                List<String> fields = listNames(record);
+                int[] columns = findNamedColumns(fields);
+                for (int index = 0;
+                        index < columns.length && IntStream.of(columns).anyMatch(other -> other < 0);
+                        index++) {
+                    if (columns[index] >= 0) {
+                        linesByNamedField.put(List.of(index, columns[index]), fields);
+                    }
+                }
+            }
+        }
+        return linesByNamedField.get(List.of(field, column)).size() >= 2;
     }
 
     /** Finds a header of other names: after it, a column that may leave has the shape that a sensitive one had. */

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import dev.cordon.protocol.files.ColumnClass;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param delimiter null to take the delimiter under which the header has the policy's columns
  * @param hasHeader when false, the file's columns are {@code columns}, in order
+ * @param titleRowCount the physical lines above the header, or null to search for it
+ * @param hasSingleHeader whether a later line with other column names is a record, and not a second header
  * @param subject the column whose equal values, in any dataset, mark the records of one person
  * @param blockWeight the target weight of a block, in bytes
  */
@@ -27,6 +30,8 @@ public record Policy(
         @Nullable Character delimiter,
         Charset encoding,
         boolean hasHeader,
+        @Nullable Integer titleRowCount,
+        boolean hasSingleHeader,
         @Nullable String labelColumn,
         ColumnClass defaultClass,
         SequencedMap<String, ColumnClass> columns,
@@ -36,6 +41,9 @@ public record Policy(
         Set<String> matchWords,
         Set<String> commonValues,
         int blockWeight) {
+
+    /** The delimiters that are tried when a policy names none. */
+    public static final List<Character> DELIMITERS = List.of(',', '\t', ';', '|', '\001');
 
     public enum Format {
         CSV,
@@ -52,6 +60,33 @@ public record Policy(
     public ColumnClass getColumnClass(String columnName) {
         String name = normalizeName(columnName);
         return name.equals(labelColumn) ? ColumnClass.COLUMN_CLASS_SENSITIVE : columns.getOrDefault(name, defaultClass);
+    }
+
+    /** The delimiters that a file may have, the default first. */
+    public List<Character> listDelimiters() {
+        if (delimiter != null || format == Format.PARQUET) {
+            return List.of(Objects.requireNonNullElse(delimiter, ','));
+        }
+        return Stream.concat(Stream.of(format == Format.TSV ? '\t' : ','), DELIMITERS.stream())
+                .distinct()
+                .toList();
+    }
+
+    /** A new set of the columns that any key but {@code optional} names. */
+    public Set<String> listNamedColumns() {
+        Set<String> names = new LinkedHashSet<>(columns.keySet());
+        names.addAll(matchWords);
+        names.addAll(commonValues);
+        Stream.ofNullable(labelColumn).forEach(names::add);
+        Stream.ofNullable(subject).forEach(names::add);
+        return names;
+    }
+
+    /** A new set of the columns that every file must have. */
+    public Set<String> listRequiredColumns() {
+        Set<String> names = listNamedColumns();
+        names.removeAll(optionalColumns);
+        return names;
     }
 
     /** Whether {@code corrected} keeps values out of the dictionary that this adds. */

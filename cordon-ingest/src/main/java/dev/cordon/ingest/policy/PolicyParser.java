@@ -26,6 +26,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses a policy strictly: a misspelt key or column must not silently weaken it. */
@@ -43,6 +44,8 @@ public final class PolicyParser {
             "delimiter",
             "encoding",
             "header",
+            "title_rows",
+            "single_header",
             "block_megabytes");
 
     /** Also the maximum. */
@@ -109,8 +112,12 @@ public final class PolicyParser {
         requireValid(header.isMissingNode() || header.isBoolean(), "header must be true or false");
         boolean delimited = format == Format.CSV || format == Format.TSV;
         requireValid(
-                delimited || !(root.has("header") || root.has("delimiter")),
-                "header and delimiter apply only to the formats csv and tsv");
+                delimited
+                        || Stream.of("header", "delimiter", "title_rows", "single_header")
+                                .noneMatch(root::has),
+                "header and delimiter apply only to the formats csv and tsv, as do title_rows and single_header");
+        JsonNode singleHeader = root.path("single_header");
+        requireValid(singleHeader.isMissingNode() || singleHeader.isBoolean(), "single_header must be true or false");
         requireValid(
                 format != Format.TEXT || (columns.size() <= 1 && labelColumn.isEmpty()),
                 "the format text has one column, and no label_column");
@@ -127,6 +134,8 @@ public final class PolicyParser {
                 parseDelimiter(),
                 parseEncoding(),
                 header.asBoolean(true),
+                format == Format.PARQUET ? Integer.valueOf(0) : parseTitleRowCount(header.asBoolean(true)),
+                format == Format.PARQUET || singleHeader.asBoolean(false),
                 labelColumn.isEmpty() ? null : labelColumn,
                 parseClass("default", getText("default", "sensitive")),
                 columns,
@@ -146,6 +155,16 @@ public final class PolicyParser {
                 value.isMissingNode() || (value.isInt() && megabytes >= 1 && megabytes <= DEFAULT_BLOCK_MEGABYTES),
                 "block_megabytes must be a whole number from 1 to " + DEFAULT_BLOCK_MEGABYTES);
         return megabytes * 1_000_000;
+    }
+
+    private @Nullable Integer parseTitleRowCount(boolean hasHeader) throws InvalidInputException {
+        if (!root.has("title_rows")) {
+            return null;
+        }
+        JsonNode value = root.get("title_rows");
+        requireValid(value.isInt() && value.asInt() >= 0, "title_rows must be a whole number, 0 or more");
+        requireValid(hasHeader, "title_rows counts the lines above the header, so it excludes 'header: false'");
+        return value.asInt();
     }
 
     private Format parseFormat() throws InvalidInputException {

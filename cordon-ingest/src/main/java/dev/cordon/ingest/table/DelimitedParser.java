@@ -34,7 +34,10 @@ final class DelimitedParser extends RecordParser {
             }
             position++;
         }
-        if (fieldCount == 1 && getFieldText(0).isBlank()) {
+        // In a table of one column, quotes tell an empty value from a blank line.
+        if (fieldCount == 1
+                && !(columnCount == 1 && bytes[recordStart] == '"')
+                && getFieldText(0).isBlank()) {
             status = Status.BLANK;
         } else if (fieldCount != columnCount) {
             status = Status.MISALIGNED;

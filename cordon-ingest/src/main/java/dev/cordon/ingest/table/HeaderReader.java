@@ -9,16 +9,13 @@ import dev.cordon.format.ByteOrderMark;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.policy.Policy.Format;
-import dev.cordon.ingest.table.RecordParser.Status;
 import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.files.TableColumn;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -26,15 +23,13 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.zip.DataFormatException;
+import java.util.zip.Inflater;
 
 /**
- * Binds a policy to a file, from the file's first bytes. The header is the first line that has every column that the
- * policy requires, so a wrong delimiter or a title can cause an error but never a misread.
+ * Binds a policy to a file, from the file's first bytes. A file whose header or delimiter is ambiguous is refused.
  */
 final class HeaderReader {
-    private static final String DELIMITERS = ",\t;|\001";
-    private static final int MAX_TITLE_ROWS = 100;
     private static final int SAMPLE_RECORDS = 1_000;
     private static final int BINARY_CHECK_BYTES = 4_096;
 
@@ -64,21 +59,34 @@ final class HeaderReader {
             throw new InvalidInputException("the file is UTF-16; add 'encoding: utf-16' to the policy");
         }
         if (COMPRESSED_START
-                .matcher(new String(head, 0, Math.min(head.length, 10), ISO_8859_1))
-                .lookingAt()) {
+                        .matcher(new String(head, 0, Math.min(head.length, 10), ISO_8859_1))
+                        .lookingAt()
+                || isZlibStream()) {
             throw new InvalidInputException(
                     "the file is compressed; end its name with .gz, .bz2 or .zst to match, or decompress it");
         }
         // Matching finds nothing in such bytes, and without columns to find nothing else would refuse them.
-        if ((policy.format() == Format.TEXT
+        if (policy.format() != Format.PARQUET
+                && (policy.format() == Format.TEXT
                         || !policy.hasHeader()
-                        || listRequiredColumns().isEmpty())
+                        || policy.listRequiredColumns().isEmpty())
                 && IntStream.range(0, Math.min(head.length, BINARY_CHECK_BYTES)).anyMatch(index -> head[index] == 0)) {
             throw new InvalidInputException("the file has a NUL among its first " + BINARY_CHECK_BYTES
                     + " bytes, so it is not text; decompress it, or declare its encoding in the policy");
         }
+        if (policy.format() != Format.TEXT && isBlank()) {
+            return bindEmptyFile();
+        }
+        FileHead delimited = new FileHead(head, start, encoding);
         return switch (policy.format()) {
-            case CSV, TSV, PARQUET -> policy.hasHeader() ? findHeaderLine() : bindHeaderless();
+            case CSV, TSV, PARQUET ->
+                policy.hasHeader()
+                        ? bindHeaderLine(new HeaderSearch(policy, delimited))
+                        : bindColumns(
+                                List.copyOf(policy.columns().keySet()),
+                                String.valueOf(DelimiterSearch.findDelimiter(policy, delimited)),
+                                0,
+                                start);
             case JSONL -> bindColumns(findMemberNames(), "", 0, start);
             case TEXT ->
                 bindColumns(
@@ -91,98 +99,43 @@ final class HeaderReader {
         };
     }
 
-    private List<Character> listDelimiters() {
-        if (policy.delimiter() != null) {
-            return List.of(policy.delimiter());
-        }
-        String delimiters = (policy.format() == Format.TSV ? "\t" : "") + DELIMITERS;
-        return delimiters.chars().distinct().mapToObj(value -> (char) value).toList();
-    }
-
-    private Set<String> listRequiredColumns() {
-        Set<String> required = new LinkedHashSet<>(policy.columns().keySet());
-        Stream.ofNullable(policy.labelColumn()).forEach(required::add);
-        Stream.ofNullable(policy.subject()).forEach(required::add);
-        required.addAll(policy.matchWords());
-        required.addAll(policy.commonValues());
-        required.removeAll(policy.optionalColumns());
-        return required;
-    }
-
-    /** A line as a header under one delimiter. */
-    private record Candidate(List<String> names, char delimiter, int titleRows, int end) {
-        long countNames() {
-            return names.stream().filter(name -> !name.isBlank()).count();
-        }
-    }
-
-    private List<Candidate> listHeaderCandidates() {
-        List<Candidate> candidates = new ArrayList<>();
-        LineParser lines = new LineParser(head, start, head.length, encoding);
-        for (int titleRows = 0; titleRows <= MAX_TITLE_ROWS && lines.parseNextRecord(); titleRows++) {
-            for (char delimiter : listDelimiters()) {
-                RecordParser record = new DelimitedParser(head, lines.recordStart, head.length, encoding, delimiter, 1);
-                record.parseNextRecord();
-                List<String> names = IntStream.range(0, record.fieldCount)
-                        .mapToObj(record::getFieldText)
-                        .toList();
-                candidates.add(new Candidate(names, delimiter, titleRows, record.recordEnd));
+    /** Hadoop's default codec has no magic number that text could not start with, but it has a checksum. */
+    private boolean isZlibStream() {
+        try (Inflater inflater = new Inflater()) {
+            inflater.setInput(head);
+            byte[] discarded = new byte[BINARY_CHECK_BYTES];
+            while (inflater.inflate(discarded) > 0) {
+                // Only the end of the stream matters.
             }
+            return inflater.finished();
+        } catch (DataFormatException e) {
+            return false;
         }
-        return candidates;
     }
 
-    private Header bindCandidate(Candidate header) throws InvalidInputException {
-        return bindColumns(header.names(), String.valueOf(header.delimiter()), header.titleRows(), header.end());
+    private boolean isBlank() {
+        int first = ByteOrderMark.isPrefixOf(head, 0, head.length) ? ByteOrderMark.LENGTH : 0;
+        return head.length < TableReader.DEFAULT_BATCH_BYTES
+                && IntStream.range(first, head.length)
+                        .allMatch(index -> head[index] == ' ' || head[index] == '\r' || head[index] == '\n');
     }
 
-    private Header findHeaderLine() throws InvalidInputException {
-        Set<String> required = listRequiredColumns();
-        if (required.isEmpty()) {
-            return findFirstTableLine();
-        }
-        Set<String> fewestMissing = required;
-        for (Candidate candidate : listHeaderCandidates()) {
-            Set<String> missing = new LinkedHashSet<>(required);
-            candidate.names().forEach(name -> missing.remove(Policy.normalizeName(name)));
-            if (missing.isEmpty()) {
-                return bindCandidate(candidate);
-            }
-            fewestMissing = missing.size() < fewestMissing.size() ? missing : fewestMissing;
-        }
-        if (start == head.length) {
-            throw new InvalidInputException("the file is empty, so it has no header");
-        }
-        throw new InvalidInputException(
-                fewestMissing.size() == required.size()
-                        ? "none of the first " + MAX_TITLE_ROWS + " lines is a header with a column of the policy;"
-                                + " check its keys format, delimiter, encoding and header"
-                        : "the header lacks the policy's columns " + fewestMissing
-                                + "; list a column under 'optional' if it may be absent");
+    /** A task without output leaves such a file. It has the policy's columns, and no rows. */
+    private Header bindEmptyFile() throws InvalidInputException {
+        List<String> names = List.copyOf(policy.listNamedColumns());
+        return bindColumns(
+                names.isEmpty() ? List.of("") : names,
+                policy.format() == Format.JSONL
+                        ? ""
+                        : String.valueOf(policy.listDelimiters().getFirst()),
+                0,
+                head.length);
     }
 
-    /** With no column to look for, the header is the first line with several names, or else with one. */
-    private Header findFirstTableLine() throws InvalidInputException {
-        Candidate first = listHeaderCandidates().stream()
-                .max(Comparator.comparingLong(candidate -> Math.min(2, candidate.countNames())))
-                .orElseThrow(() -> new InvalidInputException("the file is empty, so it has no header"));
-        return bindCandidate(first);
-    }
-
-    private Header bindHeaderless() throws InvalidInputException {
-        List<String> names = List.copyOf(policy.columns().keySet());
-        for (char delimiter : listDelimiters()) {
-            RecordParser records = new DelimitedParser(head, start, head.length, encoding, delimiter, names.size());
-            boolean found = records.parseNextRecord();
-            while (found && records.status == Status.BLANK) {
-                found = records.parseNextRecord();
-            }
-            if (!found || records.fieldCount == names.size()) {
-                return bindColumns(names, String.valueOf(delimiter), 0, start);
-            }
-        }
-        throw new InvalidInputException(
-                "the first record does not have the policy's " + names.size() + " columns; check its delimiter");
+    private Header bindHeaderLine(HeaderSearch search) throws InvalidInputException {
+        FileHead.Line header = search.findHeader();
+        return bindColumns(
+                header.fields(), String.valueOf(header.delimiter()), search.countTitleRows(header), header.end());
     }
 
     /** The policy's columns, then the other members of the first records, each as it is first spelled. */
@@ -194,7 +147,7 @@ final class HeaderReader {
                     .forEach(name -> spellings.putIfAbsent(Policy.normalizeName(name), name));
         }
         Set<String> members = spellings.keySet();
-        Set<String> missing = listRequiredColumns();
+        Set<String> missing = policy.listRequiredColumns();
         missing.removeAll(members);
         if (!missing.isEmpty()) {
             throw new InvalidInputException(
@@ -202,10 +155,7 @@ final class HeaderReader {
                             + " lines is a JSON object with the policy's columns " + missing
                             + "; write one object on each line, not an array, and list a column under 'optional' if it may be absent");
         }
-        Set<String> names = new LinkedHashSet<>(policy.columns().keySet());
-        Stream.of(policy.matchWords(), policy.commonValues()).forEach(names::addAll);
-        Stream.ofNullable(policy.labelColumn()).forEach(names::add);
-        Stream.ofNullable(policy.subject()).forEach(names::add);
+        Set<String> names = policy.listNamedColumns();
         Set<String> listedNames = names.stream()
                 .filter(members::contains)
                 .map(Schema::simplifyName)

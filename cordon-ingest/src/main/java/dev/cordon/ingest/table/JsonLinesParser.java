@@ -9,13 +9,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
  * One JSON object on each line. A field is a member's unescaped text, and is empty for a null or absent member. The
- * values of a member that is not a column, and those nested in a labeled field, are sensitive values with no column.
+ * values of a member that is not a column, and those nested in a labeled field, are further fields, and sensitive.
  * A record that nests values in any other field counts as misquoted, since the policy cannot classify them.
  */
 final class JsonLinesParser extends LineParser {
@@ -25,6 +26,7 @@ final class JsonLinesParser extends LineParser {
     private final int labelColumn;
     private final BitSet seenColumns = new BitSet();
     private final Map<Integer, List<String>> nestedValues = new TreeMap<>();
+    private final Map<Integer, Integer> parentColumnsByField = new HashMap<>();
     private byte[] data = new byte[1024];
     private int dataSize;
     private final int[] tokenStarts;
@@ -61,6 +63,7 @@ final class JsonLinesParser extends LineParser {
         }
         seenColumns.clear();
         nestedValues.clear();
+        parentColumnsByField.clear();
         Arrays.fill(tokenStarts, 0);
         Arrays.fill(tokenLengths, 0);
         Arrays.fill(shapes, 0);
@@ -107,11 +110,9 @@ final class JsonLinesParser extends LineParser {
         }
         List<String> values = readScalars(parser);
         boolean isNested = kind.isStructStart() && column != labelColumn;
-        if (isNested && schema.getColumn(column).isSensitive()) {
-            addUnlistedValues(values);
-            return;
+        if (!isNested || !schema.getColumn(column).isSensitive()) {
+            setField(column, appendText(String.join(";", values)), dataSize);
         }
-        setField(column, appendText(String.join(";", values)), dataSize);
         if (isNested) {
             nestedValues.put(column, values);
         }
@@ -138,15 +139,31 @@ final class JsonLinesParser extends LineParser {
         values.forEach(value -> addField(appendText(value), dataSize));
     }
 
-    /** Takes the values nested in a public or scan column, once the record's label has been parsed. */
+    /** Takes the values nested in a column, once the record's label has been parsed. */
     private void addNestedValues(int column, List<String> values) {
-        if (labelColumn >= 0
-                && schema.listLabeledColumns(getFieldText(labelColumn)).anyMatch(index -> index == column)) {
+        if (!schema.getColumn(column).isSensitive()) {
+            if (labelColumn < 0
+                    || schema.listLabeledColumns(getFieldText(labelColumn))
+                            .noneMatch(index -> index == column || index < 0)) {
+                status = Status.MISQUOTED;
+                return;
+            }
             shapes[column] = NOT_STORABLE;
-            addUnlistedValues(values);
-        } else {
-            status = Status.MISQUOTED;
         }
+        for (int index = 0; index < values.size(); index++) {
+            parentColumnsByField.put(fieldCount + index, column);
+        }
+        addUnlistedValues(values);
+    }
+
+    @Override
+    public int findParentColumn(int field) {
+        return parentColumnsByField.getOrDefault(field, -1);
+    }
+
+    @Override
+    public List<String> listNestedValues(int column) {
+        return nestedValues.getOrDefault(column, List.of());
     }
 
     private static List<String> readScalars(JsonParser parser) throws IOException {

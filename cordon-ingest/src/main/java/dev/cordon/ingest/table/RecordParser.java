@@ -2,6 +2,7 @@ package dev.cordon.ingest.table;
 
 import java.nio.charset.Charset;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /** A cursor over records and their fields. As in Hadoop, a line ends at LF, CR or CR LF. */
@@ -133,6 +134,16 @@ public abstract sealed class RecordParser permits DelimitedParser, LineParser {
 
     public int getStoredLength(int index) {
         return getFieldLength(index);
+    }
+
+    /** The column in whose array or object a field beyond the columns is nested, or -1. */
+    public int findParentColumn(int field) {
+        return -1;
+    }
+
+    /** The scalars in the column's array or object; empty if it is neither. */
+    public List<String> listNestedValues(int column) {
+        return List.of();
     }
 
     /** Whether the stored fields describe the well-formed record as its block's format specifies. */

@@ -146,6 +146,32 @@ public final class Schema {
         return subjectColumn;
     }
 
+    /** Whether the records are Cordon's own CSV of a Parquet file, whose framing is never in doubt. */
+    public boolean isParquet() {
+        return policy.format() == Policy.Format.PARQUET;
+    }
+
+    /** Returns a parser for {@code line} under another delimiter than the table's. */
+    public RecordParser createParser(byte[] line, char delimiter) {
+        return new DelimitedParser(line, 0, line.length, encoding, delimiter, columns.length);
+    }
+
+    /** The column whose rules apply to a labeled field. A field beyond the columns is sensitive. */
+    public Column getValueColumn(RecordParser record, int field) {
+        if (field < columns.length) {
+            return columns[field];
+        }
+        int parent = record.findParentColumn(field);
+        return parent < 0
+                ? UNLISTED
+                : new Column(
+                        "",
+                        UNLISTED.columnClass(),
+                        columns[parent].matchWords(),
+                        columns[parent].common(),
+                        UNLISTED.key());
+    }
+
     /** Returns a parser for the whole records in {@code bytes[start, end)}. */
     public RecordParser createParser(byte[] bytes, int start, int end) {
         return switch (policy.format()) {

@@ -128,7 +128,8 @@ class IngestTest {
         ingest("/repeat/a.csv", "Al,y\n", new Ingester.Options(false, true, "/repeat"));
         assertThat(readText("/repeat/a.csv")).isEqualTo("name,note\nAl,y\n");
         assertThat(cluster.catalog.listFilePaths("/repeat")).containsExactly("/repeat/a.csv");
-        assertThat(ingester.findInheritedPolicy("/repeat/day=2").text()).isEqualTo(POLICY);
+        assertThat(ingester.findInheritedPolicy("/repeat/day=2").policy().text())
+                .isEqualTo(POLICY);
     }
 
     @Test

@@ -67,7 +67,10 @@ public final class ColumnarSplits {
             return null;
         }
         FileEntry file = input.getFiles().get(split.getFileIndex());
-        if (!file.hasTable() || FileBlocks.isConverted(file) || split.getLength() == 0) {
+        if (!file.hasTable()
+                || FileBlocks.isConverted(file)
+                || !LineCodecs.readsTable(file)
+                || split.getLength() == 0) {
             return null;
         }
         List<Block> fileBlocks = FileBlocks.listContentBlocks(loadBlocks(file.getPath()));

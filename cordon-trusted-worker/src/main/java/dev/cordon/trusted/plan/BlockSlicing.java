@@ -7,6 +7,7 @@ import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.protocol.job.Split;
 import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.storage.FileBlocks;
+import dev.cordon.trusted.input.LineCodecs;
 import java.util.List;
 import java.util.Optional;
 import org.apache.hadoop.mapreduce.lib.input.LineRecordReader;
@@ -30,6 +31,12 @@ final class BlockSlicing {
                 return Reasons.create("the setting " + name + " changes how records are read", "leave it unset");
             }
         }
+        if (wiring.readsLines()
+                && LineCodecs.findUnknownCodec(wiring.configuration()).orElse(null) instanceof String codec) {
+            return Reasons.create(
+                    "the codec " + codec + " may decode the input",
+                    "remove it from io.compression.codecs and the jar's services");
+        }
         for (FileEntry input : inputs) {
             if (!input.hasTable()) {
                 return Reasons.create(
@@ -39,7 +46,7 @@ final class BlockSlicing {
             if (!readsTable(wiring, input)) {
                 return Reasons.create(
                         "a line reader gets other bytes from " + input.getPath() + " than its ingested table has",
-                        "read it with RowInputFormat; end a file's name with .gz, .bz2 or .zst only if it was ingested so");
+                        "read it with RowInputFormat; end a file's name with .gz, .bz2 or .zst only if it was ingested so, and never with .deflate, .lz4 or .snappy");
             }
             if (FileBlocks.getConvertedFile(input).getLength() == 0
                     && (traits.getHasSplitEffects() || !wiring.hasReducer())) {
@@ -66,19 +73,16 @@ final class BlockSlicing {
 
     static boolean allowsColumnarSplits(JobWiring wiring) {
         return wiring.hasReducer()
+                && LineCodecs.findUnknownCodec(wiring.configuration()).isEmpty()
                 && RECORD_READER_SETTINGS.stream()
                         .allMatch(name -> wiring.configuration().get(name) == null);
     }
 
-    /** Hadoop chooses a codec by the file's current name, and decodes no character set. */
     private static boolean readsTable(JobWiring wiring, FileEntry input) {
-        Optional<Compression> compression = Compression.findByFileName(input.getPath());
         return wiring.readsRows()
-                ? FileBlocks.isConverted(input) || compression.isEmpty()
-                : input.getConversion()
-                        .name()
-                        .equals("CONVERSION_"
-                                + compression.map(Compression::name).orElse("NONE"));
+                ? FileBlocks.isConverted(input)
+                        || Compression.findByFileName(input.getPath()).isEmpty()
+                : LineCodecs.readsTable(input);
     }
 
     private static boolean coversWholeFiles(List<Split> splits, List<FileEntry> inputs) {

@@ -6,6 +6,7 @@ import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.files.TableColumn;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.Split;
+import dev.cordon.storage.FileBlocks;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -65,8 +66,13 @@ record MapperInputs(JobWiring wiring, List<FileEntry> files) {
         return plain.build();
     }
 
+    /** Leaves out the empty files, unless all are empty: their columns are only the policy's. */
     List<Table> listTables() {
-        return files.stream().map(FileEntry::getTable).distinct().toList();
+        List<FileEntry> filled = files.stream()
+                .filter(file -> (FileBlocks.isConverted(file) ? file.getConvertedLength() : file.getLength()) > 0)
+                .toList();
+        return (filled.isEmpty() ? files : filled)
+                .stream().map(FileEntry::getTable).distinct().toList();
     }
 
     /** Returns -1 unless all tables have their labels in the same column. */

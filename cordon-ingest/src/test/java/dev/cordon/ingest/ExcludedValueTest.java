@@ -1,0 +1,104 @@
+package dev.cordon.ingest;
+
+import static dev.cordon.ingest.Blocks.sanitize;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cordon.ingest.block.OriginalBlock;
+import dev.cordon.ingest.label.Dictionary;
+import dev.cordon.ingest.label.LaterLabels;
+import dev.cordon.ingest.table.Schema;
+import dev.cordon.ingest.testing.MemoryIngest;
+import java.io.IOException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The labeled values of doubtful records and of nested JSON keep the rules of their columns. */
+class ExcludedValueTest {
+    private static final String COLUMNS = "columns: {mrn: sensitive, note: scan, diagnosis: sensitive}";
+    private static final String JSON_POLICY = """
+            format: jsonl
+            subject: patient
+            label_column: labels
+            match_words: [name]
+            columns: {patient: sensitive, name: sensitive, contacts: scan, note: scan}
+            optional: [name, contacts, labels]
+            """;
+
+    private static String generateRows(String template) {
+        return IntStream.range(10, 40).mapToObj(template::formatted).collect(Collectors.joining());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "MRN700040,\"Cough, fatigue, weight loss.\nOrder imaging.\",sarcoidosis",
+                "MRN700040,see C:\\,sarcoidosis",
+                "'MRN700040,the twins',sarcoidosis",
+                "MRN700040,5\" cut,sarcoidosis",
+                "MRN700040;fine;sarcoidosis",
+                "MRN700040,fine,sarcoidosismrn,note,diagnosis",
+                "MRN700040,\"stray,\nMRN700041,fine,sarcoidosis\nMRN700042,stray\","
+            })
+    void aSensitiveValueEntersTheDictionaryHoweverOftenOtherRowsMentionIt(String record) throws IOException {
+        String file = "mrn,note,diagnosis\n" + generateRows("MRN7000%d,treated for sarcoidosis,\n") + record + "\n";
+
+        assertThat(sanitize("format: csv\n" + COLUMNS, file)).hasSize(30).containsOnly("#|#|#");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"csv, ''", "csv, ',note'", "parquet, ',note'"})
+    void aValidRecordOfSeveralLinesAddsItsLabeledValuesAndNoClause(String format, String label) throws IOException {
+        boolean hasLabels = !label.isEmpty();
+        String file = "mrn,diagnosis,note" + (hasLabels ? ",labels\n" : "\n")
+                + generateRows("MRN7000%d,,treated for sarcoidosis" + (hasLabels ? ",\n" : "\n"))
+                + "MRN700040,sarcoidosis,\"Seen, examined, weighed, listed.\nCoughing, wheezing, tired, pale\nsneezing, aching, ill\nDone\""
+                + label + "\n";
+        Dictionary dictionary = MemoryIngest.ingest(
+                        "format: " + format + "\n" + COLUMNS + (hasLabels ? "\nlabel_column: labels" : ""),
+                        file.getBytes(UTF_8))
+                .dictionary();
+
+        assertThat(dictionary.findValuesInConstant("has sarcoidosis")).isNotEmpty();
+        assertThat(dictionary.findValuesInConstant("coughing, wheezing and sneezing"))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "patient":"J1001","name":["Marigold Pennywhistle"] | "patient":"J1001" | Mrs Pennywhistle
+            "patient":"J1001","name":{"full":"Marigold Pennywhistle"} | "patient":"J1001" | Mrs Pennywhistle
+            "patient":{"reference":"J1002"},"name":"Ansel Dunderwick" | "patient":{"reference":"J1002"} | Mr Dunderwick
+            "patient":{"type":"x","id":"J1002"},"name":"Ansel Dunderwick" | "patient":"J1002" | Mr Dunderwick
+            "patient":"J1002","name":"Ansel Dunderwick" | "patient":{"type":"x","id":"J1002"} | Mr Dunderwick
+            "patient":"J1003","contacts":["Barnaby Fizzlewort","555-0142"],"labels":"*" | "patient":"J1004" | Barnaby Fizzlewort
+            "patient":"J1003","contacts":["Barnaby Fizzlewort","555-0142"],"labels":"typo" | "patient":"J1004" | Barnaby Fizzlewort
+            """)
+    void nestedValuesKeepThePolicyOfTheirColumn(String labeled, String subject, String mention) throws IOException {
+        String source = "{" + labeled + ",\"note\":\"fine\"}\n";
+        String notes = "{" + subject + ",\"note\":\"" + mention + " called\"}\n{" + subject + ",\"note\":\"stable\"}\n";
+        MemoryIngest.IngestedFile earlier = MemoryIngest.ingest(JSON_POLICY, notes.getBytes(UTF_8));
+        OriginalBlock block = OriginalBlock.open(earlier.blocks().getFirst().originalBytes());
+
+        assertThat(sanitize(JSON_POLICY, source + notes))
+                .noneMatch(row -> row.contains("called"))
+                .anyMatch(row -> row.contains("stable"));
+        assertThat(LaterLabels.occurIn(
+                        block.getSanitizedView(),
+                        block::findColumn,
+                        Schema.parse(earlier.table()),
+                        MemoryIngest.ingest(JSON_POLICY, source.getBytes(UTF_8)).dictionary()))
+                .isTrue();
+    }
+
+    @Test
+    void aNestedNameIsAnOwnValueOfItsRecord() throws IOException {
+        String file = "{\"patient\":\"\",\"name\":[\"Marigold Pennywhistle\"],\"note\":\"Mrs Pennywhistle\"}\n";
+
+        assertThat(sanitize(JSON_POLICY, file)).singleElement().asString().doesNotContain("Pennywhistle");
+    }
+}
