@@ -71,6 +71,10 @@ final class DictionaryUpgrade {
 
     /** @param segmentWriter publishes the segments of the given files */
     void upgradeFiles(List<FileEntry> files, FilesConsumer segmentWriter) throws IOException {
+        if (!files.isEmpty()) {
+            // A downgrade restores a backup that names the files which this upgrade replaces.
+            catalog.changeDictionary(ChangeDictionary.newBuilder().setRetainsFiles(true));
+        }
         processRemainingFiles(files, REBUILT_VERSION_SETTING, step -> rebuildSegments(step, segmentWriter));
         List<String> segmentPaths = catalog.listFilePaths(DictionaryPaths.CONTENTS);
         if (!segmentPaths.isEmpty()) {

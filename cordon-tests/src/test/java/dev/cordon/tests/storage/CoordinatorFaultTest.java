@@ -107,7 +107,7 @@ class CoordinatorFaultTest {
         startCluster(3, 0);
         cluster.stopNode(followers.get(0));
         Waits.await()
-                .atMost(Duration.ofSeconds(19))
+                .atMost(Duration.ofSeconds(13))
                 .until(() -> cluster.getState(followers.get(1)).getVoterIdsCount() == 2);
         cluster.stopNode(followers.get(1));
         cluster.startNode(followers.get(1));

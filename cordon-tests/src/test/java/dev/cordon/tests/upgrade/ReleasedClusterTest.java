@@ -61,6 +61,11 @@ class ReleasedClusterTest {
                     .contains("stable after visit 2999")
                     .doesNotContain("Mr Lund", "renamed column");
 
+            assertThat(cordon.run("fs", "-ls", "-C", "/.cordon/dictionary/retained")
+                            .assertSuccess()
+                            .output())
+                    .contains("retained/contents", "retained/state");
+
             Path actual = Files.createDirectory(directory.resolve("actual"));
             cordon.run("fs", "-get", "/patients", "/visits", "/notes", "/orders", "/held", "/out", "/plain.txt", actual)
                     .assertSuccess();
