@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.InputStream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
@@ -134,6 +136,20 @@ public final class CanaryJobs {
                     String text = new String(content.readAllBytes(), UTF_8);
                     yield createJob(WardMapper.class, "zqcanaryoutput" + text.hashCode(), input, output);
                 }
+            }
+            case "after-listing" -> {
+                FileStatus[] parts = FileSystem.get(first.getConfiguration()).globStatus(new Path(output + "-first/p*"));
+                yield createJob(WardMapper.class, "zqcanarylisted" + parts.length, input, output);
+            }
+            case "after-lookup" -> {
+                boolean exists = FileSystem.get(first.getConfiguration()).exists(new Path(output + "-first/born=1961"));
+                yield createJob(WardMapper.class, "zqcanarytested" + exists, input, output);
+            }
+            case "after-failure" -> {
+                Job failing = createJob(ThrowingMapper.class, "", input, output + "-failed");
+                failing.waitForCompletion(false);
+                String failure = failing.getStatus().getFailureInfo();
+                yield createJob(WardMapper.class, "zqcanaryfailure" + failure.length(), input, output);
             }
             case "after-counters" -> {
                 long count = first.getCounters()

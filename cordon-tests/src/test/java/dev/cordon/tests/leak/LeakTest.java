@@ -66,6 +66,9 @@ class LeakTest {
             "setting", "contains a labeled value",
             "job-name", "never leave",
             "after-output", "after it had read cluster data",
+            "after-listing", "after it had read cluster data",
+            "after-lookup", "after it had read cluster data",
+            "after-failure", "after it had read cluster data",
             "after-counters", "after it had read cluster data");
 
     @TempDir

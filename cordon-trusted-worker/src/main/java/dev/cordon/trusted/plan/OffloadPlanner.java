@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.hadoop.mapred.JobConf;
 import org.jspecify.annotations.Nullable;
 
@@ -203,6 +204,7 @@ final class OffloadPlanner {
         if (firstRows != null
                 && isUnfiltered
                 && spec.getPlacement() != Placement.PLACEMENT_TRUSTED
+                && passesCheck(findUnenforcedRead(wiring, analysis))
                 && passesCheck(check.findRefusalReason(
                         analysis, wiring.getMapStageSettings().keySet()))) {
             candidates.add(new Candidate(
@@ -220,6 +222,20 @@ final class OffloadPlanner {
                             Set.of()),
                     firstRows));
         }
+    }
+
+    /** Only the mapper's configuration defers a read that the plan does not list; an output class gets the runtime's. */
+    private Optional<PlacementReason> findUnenforcedRead(JobWiring wiring, MapperAnalysis analysis) {
+        boolean isConfigured = Stream.of(wiring.getKeyClass(), wiring.getValueClass())
+                .flatMap(name -> hierarchy.getSupertypes(name.replace('.', '/')).stream())
+                .anyMatch(type -> type.matches("org/apache/hadoop/(conf/|mapred/Job)Configurable"));
+        return analysis.settingPrefixes().values().stream()
+                .filter(_ -> isConfigured)
+                .findFirst()
+                .flatMap(position -> Reasons.createAt(
+                        position,
+                        "a map output class is Configurable, and the code computes the name or the default value of a setting",
+                        "use constant names and default values"));
     }
 
     private void searchFilters(

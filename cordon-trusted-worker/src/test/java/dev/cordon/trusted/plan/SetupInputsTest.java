@@ -163,6 +163,32 @@ class SetupInputsTest {
                 .isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "${other}"})
+    void outputClassThatMayExpandAVariableStaysInside(String defaultValue) throws Exception {
+        JobPlan plan = job.set(MRJobConfig.MAP_OUTPUT_VALUE_CLASS, "M0$Title")
+                .addMapper("/visits", """
+                        public static class Title extends org.apache.hadoop.conf.Configured implements Writable {
+                            String text = "";
+
+                            public void setConf(Configuration settings) {
+                                text = settings == null ? "" : settings.get("title", "%s");
+                            }
+
+                            public void write(DataOutput output) throws IOException {
+                                output.writeUTF(text);
+                            }
+
+                            public void readFields(DataInput input) throws IOException {
+                                input.readUTF();
+                            }
+                        }
+                        """.formatted(defaultValue), "count(context, fields[0]);")
+                .plan();
+
+        assertThat(plan.hasUntrustedCode()).as("%s", plan.getExplanation()).isEqualTo(defaultValue.equals("none"));
+    }
+
     @Test
     void eachOfSeveralMappersFindsItsOwnCacheFile() throws Exception {
         String members = """
