@@ -11,4 +11,7 @@ file held. Chosen: the text of the file's sanitized copy leaves with the code, a
 the clinic's 200 facility IDs, `F070`, was withheld, which kept seven jobs inside. A withheld value now defers the rows
 that get it, and a withheld key defers the lookups that miss.
 
+**Withdrawn.** The filler of a withheld field reached outputs in several ways, so such a table stays inside again; see
+[the leads](leads-code-check.md).
+
 **Limit.** The input split's path is a trap, and so is `MultipleOutputs` in a mapper. None of the clinic's mappers uses either.

@@ -183,6 +183,15 @@ class MatchingTest {
                 .containsExactly("Ng", "#", "Ng", "Ng", "44-617-555-0123", "#", "44-617-555-0123");
     }
 
+    @ParameterizedTest
+    @CsvSource({"has 296.32 again, true", "has 29632, true", "paid 29.632, false", "lot 2963-2, false"})
+    void fiveDigitCodeMatchesInAScanFieldOnlyAsItIsGrouped(String note, boolean expected) throws IOException {
+        Dictionary dictionary = ValueCollector.collectDictionary(
+                List.of(readRecords("{format: csv, columns: {ward: public}}", "code,ward\n296.32,ICU\n")));
+
+        assertThat(isWithheld(dictionary, "B-1", "", note)).isEqualTo(expected);
+    }
+
     @Test
     void anAllowedWordCountsOnlyAsAnOwnValue() throws IOException {
         Dictionary dictionary =

@@ -138,7 +138,8 @@ public final class CanaryJobs {
                 }
             }
             case "after-listing" -> {
-                FileStatus[] parts = FileSystem.get(first.getConfiguration()).globStatus(new Path(output + "-first/p*"));
+                FileStatus[] parts =
+                        FileSystem.get(first.getConfiguration()).globStatus(new Path(output + "-first/p*"));
                 yield createJob(WardMapper.class, "zqcanarylisted" + parts.length, input, output);
             }
             case "after-lookup" -> {
