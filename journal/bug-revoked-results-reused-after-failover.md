@@ -1,0 +1,8 @@
+# revoked-results-reused-after-failover
+
+- **Found by:** a tester, which is a model; its part was merges.
+- **Symptom:** Workers that were down during an exclusion served its results under a later leader.
+- **Cause:** Revocations were soft state.
+- **Fix:** The catalog stores them, a leader sends them to each new session, and stores and reused results of a revoked worker are discarded.
+- **Tests:** `ExactRecoveryTest.revocationReachesAWorkerThatReturnsUnderALaterLeader` (failed with the fix disabled).
+- **Cost:** One catalog setting. A readmitted worker's stores are mapped again after a failover.
