@@ -17,6 +17,9 @@ abstract class PoolModeCommand {
                     + " not protected now. Repeat each lost ingest, relabel, hold, purge and 'policy allow --revoke' ('cordon audit --access'"
                     + " lists them), and then run 'cordon link open'.";
 
+    /** Each attempt waits a few seconds, and a busy gateway may need several to open its session again. */
+    private static final int CONFIRMATION_ATTEMPT_COUNT = 5;
+
     @Mixin
     ClusterOption cluster = new ClusterOption();
 
@@ -39,8 +42,15 @@ abstract class PoolModeCommand {
             boolean needsConfirmation)
             throws IOException {
         try (Transport transport = option.openTransport()) {
-            PoolStatus status =
-                    transport.getCoordinator().call(channel -> request.apply(PoolServiceGrpc.newBlockingStub(channel)));
+            PoolStatus status;
+            int attemptCount = 0;
+            do {
+                status = transport
+                        .getCoordinator()
+                        .call(channel -> request.apply(PoolServiceGrpc.newBlockingStub(channel)));
+            } while (needsConfirmation
+                    && status.getUnconfirmedGatewayIdsCount() > 0
+                    && ++attemptCount < CONFIRMATION_ATTEMPT_COUNT);
             if (needsConfirmation && status.getUnconfirmedGatewayIdsCount() > 0) {
                 throw new IOException(
                         "The change is recorded, but these gateways have not confirmed it and may still be sending: "

@@ -149,6 +149,22 @@ class InFlightLabelTest {
         }
     }
 
+    @Test
+    void aRepeatedIngestHoldsOnlyAFileThatHasYetToLeave() throws IOException {
+        ingest("left.csv", "notes.yaml", "ward,note\nW,left\n", "--wait");
+        ingest("left.csv", "notes.yaml", "ward,note\nW,left\n", "--hold");
+        cordon.run("pool", "suspend").assertSuccess();
+        try {
+            ingest("pending.csv", "notes.yaml", "ward,note\nW,pending\n", "--replace");
+            ingest("pending.csv", "notes.yaml", "ward,note\nW,pending\n", "--hold");
+        } finally {
+            cordon.run("pool", "resume").assertSuccess();
+        }
+
+        assertThat(getFile("/left.csv").getHeld()).isFalse();
+        assertThat(getFile("/pending.csv").getHeld()).isTrue();
+    }
+
     private static ClusterDirectory openDirectory() {
         return new ClusterDirectory(cordon.getCluster().getDirectory());
     }

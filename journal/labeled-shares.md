@@ -1,0 +1,18 @@
+# Withheld shares under the third matching rules
+
+`cordon bench generate --rows 100000 --seed 1`, each profile labeled against the values of all its tables. The shares are of
+the fields outside `sensitive` columns, and of the rows that lose such a field.
+
+| Table | Fields, bfbe6e28 | Fields, now | Rows, bfbe6e28 | Rows, now |
+|---|---|---|---|---|
+| narrow | 1.701% | 1.705% | 30.26% | 30.26% |
+| wide | 1.524% | 1.609% | 94.82% | 94.82% |
+| clinic claims | 0.540% | 0.540% | 8.10% | 8.10% |
+| clinic encounters | 1.412% | 1.412% | 25.37% | 25.37% |
+| clinic lab_results | 0.143% | 0.143% | 1.86% | 1.86% |
+| clinic medications | 0.144% | 0.144% | 2.02% | 2.02% |
+| clinic notes | 20.000% | 20.000% | 100% | 100% |
+| clinic patients | 11.800% | 11.800% | 82.11% | 82.11% |
+
+The other tables lose nothing, before or after. The wide profile's notes are withheld for an own value in 6.4% of the rows,
+against 3.9%, because short labeled numbers now count.
