@@ -22,6 +22,7 @@ import org.apache.hadoop.mapreduce.InputSplit;
 import org.apache.hadoop.mapreduce.Job;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.Mapper;
+import org.apache.hadoop.mapreduce.MarkableIterator;
 import org.apache.hadoop.mapreduce.Reducer;
 import org.apache.hadoop.mapreduce.TaskCounter;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
@@ -156,6 +157,35 @@ class ReferenceSemanticsTest {
         assertThat(job.getStatus().getFailureInfo()).contains("b.csv, line 2");
         assertThat(directory.resolve("output")).doesNotExist();
         assertThat(directory.resolve("tmp/reference-staging")).isEmptyDirectory();
+    }
+
+    @Test
+    void markedValuesSpillInTheJobsOwnDirectory() throws Exception {
+        Files.writeString(directory.resolve("input/a"), "a1\nb1\n");
+        job.setMapperClass(LastDigitMapper.class);
+        job.setReducerClass(RereadingReducer.class);
+
+        assertThat(job.waitForCompletion(false)).isTrue();
+
+        assertThat(directory.resolve("output/part-r-00000")).hasContent("1\ta1\n1\tb1");
+        assertThat(directory.resolve("tmp/mapred/local"))
+                .as("the directory that all jobs share")
+                .doesNotExist();
+    }
+
+    static final class RereadingReducer extends Reducer<Text, Text, Text, Text> {
+        @Override
+        protected void reduce(Text key, Iterable<Text> values, Context context)
+                throws IOException, InterruptedException {
+            MarkableIterator<Text> iterator = new MarkableIterator<>(values.iterator());
+            iterator.next();
+            iterator.mark();
+            iterator.forEachRemaining(_ -> {});
+            iterator.reset();
+            while (iterator.hasNext()) {
+                context.write(key, iterator.next());
+            }
+        }
     }
 
     static final class LastDigitMapper extends Mapper<LongWritable, Text, Text, Text> {

@@ -141,6 +141,9 @@ final class FoldProof {
                 Term merged =
                         Trees.mergeStateChoices(condition, (first, second) -> Terms.choose(first, Terms.TRUE, second));
                 plan.checks.add(Terms.choose(merged, evaluation, Terms.NULL));
+                if (check == LoopSummary.CLASS_INITIALIZATION) {
+                    plan.selections.add(new Selection(merged, List.of(), Selection.Tie.FIRST));
+                }
             }
         });
         return plan.checks.stream().allMatch(Term::isEvaluable);

@@ -121,15 +121,12 @@ public final class StreamModel {
         return filter((Object element) -> seen.add(element));
     }
 
-    /** Whatever follows a sort is a function of the sorted list, so it needs no model. */
-    Object sorted() {
+    SortedStreamModel sorted() {
         return sorted(null);
     }
 
-    Object sorted(Comparator<Object> order) {
-        List<Object> elements = toList();
-        elements.sort(order);
-        return elements;
+    SortedStreamModel sorted(Comparator<Object> order) {
+        return new SortedStreamModel(this, order);
     }
 
     void forEach(Consumer<Object> action) {

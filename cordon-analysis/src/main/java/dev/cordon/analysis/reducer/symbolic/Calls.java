@@ -8,6 +8,7 @@ import dev.cordon.bytecode.LibraryRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -107,6 +108,7 @@ final class Calls {
     /** Returns the call's result. For a constructor, that is null or a term that replaces the new object. */
     Term invoke(Call call) {
         if (isLogging(call)) {
+            requirePurePrinting(call);
             return Terms.ofOpaque(List.of(call.name(), path.frames.getLast().getLocation()), call.getResultType());
         }
         if (call.isStatic()) {
@@ -275,6 +277,25 @@ final class Calls {
                 && call.arguments().stream()
                         .noneMatch(argument -> argument.getDetail() instanceof HeapObject object
                                 && object.identity() instanceof Lambda);
+    }
+
+    /** Whether a logger prints its arguments depends on its level, so printing them must change no state. */
+    private void requirePurePrinting(Call call) {
+        if (memory.phase != Phase.IN_LOOP) {
+            return;
+        }
+        Map<Cell, Term> before = Map.copyOf(memory.cells);
+        for (Term part : memory.findReachable(call.getParameters())) {
+            if (hasCallbacks(part)
+                    && classes.findAnalyzedMethod(part.getType().getInternalName(), "toString", "()") != null) {
+                convertToText(part);
+            }
+        }
+        if (memory.cells.entrySet().stream()
+                .anyMatch(entry ->
+                        memory.isLoopCarried(entry.getKey()) && before.get(entry.getKey()) != entry.getValue())) {
+            throw UnprovenException.forUnsupported("logs an object whose toString changes state");
+        }
     }
 
     Term invokeDynamic(InvokeDynamicInsnNode site, List<Term> arguments) {

@@ -101,6 +101,16 @@ public final class Exploration {
         return reachableCode;
     }
 
+    /** Whether the first use of {@code className} in the loop may run a static initializer of the job. */
+    boolean mayRunInitializer(String className) {
+        return classes.getSupertypes(className).stream()
+                .anyMatch(type -> classes.isJobClass(type)
+                        && classes.findDeclaredMethod(type, "<clinit>", "()V") != null
+                        && !classes.isSubtype(rootClass, type)
+                        && !classes.isSubtype(key.getType().getInternalName(), type)
+                        && !classes.isSubtype(valueClass, type));
+    }
+
     public List<Location> listReadSites() {
         return List.copyOf(readSites);
     }

@@ -63,6 +63,9 @@ final class Interpreter implements Opcodes {
         if (method.node().instructions.size() == 0 || path.frames.size() > MAXIMUM_CALL_DEPTH) {
             throw UnprovenException.forUnsupported("calls the native or recursive method " + method.node().name);
         }
+        if (method.hasAccess(ACC_STATIC) || method.node().name.equals("<init>")) {
+            path.recordClassUse(method.owner());
+        }
         Frame frame = new Frame(path.exploration.getCode(method), arguments);
         path.frames.add(frame);
         try {
@@ -176,7 +179,14 @@ final class Interpreter implements Opcodes {
             Term value = opcode > AASTORE && !operands.get(2).isConstant()
                     ? Terms.ofOpaque("narrow", Type.INT_TYPE, operands.get(2))
                     : operands.get(2);
-            path.write(getElement(opcode - IASTORE, operands.get(0), operands.get(1)), value);
+            Cell element = getElement(opcode - IASTORE, operands.get(0), operands.get(1));
+            if (opcode == AASTORE
+                    && value != Terms.NULL
+                    && !classes.isSubtype(
+                            value.getType().getInternalName(), element.type().getInternalName())) {
+                path.check(Terms.ofOpaque("store", element.type(), memory.takeSnapshot(value)));
+            }
+            path.write(element, value);
         } else if (opcode == POP || opcode == POP2) {
             frame.popWords(opcode - POP + 1);
         } else if (opcode >= DUP && opcode <= DUP2_X2) {
@@ -195,7 +205,7 @@ final class Interpreter implements Opcodes {
                             ? Terms.accessArray(opcode, Type.INT_TYPE, List.of(array))
                             : readLength(array));
         } else if (opcode == MONITORENTER || opcode == MONITOREXIT) {
-            frame.pop();
+            path.dereference(frame.pop());
         } else if (opcode > NOP) {
             throw UnprovenException.forUnsupported("uses the instruction with opcode " + opcode);
         }
@@ -371,6 +381,9 @@ final class Interpreter implements Opcodes {
         String className = path.exploration.getField(access.owner, access.name).owner();
         Term value = opcode == PUTFIELD || opcode == PUTSTATIC ? frame.pop() : null;
         Term owner = opcode == GETFIELD || opcode == PUTFIELD ? path.dereference(frame.pop()) : GlobalState.STATICS;
+        if (owner == GlobalState.STATICS) {
+            path.recordClassUse(className);
+        }
         Cell field = new Cell.Field(owner, className, access.name, Type.getType(access.desc));
         if (value != null) {
             path.write(field, value);
@@ -395,6 +408,7 @@ final class Interpreter implements Opcodes {
             frame.push(testInstance(operand, type));
             return;
         }
+        path.recordCast(operand, type);
         // A model stands for a library class, and the values also for their spliterator.
         String actual = operand.getType().getInternalName();
         if (Calls.isModelClass(actual)

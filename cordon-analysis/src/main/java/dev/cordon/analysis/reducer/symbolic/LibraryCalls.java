@@ -172,7 +172,10 @@ public final class LibraryCalls {
     }
 
     private @Nullable Term invokePure(Call call) {
-        if (call.isConstructor() && call.owner().equals("java/lang/Enum")) {
+        if ((call.isConstructor() && call.owner().equals("java/lang/Enum"))
+                || (call.owner().matches("java/lang/(Number|CharSequence)")
+                        && !call.isStatic()
+                        && mayBeJobObject(call.getReceiver()))) {
             return null;
         }
         List<Term> operands = call.isConstructor() ? call.getParameters() : call.arguments();
@@ -348,7 +351,17 @@ public final class LibraryCalls {
     private boolean isUnsafeArgument(Term term) {
         return term == path.exploration.key
                 || path.calls.hasCallbacks(term)
+                || mayBeJobObject(term)
                 || (term.isEvaluable() && term.getType().getSort() == Type.ARRAY);
+    }
+
+    private boolean mayBeJobObject(Term term) {
+        Type type = term.getType();
+        return term.getKind() != Term.Kind.OBJECT
+                && type.getSort() == Type.OBJECT
+                && !type.equals(Terms.OBJECT)
+                && !path.exploration.classes.isJobClass(type.getInternalName())
+                && path.exploration.getReachableCode().instantiatesSubtype(type.getInternalName());
     }
 
     /** Outside the loop, any call is allowed that can neither reach the values nor call back into the job. */
@@ -360,6 +373,7 @@ public final class LibraryCalls {
         if (memory.phase == Phase.IN_LOOP
                 || (memory.phase == Phase.BEFORE_LOOP
                         && (path.exploration.classes.isJobClass(call.owner())
+                                || call.owner().matches("java/lang/(reflect|invoke)/.*")
                                 || reachable.stream().anyMatch(this::isUnsafeArgument)))) {
             throw call.createUnsupported();
         }

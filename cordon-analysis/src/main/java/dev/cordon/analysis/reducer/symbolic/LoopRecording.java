@@ -1,5 +1,8 @@
 package dev.cordon.analysis.reducer.symbolic;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.cordon.analysis.reducer.symbolic.Decisions.Decision;
 import dev.cordon.analysis.reducer.symbolic.HeapObject.Origin;
 import dev.cordon.analysis.reducer.symbolic.LoopSummary.Accumulator;
@@ -31,6 +34,12 @@ final class LoopRecording {
     final Map<Integer, Cell> locals = new LinkedHashMap<>();
     final Map<Cell, Location> writeLocations = new HashMap<>();
     final Set<Cell> positiveCells = new HashSet<>();
+    /** The cells whose content an iteration dereferences before any test of the state. */
+    final Set<Cell> dereferencedCells = new LinkedHashSet<>();
+
+    /** The types to which an iteration casts the content of each cell. */
+    final SetMultimap<Cell, Type> castTypes = LinkedHashMultimap.create();
+
     private final Exploration exploration;
     private final Memory entry;
     private final Map<Term, List<Cell>> accessPaths = new HashMap<>();
@@ -153,6 +162,7 @@ final class LoopRecording {
             }
         }
         checkAliasing(updates.keySet(), written);
+        checkContents(updates);
         Map<Term, Term> nonNull = findNonNullTests(updates);
         Map<Cell, Accumulator> accumulators = new LinkedHashMap<>();
         updates.forEach((cell, update) -> accumulators.put(
@@ -175,6 +185,34 @@ final class LoopRecording {
                         .findSubterms(term -> HeapObject.hasOrigin(term, Origin.VALUE))
                         .isEmpty();
         return new LoopSummary(site, accumulators, exit, checks, positiveCells, skipsFirstValue, retainsValue);
+    }
+
+    /** A dereference or a cast of a cell's content is modeled as not throwing, so no content may be known to throw. */
+    private void checkContents(Map<Cell, Term> updates) {
+        for (Cell cell : Sets.union(dereferencedCells, castTypes.keySet())) {
+            List<Term> contents = new ArrayList<>(isInValue(cell) ? List.of() : List.of(readInitial(cell)));
+            updates.forEach((other, update) -> {
+                if (other.getFamily().equals(cell.getFamily())
+                        && (other.isKeyed() || cell.isKeyed() || other.equals(cell))) {
+                    contents.addAll(Terms.listLeaves(update));
+                }
+            });
+            if (contents.stream().anyMatch(content -> mayThrowOnUse(cell, content))) {
+                throw new UnprovenException(
+                        "whether a use of " + getName(cell) + " throws may depend on earlier values",
+                        "Test it for null first, and assign it objects of one class.");
+            }
+        }
+    }
+
+    private boolean mayThrowOnUse(Cell cell, Term content) {
+        if (content == Terms.NULL) {
+            return dereferencedCells.contains(cell);
+        }
+        return !content.getType().equals(Terms.OBJECT)
+                && castTypes.get(cell).stream()
+                        .anyMatch(type -> !exploration.classes.isSubtype(
+                                content.getType().getInternalName(), type.getInternalName()));
     }
 
     private boolean isAlwaysEnded() {

@@ -24,6 +24,9 @@ public record LoopSummary(
         boolean skipsFirstValue,
         boolean retainsValue) {
 
+    /** The check of an iteration that may run a static initializer, which only the reducer's own loop can do. */
+    public static final Term CLASS_INITIALIZATION = Terms.ofConstant("class initialization");
+
     /** How an iteration ends. */
     public enum Exit {
         CONTINUE,

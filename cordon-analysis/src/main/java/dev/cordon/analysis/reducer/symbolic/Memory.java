@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -275,7 +276,7 @@ final class Memory {
 
     /** Finds the terms that {@code roots} reach through fields and elements. */
     Set<Term> findReachable(Collection<Term> roots) {
-        Set<Term> reached = new HashSet<>();
+        Set<Term> reached = new LinkedHashSet<>();
         Deque<Term> pending = new ArrayDeque<>(roots);
         while (!pending.isEmpty()) {
             Term term = pending.pop();

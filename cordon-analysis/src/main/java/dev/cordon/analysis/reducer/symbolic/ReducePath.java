@@ -201,12 +201,27 @@ final class ReducePath {
                 || (reference.readsState() && !listHandlerTypes().isEmpty() && isNull(reference))) {
             throw new Interpreter.Thrown(memory.allocate(Type.getType(NullPointerException.class)));
         }
+        if (loop != null && reference.getKind() == Term.Kind.STATE && !hasTestedState()) {
+            loop.dereferencedCells.add((Cell) reference.getDetail());
+        }
         if (!reference.readsState() && !isKnownNonNull(reference)) {
             check(Terms.callStatic(
                     "java/util/Objects", "requireNonNull", "(Ljava/lang/Object;)Ljava/lang/Object;", reference));
             dereferenced.add(reference);
         }
         return reference;
+    }
+
+    void recordClassUse(String className) {
+        if (loop != null && exploration.mayRunInitializer(className)) {
+            checks.add(LoopSummary.CLASS_INITIALIZATION);
+        }
+    }
+
+    void recordCast(Term operand, Type type) {
+        if (loop != null && operand.getKind() == Term.Kind.STATE) {
+            loop.castTypes.put((Cell) operand.getDetail(), type);
+        }
     }
 
     /** Records that evaluating {@code term} may throw, and branches to each handler that would catch that. */
@@ -315,10 +330,20 @@ final class ReducePath {
                         || frame.stack.stream().anyMatch(this::mayAliasUnsorted))) {
             throw createUnsortedUse();
         }
+        if (loop != null && consumedCount == 0 && frame.stack.stream().anyMatch(this::mayBePartOfKey)) {
+            // Under a grouping comparator, the key is then still that of the previous value.
+            throw UnprovenException.forUnsupported("reads its key between hasNext and next");
+        }
         int type = frame.code.instructions[frame.index].getType();
         if (memory.phase != Phase.IN_LOOP && type != AbstractInsnNode.VAR_INSN && type < AbstractInsnNode.LABEL) {
             endIfSettled();
         }
+    }
+
+    private boolean mayBePartOfKey(Term term) {
+        return term.isReference()
+                && !LibraryCalls.isImmutable(term.getType())
+                && !term.findSubterms(part -> part == exploration.key).isEmpty();
     }
 
     /** Whether {@code term} is an older collection, which may be a view or a container of an unsorted one in a field. */
