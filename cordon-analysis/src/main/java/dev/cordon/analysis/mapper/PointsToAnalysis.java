@@ -267,7 +267,14 @@ final class PointsToAnalysis {
                         == call.getParameters().size()) {
             return callLambda(site, receiver, lambda, call.getParameters(), isCallback);
         }
-        String superclass = hierarchy.getLibrarySuperclass(type);
+        // Library code passes a callback any of its operands' elements, also those that no cast would let through.
+        boolean hasMarkers = lambda != null && lambda.bsm.getName().equals("altMetafactory");
+        if (target == null && !hasMarkers && !hierarchy.isSubtype(type, call.owner())) {
+            return ValueSet.EMPTY;
+        }
+        String superclass = target != null && hierarchy.isInterface(target.owner())
+                ? target.owner()
+                : hierarchy.getLibrarySuperclass(type);
         String owner = superclass.equals(ClassHierarchy.OBJECT) && !hierarchy.isAnalyzed(call.owner())
                 ? call.owner()
                 : superclass;

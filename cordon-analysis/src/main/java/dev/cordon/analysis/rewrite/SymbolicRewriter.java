@@ -69,7 +69,7 @@ public final class SymbolicRewriter {
         for (MethodNode method : List.copyOf(node.methods)) {
             if (method.instructions.size() > 0) {
                 boolean isStatic = (method.access & Opcodes.ACC_STATIC) != 0;
-                HandlerGuards.insertGuards(node.name, method, runtime);
+                HandlerGuards.insertGuards(method, runtime);
                 MissingLoggers.removeCalls(method.instructions, code);
                 new MethodRewriter(hierarchy, runtime, bridges, node, method, builderFields)
                         .rewriteMethod(

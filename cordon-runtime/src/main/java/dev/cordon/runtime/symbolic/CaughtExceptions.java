@@ -16,6 +16,7 @@ final class CaughtExceptions {
             "java.lang.IllegalArgumentException",
             "java.lang.IllegalStateException",
             "java.lang.IndexOutOfBoundsException",
+            "java.lang.NullPointerException",
             "java.lang.NumberFormatException",
             "java.lang.StringIndexOutOfBoundsException",
             "java.io.EOFException",
@@ -35,22 +36,21 @@ final class CaughtExceptions {
 
     private CaughtExceptions() {}
 
-    /** {@code isRead} says that the handler may use the exception's message. It never throws, since a handler may cover itself. */
-    static void inspectException(RowScope scope, Throwable caught, boolean isRead) {
+    /** It never throws, since a handler may cover itself. */
+    static void inspectException(RowScope scope, Throwable caught) {
         if (caught instanceof CorruptBlockException corruption) {
             var _ = scope.recordReadFailure(corruption);
-        } else if (!isExpected(caught, isRead)) {
+        } else if (!isExpected(caught)) {
             var _ = RowScope.deferCurrentRow(
                     "the mapper catches an exception that may differ in its rewritten classes");
         }
     }
 
-    private static boolean isExpected(Throwable caught, boolean isRead) {
+    private static boolean isExpected(Throwable caught) {
         Class<?> type = caught.getClass();
-        // The message of a NullPointerException describes the instruction that failed, which a rewrite changes.
+
         return type.getClassLoader() instanceof JobClassLoader
                 || INPUT_ERRORS.contains(type.getName())
-                || caught instanceof JacksonException
-                || (type == NullPointerException.class && !isRead);
+                || caught instanceof JacksonException;
     }
 }

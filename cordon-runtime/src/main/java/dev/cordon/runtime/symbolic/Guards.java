@@ -107,9 +107,9 @@ public final class Guards {
     }
 
     /** Starts each exception handler. After an exception that the rewrite may have caused, the row's result is dropped. */
-    public static void inspectCaught(Throwable caught, boolean isRead) {
+    public static void inspectCaught(Throwable caught) {
         if (RowScope.findCurrent() instanceof RowScope scope) {
-            CaughtExceptions.inspectException(scope, caught, isRead);
+            CaughtExceptions.inspectException(scope, caught);
         }
     }
 

@@ -56,6 +56,7 @@ class UnprovenCodeTest {
         Stream<DynamicTest> outputs = new Comparison()
                 .add("call", jar, JOBS, "UnlistedCallMapper IN OUT")
                 .add("state", jar, JOBS, "UnlistedStateMapper IN OUT")
+                .add("messages", jar, JOBS, "ExceptionMessageMapper IN OUT")
                 .add("levels", jar, JOBS, "LogLevelMapper IN OUT")
                 .run(cordon, input, "/input");
         // The reference could have the same defect, so Hadoop's default level is also stated here.

@@ -79,7 +79,8 @@ class RewrittenCodeTest {
                 TestTable.createRegular(directory).blocks().getFirst().sanitizedBytes());
         BlockView corrupt = (BlockView) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {BlockView.class}, (proxy, method, arguments) -> {
-                    if (method.getName().equals("getWithheldRows")) {
+                    // The mapper does not read this column.
+                    if (method.getName().equals("getWithheldRows") && arguments[0].equals(5)) {
                         throw new CorruptBlockException("The checksum differs");
                     }
                     return method.getName().equals("equals") ? proxy == arguments[0] : method.invoke(intact, arguments);

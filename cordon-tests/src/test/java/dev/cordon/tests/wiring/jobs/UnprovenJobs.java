@@ -63,6 +63,24 @@ public final class UnprovenJobs {
         }
     }
 
+    /** Compiled code may throw exceptions without messages, and a message may name rewritten code. */
+    public static final class ExceptionMessageMapper extends KeyMapper {
+        private final String[] names = new String[5];
+
+        @Override
+        String computeKey(String ward) {
+            String message = "";
+            for (int round = 0; round < 10; round++) {
+                try {
+                    message = names[ward.length()].trim();
+                } catch (RuntimeException e) {
+                    message = e.toString();
+                }
+            }
+            return message;
+        }
+    }
+
     /** Counts the first occurrences of a string that nothing else interns. */
     public static final class InternMapper extends KeyMapper {
         private String first = "";
