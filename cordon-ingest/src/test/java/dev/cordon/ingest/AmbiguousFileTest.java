@@ -58,6 +58,14 @@ class AmbiguousFileTest {
                 .allMatch(row -> row.startsWith("#|") && row.contains("|North|"));
     }
 
+    @Test
+    void aYearDoesNotMakeTheHeaderARecord() {
+        String file = formatLines("Sorted by,MRN/2024,2026/MRN,2024/Secret1,3/Secret2,4");
+
+        assertThatThrownBy(() -> sanitize("{format: csv, default: public, columns: {mrn: sensitive}}", file))
+                .hasMessageContaining("could both be the header");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"Facility,North,,", "Facility,North,Month,March"})
     void aTitleDoesNotSupplyAColumnThatTheHeaderLacks(String title) {
@@ -92,6 +100,8 @@ class AmbiguousFileTest {
             columns: {ward: public} ! ward,age/east,unknown/west,12/east,13 ! 3
             default: public, columns: {patient: sensitive} ! patient,allergen,source/P70011,latex,Patient/P70012,nut,Nurse ! 2
             default: public, columns: {patient: sensitive} ! patient,allergen,source/Jo,latex,Patient/Al,nut,Patient/Bo,egg,Patient ! 3
+            default: public, columns: {patient: sensitive} ! patient,source,ward/Jo,Patient,W1/Al,Nurse,W12 ! 2
+            default: public, columns: {email: sensitive} ! email,contact/jo@example.org,email/al@example.org,letter ! 2
             default: public, columns: {note: scan} ! id,note/1,"seen/note,kept/by me"/2,fine ! 2
             default: public, columns: {ssn: sensitive}, optional: [ssn] ! Ward report/ward,beds/east,3 ! 1
             default: public, columns: {ssn: sensitive}, optional: [ssn] ! Ward report, May/ssn,ward,beds/900-1,east,3 ! 1

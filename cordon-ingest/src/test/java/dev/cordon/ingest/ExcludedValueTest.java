@@ -56,7 +56,7 @@ class ExcludedValueTest {
         boolean hasLabels = !label.isEmpty();
         String file = "mrn,diagnosis,note" + (hasLabels ? ",labels\n" : "\n")
                 + generateRows("MRN7000%d,,treated for sarcoidosis" + (hasLabels ? ",\n" : "\n"))
-                + "MRN700040,sarcoidosis,\"Seen, examined, weighed, listed.\nCoughing, wheezing, tired, pale\nsneezing, aching, ill\nDone\""
+                + "MRN700040,sarcoidosis,\"Seen, examined, weighed, listed, filed, sent.\nCoughing, wheezing, tired, pale\nsneezing, aching, ill\nDone\""
                 + label + "\n";
         Dictionary dictionary = MemoryIngest.ingest(
                         "format: " + format + "\n" + COLUMNS + (hasLabels ? "\nlabel_column: labels" : ""),

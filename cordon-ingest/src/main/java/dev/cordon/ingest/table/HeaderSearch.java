@@ -24,6 +24,10 @@ final class HeaderSearch {
     private static final Pattern MISSING_VALUE = Pattern.compile("n/?a|nan|null|none|unknown|\\\\n|[-?.]+");
     private static final Pattern DIGITS = Pattern.compile("\\d+");
 
+    // These numbers are also the names of a pivot table's columns.
+    private static final Pattern YEAR = Pattern.compile("\\s*(19|20)\\d\\d\\s*");
+    private static final Pattern DAY_NUMBER = Pattern.compile("\\s*[0-3]?\\d\\s*");
+
     private final Policy policy;
     private final FileHead head;
     private final Set<String> required;
@@ -243,16 +247,20 @@ final class HeaderSearch {
                                         .count()
                                 >= 2;
                     }
-                    if (FieldKinds.isShortNumber(field)) {
+                    if (DAY_NUMBER.matcher(field).matches()) {
                         return column == 0 || (index > 0 && neighbors.getFirst().isNumeric(column));
                     }
-                    return line.isNumeric(column)
-                            && (neighbors.isEmpty()
-                                    || neighbors.stream()
-                                            .anyMatch(row -> maskDigits(
-                                                            row.fields().get(column))
-                                                    .equals(maskDigits(field))));
+                    return !YEAR.matcher(field).matches() && resemblesValues(field, column, neighbors);
                 });
+    }
+
+    /** Whether {@code field} is a mail address, or a number or code in the format of the {@code neighbors}. */
+    private static boolean resemblesValues(String field, int column, List<Line> neighbors) {
+        if (neighbors.isEmpty() || field.contains("@")) {
+            return field.contains("@") || FieldKinds.isNumeric(field);
+        }
+        return DIGITS.matcher(field).find()
+                && neighbors.stream().anyMatch(row -> maskDigits(row.fields().get(column)).equals(maskDigits(field)));
     }
 
     private static String maskDigits(String field) {
