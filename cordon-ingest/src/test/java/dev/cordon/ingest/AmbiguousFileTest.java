@@ -140,6 +140,24 @@ class AmbiguousFileTest {
     }
 
     @Test
+    void anAppendedRecordWithAnotherDelimiterStaysInside() throws IOException {
+        String file =
+                generateRows("V%d,900-00-0000,Al,Lane", 30) + "\nV1|900-11-2222|Secret, Zelda|12 Lane, Fernholt, MA\n";
+        MemoryIngest.IngestedFile ingested = MemoryIngest.ingest(HEADERLESS + "}", file.getBytes(UTF_8));
+
+        assertThat(Blocks.readSanitizedRows(ingested)).hasSize(30);
+        assertThat(ingested.dictionary().findValuesInConstant("900-11-2222")).isNotEmpty();
+    }
+
+    @Test
+    void theLinesOfAValidFieldDoNotBecomeRows() throws IOException {
+        String file = "visit,name,ward,stay\n" + generateRows("%d,Al,EAST,3", 30) + "\n41,\"Copied:\n"
+                + generateRows("%d,Al,Secret,3", 30) + "\nend\",EAST,3\n";
+
+        assertThat(sanitize(VISITS + "}", file)).hasSize(30).noneMatch(row -> row.contains("Secret"));
+    }
+
+    @Test
     void aHeaderlessColumnThatMayLeaveDoesNotTakeSeveralFields() {
         assertThatThrownBy(() ->
                         sanitize("{format: csv, header: false, columns: {visit: public}}", "1,Secret\n2,Secret\n"))

@@ -248,7 +248,7 @@ final class DictionaryUpgrade {
 
         /** The stored columns are other fields than those labeled now, if the earlier release guessed another layout. */
         private void verifyReading(Schema current) throws IOException {
-            ParquetStream.verifyStoredFile(storage, file, current.getPolicy());
+            ParquetStream.verifyOriginal(storage, file, current.getPolicy());
             Table stored = file.getTable();
             if (current.getDelimiter() >= 0
                     && !(stored.getDelimiter().equals(current.getTable().getDelimiter())

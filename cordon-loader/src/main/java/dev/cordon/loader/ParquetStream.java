@@ -68,25 +68,28 @@ final class ParquetStream extends InputStream {
      * are hexadecimal.
      */
     static void verifyStoredFile(StorageClient storage, FileEntry stored, Policy policy) throws IOException {
+        try {
+            verifyOriginal(storage, stored, policy);
+        } catch (InvalidInputException e) {
+            throw new InvalidInputException(stored.getPath(), e);
+        }
+    }
+
+    /** As {@link #verifyStoredFile}, for a caller that names the file itself. */
+    static void verifyOriginal(StorageClient storage, FileEntry stored, Policy policy) throws IOException {
         boolean isParquet = false;
         if (stored.getConversion() == Conversion.CONVERSION_TRANSCODED) {
             try (InputStream original = storage.openFile(stored)) {
                 isParquet = Arrays.equals(original.readNBytes(MAGIC.length), MAGIC);
             }
         }
-        try {
-            if (isParquet) {
-                verifyBinaryColumns(
-                        new ParquetInput(
-                                stored.getPath(),
-                                stored::getLength,
-                                () -> new FSDataInputStream(storage.openFile(stored))),
-                        policy);
-            } else if (policy.format() == Policy.Format.PARQUET) {
-                throw new InvalidInputException("the file is not Parquet; correct the policy's key 'format'");
-            }
-        } catch (InvalidInputException e) {
-            throw new InvalidInputException(stored.getPath(), e);
+        if (isParquet) {
+            verifyBinaryColumns(
+                    new ParquetInput(
+                            stored.getPath(), stored::getLength, () -> new FSDataInputStream(storage.openFile(stored))),
+                    policy);
+        } else if (policy.format() == Policy.Format.PARQUET) {
+            throw new InvalidInputException("the file is not Parquet; correct the policy's key 'format'");
         }
     }
 

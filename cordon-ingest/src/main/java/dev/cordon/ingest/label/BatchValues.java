@@ -200,9 +200,10 @@ final class BatchValues {
             removeStrayQuotes(line).ifPresent(this::addFields);
         }
         // The line may come from an export with another delimiter.
-        for (char delimiter : parsed.getStatus() == Status.MISALIGNED ? Policy.DELIMITERS : List.<Character>of()) {
+        for (char delimiter : Policy.DELIMITERS) {
             RecordParser other = schema.createParser(line.getBytes(ISO_8859_1), delimiter);
-            if (other.parseNextRecord()
+            if (delimiter != schema.getDelimiter()
+                    && other.parseNextRecord()
                     && other.getStatus() == Status.WELL_FORMED
                     && labels.framing.getShapes().mayBeRecord(other)) {
                 addFields(other);

@@ -1,6 +1,7 @@
 package dev.cordon.ingest.label;
 
 import com.google.common.base.Utf8;
+import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.table.ByteSearch;
 import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.RecordParser.Status;
@@ -106,13 +107,14 @@ final class RecordFraming {
         isEndInDoubt = false;
         if (record.getStatus() == Status.WELL_FORMED
                 && !hasOtherDialect()
+                && !fitsOtherDelimiter()
                 && !(record.hasLineBreak() && countEnclosedRecords() > 0)) {
             boolean mayContinue = (record.getRecordStart() < quotedEnd
                             && (isQuoteShort || !getShapes().isRecord(record)))
                     || (followsDoubtfulEnd && !getShapes().isRecord(record));
             return mayContinue ? Exclusion.AFTER_MALFORMED : null;
         }
-        if (countEnclosedRecords() >= MAX_ENCLOSED_LINES) {
+        if (mayHaveStrayQuote() && countEnclosedRecords() >= MAX_ENCLOSED_LINES) {
             record.setRange(record.getRecordStart(), findNextLine(record.getRecordStart()));
             record.parseNextRecord();
             isEndInDoubt = true;
@@ -140,6 +142,48 @@ final class RecordFraming {
             isInSingleQuotes |= bytes[start] == '\'' && (bytes[last] != '\'' || last == start);
         }
         return false;
+    }
+
+    /** Without a header, nothing else shows that an export with another delimiter was appended. */
+    private boolean fitsOtherDelimiter() {
+        Policy policy = schema.getPolicy();
+        if (policy.hasHeader() || policy.delimiter() != null || schema.getColumnCount() == 1) {
+            return false;
+        }
+        for (char delimiter : Policy.DELIMITERS) {
+            // Commas and semicolons are also ordinary text.
+            if (delimiter != schema.getDelimiter()
+                    && delimiter != ','
+                    && delimiter != ';'
+                    && countBytes(delimiter, record.getRecordStart(), record.getContentEnd())
+                            == schema.getColumnCount() - 1) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A valid record has two stray quotes only if its first and last lines would be whole records without them. */
+    private boolean mayHaveStrayQuote() {
+        if (record.hasStrayQuote() || record.getFieldCount() != schema.getColumnCount()) {
+            return true;
+        }
+        int start = record.getRecordStart();
+        int lastLineStart = record.getContentEnd();
+        while (lastLineStart > start && bytes[lastLineStart - 1] != '\n' && bytes[lastLineStart - 1] != '\r') {
+            lastLineStart--;
+        }
+        int delimiterCount = schema.getColumnCount() - 1;
+        return countBytes(schema.getDelimiter(), start, findNextLine(start)) == delimiterCount
+                && countBytes(schema.getDelimiter(), lastLineStart, record.getContentEnd()) == delimiterCount;
+    }
+
+    private int countBytes(int value, int start, int endOffset) {
+        int count = 0;
+        for (int index = start; index < endOffset; index++) {
+            count += bytes[index] == value ? 1 : 0;
+        }
+        return count;
     }
 
     /** Whether an odd number of backslashes precedes {@code position}. */

@@ -51,6 +51,7 @@ final class DelimitedParser extends RecordParser {
             position = ByteSearch.findQuote(bytes, position + 1, limit) + 1;
         } while (position < limit && bytes[position] == '"');
         if (position > limit) {
+            hasStrayQuote = true;
             status = Status.MISALIGNED;
             return limit;
         }
@@ -83,6 +84,7 @@ final class DelimitedParser extends RecordParser {
     }
 
     private void markMisquoted() {
+        hasStrayQuote = true;
         if (status == Status.WELL_FORMED) {
             status = Status.MISQUOTED;
         }

@@ -260,7 +260,8 @@ final class HeaderSearch {
             return field.contains("@") || FieldKinds.isNumeric(field);
         }
         return DIGITS.matcher(field).find()
-                && neighbors.stream().anyMatch(row -> maskDigits(row.fields().get(column)).equals(maskDigits(field)));
+                && neighbors.stream()
+                        .anyMatch(row -> maskDigits(row.fields().get(column)).equals(maskDigits(field)));
     }
 
     private static String maskDigits(String field) {

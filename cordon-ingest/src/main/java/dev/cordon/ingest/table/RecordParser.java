@@ -22,6 +22,7 @@ public abstract sealed class RecordParser permits DelimitedParser, LineParser {
     int recordEnd;
     int fieldCount;
     boolean hasLineBreak;
+    boolean hasStrayQuote;
     Status status = Status.WELL_FORMED;
     private int[] starts = new int[16];
     private int[] ends = new int[16];
@@ -57,6 +58,7 @@ public abstract sealed class RecordParser permits DelimitedParser, LineParser {
         recordStart = recordEnd;
         fieldCount = 0;
         hasLineBreak = false;
+        hasStrayQuote = false;
         status = Status.WELL_FORMED;
         contentEnd = parseFields();
         boolean crLf = contentEnd + 1 < limit && bytes[contentEnd] == '\r' && bytes[contentEnd + 1] == '\n';
@@ -87,6 +89,11 @@ public abstract sealed class RecordParser permits DelimitedParser, LineParser {
     /** Whether a quoted field of the record has several lines. */
     public final boolean hasLineBreak() {
         return hasLineBreak;
+    }
+
+    /** Whether a quote of the record is never closed, or stands where RFC 4180 allows none. */
+    public final boolean hasStrayQuote() {
+        return hasStrayQuote;
     }
 
     public final int getRecordStart() {

@@ -1,0 +1,17 @@
+# Leads about file formats
+
+| Lead | Result |
+|---|---|
+| Valid rows with apostrophes or a final backslash lose dictionary values | Real, and fixed: `ExcludedValueTest`. The rows still stay inside. |
+| A units row and a `,,,,,` row become data | Not changed. Both are valid records, and the reference reads them too. Their fields have the right columns. |
+| LZ4 Parquet asks for a Maven dependency | Fixed: the error names the supported codecs. It has no test. |
+| Parquet with a NUL in a value is "not text" | Fixed, and checked by hand with a file from pyarrow. |
+| An extreme INT96 prints as year -294554 | Not changed. The years 1 and 9999 print correctly. The sample of the Parquet project holds the year 290000, which does not fit 64 bits of nanoseconds; it was not run again. |
+| Files with empty data pages give 3 rows for pyarrow's 0 | Not a bug: the Parquet project describes those samples as having 3 rows. |
+
+`AmbiguousFileTest` and `ExcludedValueTest` were run against the second release, where each method that existed then
+failed; `aYearDoesNotMakeTheHeaderARecord` and the two tests of appended and enclosed lines came later. The other new
+tests use new classes, so only the reproducers were seen to fail without those fixes.
+
+A cluster of the second release with a misread title, delimiter and second header, nested JSON and relabeled Parquet was
+upgraded by hand: the blocks of all five files were withdrawn, and those of a sixth, ordinary one stayed. CI has no such fixture.
