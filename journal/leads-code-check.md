@@ -27,7 +27,7 @@ These were measured once, against bfbe6e28, with `--placement untrusted`. Every 
 | Jobs | Result |
 |---|---|
 | The wide night, 4,000 rows, run twice | 179 of 180 left, and the reused rows were equal. `peak_measurement_2` stayed inside for the slash in its pattern. The rule was then corrected, and the night was not run again. |
-| The clinic night, 20,000 encounters, on two dates, with its 25 allowed words | The same 102 stages left with the same rows, and the reused rows were equal. |
+| The clinic night, 20,000 encounters, on two dates, with its 25 allowed words | The same 102 stages left with the same rows, and the reused rows were equal. So it was at 5,000 encounters. With these words, no job of the research jar leaves on either commit. |
 | `explain` of the clinic night, with the 13 labeled words that it listed allowed instead | 158 of 180 jobs may leave, against 162. |
 | Report sets A to E | 58, 57, 57, 57 and 59 mappers leave, of 58, 58, 58, 58 and 59. None of the three others stays inside for these rules. |
 
