@@ -1,0 +1,42 @@
+# Library rules and rewritten code fail closed
+
+## The defaults
+
+- **Library calls.** `library-methods.txt` lists about 3,300 methods by owner, name and parameter types, with their effect on the
+  receiver and their written parameters. Any other call is unproven. The overloads were expanded by reflection from a hand-written
+  list of names, and those with mutable parameters were reviewed from their documented behavior, not line by line against the
+  libraries' sources. `LibraryMethodsTest` checks that each entry exists, and that no supertype's entry hides a subtype's write.
+  Reads of the clock and of files are still recognized by patterns in `LibraryRules`.
+- **Omitted methods** are traps, and **handlers** report what they catch. `CaughtExceptions` decides by the exception's class, so a
+  defect of a model that throws a listed class, such as `IndexOutOfBoundsException`, would still pass as an input error.
+- **Each rewritten mapper is compared** with its unmodified classes: on a job's first block in either pool (`TaskRunnerTest`), and on
+  one block of each worker when it maps by split (`SplitComparisonTest`). That costs one more unmodified block for each. A mapper that is
+  not deterministic cannot be compared, so it no longer reads columns.
+
+The new tests were run against the earlier main sources, and failed there, except for their controls. `LibraryMethodsTest` and the
+two tests of the comparisons need the new classes, so they were not. `UnprovenCodeTest` failed there at its log levels and its
+interned strings, before it compared its other jobs.
+
+## What no longer leaves
+
+These rules keep no further job of the benchmark, the clinic or the five report sets inside.
+
+| Jobs | Check | Result |
+|---|---|---|
+| Report sets A to E | `ReportScoreTest` | Exact. Mappers outside: 58 of 58, 57 of 58, 57 of 58, 57 of 58 and 59 of 59. |
+| Benchmark, wide, 3,000 rows, `untrusted` | `bench night` | All 595 files exact. Every stage but the two that read job output maps rows outside. |
+| Clinic, 5,000 encounters, `untrusted` | `bench night`, also on bfbe6e28 | All 554 files exact. No stage lost its combiner, or a tenth of its rows outside. The `research` jar maps nothing outside at that size on either build, so only the next row covers it. |
+| Their 698 mappers and reducers | The analysis's verdicts, against bfbe6e28's | `SetBJava17$LazyLookup` gets a new mapper after each deferred row, and still leaves. `ReadmissionReducer` lost its independence to an impossible receiver of a call; the analysis now skips those. |
+
+The three report mappers that stay inside need a sensitive column, keep the line as state, or emit a `MapWritable`, as before.
+
+## Leads
+
+| Lead | Outcome |
+|---|---|
+| A `Stream.Builder` as a `Consumer` loses its elements' overrides | Fixed: `Stream.builder` is not listed, and a consumer is written (`mappers.txt`). |
+| `LineReader.readLine(Text)` counts as read-only | Real, and fixed by its entry (`mappers.txt`). |
+| A mapper's own increments of `MAP_OUTPUT_RECORDS` are overwritten | Fixed for splits that are mapped from columns (`RewrittenCodeTest`). Not for a replayed mapper, which can reach that counter only by its name as a string. |
+| Exception messages in compiled code have no test | Not real: every JVM runs without `OmitStackTraceInFastThrow` and without code details in messages. `UnprovenCodeTest` now compares such messages. |
+| A `CSVParser` in a field of type `Iterable` is consumed unnoticed | Found while writing the list, and fixed (`mappers.txt`). |
+| `StreamSupport.stream(spliterator, true)` is parallel | Likewise. |
