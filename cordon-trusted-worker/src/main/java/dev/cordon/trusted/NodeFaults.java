@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes the errors that a fault of a node or the network causes, and that one healthy machine would not have. */
@@ -30,20 +31,25 @@ public final class NodeFaults {
 
     /** Whether this node's disk has failed or is full, or the node lacks another resource. */
     public static boolean isLocalFault(Throwable error) {
-        return isResourceFault(error)
-                || listCauses(error).stream()
-                        .anyMatch(cause -> cause instanceof AccessDeniedException
-                                || (cause instanceof IOException
-                                        && String.valueOf(cause.getMessage()).contains("Permission denied")));
+        return listCauses(error).stream()
+                .anyMatch(cause -> namesResourceFault(cause)
+                        || cause instanceof AccessDeniedException
+                        || (cause instanceof IOException
+                                && String.valueOf(cause.getMessage()).contains("Permission denied")));
     }
 
-    /** As {@link #isLocalFault}, less the refusals that job code may provoke and handle on any machine. */
+    /** As {@link #isLocalFault}, less what job code may provoke or throw, and handle, on any machine. */
     public static boolean isResourceFault(Throwable error) {
         return listCauses(error).stream()
-                .anyMatch(cause -> cause instanceof IOException
-                        && LOCAL_FAULT
-                                .matcher(String.valueOf(cause.getMessage()))
-                                .find());
+                .anyMatch(cause -> namesResourceFault(cause)
+                        && Stream.of(cause.getStackTrace())
+                                .limit(1)
+                                .anyMatch(frame -> "java.base".equals(frame.getModuleName())));
+    }
+
+    private static boolean namesResourceFault(Throwable error) {
+        return error instanceof IOException
+                && LOCAL_FAULT.matcher(String.valueOf(error.getMessage())).find();
     }
 
     /** Whether a local fault, an unavailable node or a cancellation explains {@code error}. */

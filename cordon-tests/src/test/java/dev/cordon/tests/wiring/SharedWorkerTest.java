@@ -280,10 +280,17 @@ class SharedWorkerTest {
                 1,
                 Map.of(
                         "own",
-                        List.of("-Dside.file=/side/own-TASK", "Crashing"),
+                        List.of(
+                                "-Dside.file=/side/own-TASK",
+                                "-Dmarker.file=" + directory.resolve("own-crash"),
+                                "Crashing"),
                         "common",
-                        List.of("-Dside.file=/side/common", "Crashing")));
+                        List.of(
+                                "-Dside.file=/side/common",
+                                "-Dmarker.file=" + directory.resolve("common-crash"),
+                                "Crashing")));
         assertThat(outputs).containsEntry("own/part-r-00000", "lines\t4\n");
+        assertThat(directory.resolve("own-crash")).exists();
         assertThat(getReport("/retry/own").getAttemptsFailed()).isGreaterThan(1);
         assertThat(getReport("/retry/common").getFailure()).contains("FileAlreadyExistsException");
     }

@@ -248,15 +248,16 @@ public final class NeighborJobs extends Configured implements Tool {
     public static class Crashing extends Plain {
         @Override
         protected void setup(Context context) throws IOException, InterruptedException {
-            Thread thread = new Thread(() -> {});
-            thread.start();
+            // The first subprocess gives the job its own JVM.
+            new ProcessBuilder("true").start().waitFor();
             FileSystem files = FileSystem.get(context.getConfiguration());
             Path sideFile = new Path(context.getConfiguration()
                     .get("side.file")
                     .replace("TASK", context.getTaskAttemptID().getTaskID().getId() + ""));
-            boolean isRetry = files.exists(sideFile);
+
             files.create(sideFile, false).close();
-            if (!isRetry && context.getTaskAttemptID().getTaskID().getId() == 0) {
+            if (context.getTaskAttemptID().getTaskID().getId() == 0
+                    && new File(context.getConfiguration().get("marker.file")).createNewFile()) {
                 new ProcessBuilder(
                                 "sh", "-c", "kill -9 " + ProcessHandle.current().pid())
                         .start()
