@@ -10,7 +10,7 @@
 | Files with empty data pages give 3 rows for pyarrow's 0 | Not a bug: the Parquet project describes those samples as having 3 rows. |
 
 `AmbiguousFileTest` and `ExcludedValueTest` were run against the second release, where each method that existed then
-failed; `aYearDoesNotMakeTheHeaderARecord` and the two tests of appended and enclosed lines came later. The other new
+failed; `neitherAYearNorARepeatedNameMakesTheHeaderARecord` and the two tests of appended and enclosed lines came later. The other new
 tests use new classes, so only the reproducers were seen to fail without those fixes.
 
 A cluster of the second release with a misread title, delimiter and second header, nested JSON and relabeled Parquet was

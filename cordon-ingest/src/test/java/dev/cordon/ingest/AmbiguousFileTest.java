@@ -58,9 +58,10 @@ class AmbiguousFileTest {
                 .allMatch(row -> row.startsWith("#|") && row.contains("|North|"));
     }
 
-    @Test
-    void aYearDoesNotMakeTheHeaderARecord() {
-        String file = formatLines("Sorted by,MRN/2024,2026/MRN,2024/Secret1,3/Secret2,4");
+    @ParameterizedTest
+    @ValueSource(strings = {"2024,2026/MRN,2024", "MRN,2026/MRN,North/MRN,Charge"})
+    void neitherAYearNorARepeatedNameMakesTheHeaderARecord(String lines) {
+        String file = formatLines("Sorted by,MRN/" + lines + "/Secret1,3/Secret2,4");
 
         assertThatThrownBy(() -> sanitize("{format: csv, default: public, columns: {mrn: sensitive}}", file))
                 .hasMessageContaining("could both be the header");

@@ -230,7 +230,7 @@ final class HeaderSearch {
                             .anyMatch(row ->
                                     row.start() <= line.start() && line.start() < row.end() && !header.hasBlankField());
         }
-        if (fillsUnnamedColumn(line, header)) {
+        if (fillsUnnamedColumn(line, header) || (index < MAX_FULL_TITLE_ROWS && isUnlistedHeader(line, header, rows))) {
             return false;
         }
         List<Line> neighbors = Stream.concat(
@@ -274,7 +274,7 @@ final class HeaderSearch {
                         && !line.fields().get(column).isBlank());
     }
 
-    /** Whether the first full row has only words, although {@code header} is padded or the later rows have numbers. */
+    /** Whether {@code row} has only words, although {@code header} is padded or the later rows have numbers. */
     private static boolean isUnlistedHeader(Line row, Line header, List<Line> rows) {
         List<Line> later =
                 rows.stream().skip(rows.indexOf(row) + 1L).limit(SAMPLE_RECORDS).toList();
