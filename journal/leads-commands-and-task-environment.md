@@ -15,3 +15,4 @@ These came from testers (models) and were judged by reading, unless a test is na
 | A change has no audit record if the coordinator and the client both die | Open. |
 | A driver's common-pool thread gets no site settings | Real and fixed (`PoolThreads`): `TaskEnvironmentTest`. |
 | `context.getProgress()` differs from Hadoop's | Open: it is 0 on the cluster and on the reference. |
+| A local node that is started right after a kill finds its directory locked | Seen once in `RestoreTest` under load. By reading, a dying process loses its arguments before its lock, so a kill now waits until it is reaped. No test forces the race. |

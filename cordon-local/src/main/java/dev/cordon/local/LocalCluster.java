@@ -298,15 +298,20 @@ public final class LocalCluster {
     }
 
     private static void kill(List<NodeFiles> nodes) throws IOException {
-        for (NodeFiles files : nodes) {
-            files.findProcess().ifPresent(process -> {
-                List<ProcessHandle> descendants = process.descendants().toList();
-                process.destroyForcibly();
-                descendants.forEach(ProcessHandle::destroyForcibly);
-            });
+        List<ProcessHandle> processes =
+                nodes.stream().flatMap(files -> files.findProcess().stream()).toList();
+        for (ProcessHandle process : processes) {
+            List<ProcessHandle> descendants = process.descendants().toList();
+            process.destroyForcibly();
+            descendants.forEach(ProcessHandle::destroyForcibly);
         }
         if (!waitForExit(nodes, KILL_TIMEOUT)) {
             throw new IOException("A process still runs " + KILL_TIMEOUT.toSeconds() + " s after SIGKILL");
+        }
+        // A dying process loses its arguments before its lock file. A zombie that nothing reaps has lost both.
+        long deadlineNanos = System.nanoTime() + KILL_TIMEOUT.toNanos();
+        while (processes.stream().anyMatch(ProcessHandle::isAlive) && System.nanoTime() - deadlineNanos < 0) {
+            sleep();
         }
     }
 
