@@ -35,6 +35,10 @@ each mapper of its value class: 474 pairs, without their bundled libraries. **No
 distinct values, and 80 are ordered. Of their keys, only set E's `PatientDate` changed. It uses
 `WritableUtils.writeString`, so with several reducers it would map by split; its report has one reducer.
 
+`ReportScoreTest` then ran each set on a cluster, and every job was exact. Sets A to E split 51 of 52, 52 of 53, 43 of 44,
+43 of 46 and 40 of 43 reducers. Seven of the nine others follow a replayed mapper, whose output is not combined, and the
+two remaining reducers, both in set D, were ordered before as well.
+
 ## Tests against the earlier code
 
 The new tests were run against the earlier sources and failed, except for those that guard behavior which was already
