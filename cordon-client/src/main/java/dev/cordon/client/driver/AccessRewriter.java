@@ -18,19 +18,18 @@ import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /** Makes a method show {@link DriverCalls} each call that may reach beyond the cluster, with its operands. */
-final class AccessRewriter extends MethodNode implements Opcodes {
+final class AccessRewriter extends BufferedMethod {
     /** The method's name, the array and its copy, an index and an element. */
     private static final int EXTRA_STACK_SIZE = 5;
 
-    private final MethodVisitor next;
+    
 
     AccessRewriter(MethodVisitor next) {
-        super(ASM9, 0, "", "()V", null, null);
-        this.next = next;
+        super(next);
     }
 
     @Override
-    public void visitEnd() {
+    void rewriteCode() {
         int firstFreeLocal = maxLocals;
         int instructionCount = instructions.size();
         for (AbstractInsnNode instruction : instructions.toArray()) {
@@ -47,7 +46,7 @@ final class AccessRewriter extends MethodNode implements Opcodes {
             }
         }
         maxStack += instructions.size() == instructionCount ? 0 : EXTRA_STACK_SIZE;
-        accept(next);
+        
     }
 
     /** Moves the operands to new locals and back. No branch target lies in between, so the frames stay valid. */

@@ -1,5 +1,6 @@
 package dev.cordon.client.driver;
 
+import java.net.http.HttpRequest;
 import dev.cordon.protocol.catalog.PathDepth;
 import java.io.File;
 import java.net.URL;
@@ -44,8 +45,9 @@ public final class DriverCalls {
                     + "|java/net/(http/HttpClient\\.send\\w*|HttpURLConnection\\.setRequestMethod|\\w*URLConnection\\.getOutputStream)");
     private static final Pattern URL_METHOD = Pattern.compile("java/net/URL\\.open(Stream|Connection)");
 
-    private static final Pattern QUERY = Pattern.compile("(?is)\\s*(select|show|set|use|describe)\\b[^;]*;?\\s*");
-    private static final Pattern ADDITION =
+    private static final Pattern SQL_COMMENT = Pattern.compile("(?s)/\\*.*?\\*/|(?m:^\\s*--[^\\n]*)");
+private static final Pattern QUERY = Pattern.compile("(?is)[\\s(]*(select|show|set|use|describe|values|with(?!.*\\b(delete|update|insert|merge)\\b))\\b[^;]*;?\\s*");
+private static final Pattern ADDITION =
             Pattern.compile("(?is)\\s*(create(?!\\s+or\\b)|insert(?!\\s+overwrite\\b))\\b[^;]*;?\\s*");
     private static final Pattern WRITING_NAME =
             Pattern.compile("(?i).*(write|output|print|create|delete|mkdir|append|store|touch|toLocal).*");
@@ -110,8 +112,7 @@ public final class DriverCalls {
         } else if (SQL_METHOD.matcher(method).matches()) {
             text.ifPresent(statement -> recordStatement(accesses, statement));
         } else if (COMMAND_METHOD.matcher(method).matches()) {
-            accesses.recordUnverifiableRead();
-            accesses.recordWrite(true);
+            if (operands.stream().anyMatch(DriverCalls::isHttpQuery)) { accesses.recordUnverifiableRead(); } else { accesses.recordCommand(); }
         } else if (URL_METHOD.matcher(method).matches()) {
             if (operands.getFirst() instanceof URL url && url.getProtocol().equals("file")) {
                 accesses.recordFileRead(url.getPath(), PathDepth.PATH_DEPTH_STATUS);
@@ -128,7 +129,11 @@ public final class DriverCalls {
         }
     }
 
-    private static boolean isWriteMode(@Nullable Object operand) {
+    private static boolean isHttpQuery(@Nullable Object operand) {
+return (operand instanceof HttpRequest request ? request.method() : operand) instanceof String method && method.matches("GET|HEAD");
+}
+
+private static boolean isWriteMode(@Nullable Object operand) {
         return switch (operand) {
             case String mode -> mode.matches("rw[sd]?");
             case Set<?> options -> options.stream().anyMatch(option -> option == StandardOpenOption.WRITE);
@@ -137,8 +142,9 @@ public final class DriverCalls {
         };
     }
 
-    private static void recordStatement(ExternalAccesses accesses, String statement) {
-        if (QUERY.matcher(statement).matches()) {
+    private static void recordStatement(ExternalAccesses accesses, String text) {
+String statement = SQL_COMMENT.matcher(text).replaceAll(" ");
+if (QUERY.matcher(statement).matches()) {
             accesses.recordUnverifiableRead();
         } else {
             accesses.recordWrite(!ADDITION.matcher(statement).matches());

@@ -33,6 +33,7 @@ public final class ExternalAccesses {
     private final Set<String> writtenProperties = ConcurrentHashMap.newKeySet();
     private volatile boolean hasUnverifiableRead;
     private volatile boolean hasWritten;
+private volatile boolean hasRunCommand;
     private volatile boolean mayHaveDeleted;
 
     /** {@code writeCheck} precedes each change of another system, and throws to prevent it. */
@@ -81,7 +82,12 @@ public final class ExternalAccesses {
         }
     }
 
-    public boolean hasUnverifiableRead() {
+    /** A subprocess or a request, which may read or delete anything, or nothing. */
+void recordCommand() { recordWrite(true); hasUnverifiableRead = true; hasRunCommand = true; }
+
+public boolean hasRunCommand() { return hasRunCommand; }
+
+public boolean hasUnverifiableRead() {
         return hasUnverifiableRead;
     }
 

@@ -14,18 +14,17 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 
 /** Lets {@link DriverExit.ExitError} leave a method without running its {@code catch} and {@code finally} blocks. */
-final class HandlerBypass extends MethodNode implements Opcodes {
+final class HandlerBypass extends BufferedMethod {
     private static final String ERROR = Type.getInternalName(DriverExit.ExitError.class);
 
-    private final MethodVisitor next;
+    
 
     HandlerBypass(MethodVisitor next) {
-        super(ASM9, 0, "", "()V", null, null);
-        this.next = next;
+        super(next);
     }
 
     @Override
-    public void visitEnd() {
+    void rewriteCode() {
         AbstractInsnNode[] code = instructions.toArray();
         boolean hasFrames = Stream.of(code).anyMatch(FrameNode.class::isInstance);
         boolean hasMonitors = Stream.of(code).anyMatch(instruction -> instruction.getOpcode() == MONITORENTER);
@@ -40,7 +39,7 @@ final class HandlerBypass extends MethodNode implements Opcodes {
             blocks.add(block);
         }
         tryCatchBlocks = blocks;
-        accept(next);
+        
     }
 
     /** The index after a constructor's call of another one on {@code this}, before which frames differ; otherwise zero. */

@@ -44,9 +44,10 @@ record CompletionMarker(ClusterRunner runner, Driver driver) {
      */
     void writeIfNeeded(DriverSession session) throws IOException {
         ExternalAccesses external = session.getExternalAccesses();
-        boolean isSkippable = external.hasWritten()
-                || (!external.hasUnverifiableRead()
-                        && (session.hasChangedFiles() || session.getReports().size() != 1));
+        // What the driver read may have changed. But after a command its jobs would repeat effects that it may not have undone.
+boolean isSkippable = external.hasUnverifiableRead()
+? external.hasRunCommand() && !session.getReports().values().stream().allMatch(JobReport::getSideEffectFree)
+: external.hasWritten() || session.hasChangedFiles() || session.getReports().size() != 1;
         if (!isSkippable) {
             return;
         }

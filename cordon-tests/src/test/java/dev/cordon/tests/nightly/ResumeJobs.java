@@ -1,5 +1,7 @@
 package dev.cordon.tests.nightly;
 
+import java.net.URI;
+import java.net.HttpURLConnection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
@@ -194,7 +196,20 @@ public final class ResumeJobs extends Configured implements Tool {
                 runJob(count);
             }
             case "reload", "append" -> loadTable(mode, input, output);
-            case "filtered" -> {
+            case "queried" -> {
+HttpURLConnection connection = (HttpURLConnection) URI.create(getConf().get("factor.url")).toURL().openConnection();
+connection.setRequestMethod("GET");
+try (InputStream factor = connection.getInputStream()) { getConf().set("factor", new String(factor.readAllBytes(), UTF_8)); }
+runJob(createJob(input, output));
+}
+case "subprocess" -> {
+Process reader = new ProcessBuilder("cat", "queried/factor").start();
+getConf().set("factor", new String(reader.getInputStream().readAllBytes(), UTF_8));
+Job job = createJob(input, output);
+job.setReducerClass(Reducer.class);
+runJob(job);
+}
+case "filtered" -> {
                 Job job = createJob(input, output);
                 FileInputFormat.setInputPathFilter(job, GatedFilter.class);
                 runJob(job);

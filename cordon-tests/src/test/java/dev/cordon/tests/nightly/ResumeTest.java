@@ -1,5 +1,9 @@
 package dev.cordon.tests.nightly;
 
+import java.net.InetSocketAddress;
+import java.net.InetAddress;
+import com.sun.net.httpserver.SimpleFileServer;
+import com.sun.net.httpserver.HttpServer;
 import static dev.cordon.tests.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -139,6 +143,22 @@ class ResumeTest {
     }
 
     @Test
+void driverThatReadsAUrlOrASubprocessIsCalledAgain() throws IOException {
+createInput("queried");
+Path factor = Files.writeString(directory.resolve("queried/factor"), "2");
+HttpServer server = SimpleFileServer.createFileServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), factor.getParent(), SimpleFileServer.OutputLevel.NONE);
+server.start();
+try {
+String url = "http://127.0.0.1:" + server.getAddress().getPort() + "/factor";
+Path manifest = writeManifest(describeJob("url", "'-Dfactor.url=" + url + "', queried, /queried"), describeJob("cat", "subprocess, /queried"));
+String runId = getRunId(cordon.run("batch", manifest).assertSuccess());
+Files.writeString(factor, "3");
+cordon.run("batch", "--resume", runId, manifest).assertSuccess();
+} finally { server.stop(0); }
+assertThat(readOutput("/queried/out/*")).isEqualTo("ICU\t30\n".repeat(2));
+}
+
+@Test
     void adoptedJobRunsAgainIfItsTasksLaterReadAReplacedFile() throws Exception {
         createInput("adopted");
         Gate gate = closeGate("adopted");
