@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.MethodVisitor;
-import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
@@ -13,7 +12,6 @@ import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
-import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
@@ -21,8 +19,6 @@ import org.objectweb.asm.tree.VarInsnNode;
 final class AccessRewriter extends BufferedMethod {
     /** The method's name, the array and its copy, an index and an element. */
     private static final int EXTRA_STACK_SIZE = 5;
-
-    
 
     AccessRewriter(MethodVisitor next) {
         super(next);
@@ -46,7 +42,6 @@ final class AccessRewriter extends BufferedMethod {
             }
         }
         maxStack += instructions.size() == instructionCount ? 0 : EXTRA_STACK_SIZE;
-        
     }
 
     /** Moves the operands to new locals and back. No branch target lies in between, so the frames stay valid. */

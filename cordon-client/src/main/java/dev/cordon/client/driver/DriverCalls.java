@@ -1,19 +1,22 @@
 package dev.cordon.client.driver;
 
-import java.net.http.HttpRequest;
 import dev.cordon.protocol.catalog.PathDepth;
 import java.io.File;
 import java.net.URL;
+import java.net.http.HttpRequest;
 import java.nio.file.FileSystems;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.jspecify.annotations.Nullable;
@@ -29,14 +32,20 @@ public final class DriverCalls {
             "(java/nio/file/Path|org/apache/hadoop/fs/Path)\\..*|java/io/File\\.(<init>|get(?!\\w+Space).*|to.*|equals|hashCode|compareTo)");
     /** Their first operand is a file's name, if it is a string. */
     private static final Pattern NAMED_FILE_METHOD = Pattern.compile(
-            "(java/io/(File(Reader|Writer|InputStream|OutputStream)|RandomAccessFile|Print(Writer|Stream))|java/util/(zip/ZipFile|jar/JarFile)|org/apache/hadoop/mapred/JobConf)\\.<init>");
+            "(java/io/(File(Reader|Writer|InputStream|OutputStream)|RandomAccessFile|Print(Writer|Stream))|java/util/(zip/ZipFile|jar/JarFile)|org/apache/hadoop/mapred/JobConf)\\.<init>"
+                    + "|javax/xml/parsers/\\w+\\.parse");
     /** Their Hadoop paths are local without saying so. */
     private static final Pattern LOCAL_PATH_METHOD = Pattern.compile(".*(Local\\w*|\\.addResource|JobConf\\.<init>)");
 
     private static final Pattern VARIABLE_METHOD = Pattern.compile(
-            "java/lang/(System\\.(getenv|[gs]etProperty|clearProperty)|Integer\\.getInteger|Long\\.getLong|Boolean\\.getBoolean)");
+            "java/lang/(System\\.(getenv|getProperties|[gs]etProperty|clearProperty)|Integer\\.getInteger|Long\\.getLong|Boolean\\.getBoolean)");
+    private static final Pattern SETTING_METHOD =
+            Pattern.compile("org/apache/hadoop/(conf/Configuration|mapred/JobConf)\\.get\\w*");
+    private static final Pattern SETTING_VARIABLE = Pattern.compile("\\$\\{(?:env\\.(\\w+)|([^${} ]+))");
+    private static final Pattern UPDATE = Pattern.compile("(?is)\\s*update\\b[^;]*;?\\s*");
     private static final Pattern CALENDAR_METHOD = Pattern.compile(
-            "java/time/\\w+\\.(ofEpoch.*|ofInstant|atZone|atOffset|truncatedTo)|java/time/(?!Instant)\\w+\\.now"
+            "java/sql/(Date|Timestamp)\\.<init>|java/text/\\w*DateFormat\\.format|"
+                    + "java/time/\\w+\\.(ofEpoch.*|ofInstant|atZone|atOffset|truncatedTo)|java/time/(?!Instant)\\w+\\.now"
                     + "|java/util/((Date|GregorianCalendar)\\.<init>|\\w*Calendar\\.getInstance)|org/joda/time/\\w+\\.(now|<init>)");
     private static final Pattern SQL_METHOD =
             Pattern.compile("java/sql/(\\w*Statement\\.(execute\\w*|addBatch)|Connection\\.prepare\\w+)");
@@ -46,8 +55,9 @@ public final class DriverCalls {
     private static final Pattern URL_METHOD = Pattern.compile("java/net/URL\\.open(Stream|Connection)");
 
     private static final Pattern SQL_COMMENT = Pattern.compile("(?s)/\\*.*?\\*/|(?m:^\\s*--[^\\n]*)");
-private static final Pattern QUERY = Pattern.compile("(?is)[\\s(]*(select|show|set|use|describe|values|with(?!.*\\b(delete|update|insert|merge)\\b))\\b[^;]*;?\\s*");
-private static final Pattern ADDITION =
+    private static final Pattern QUERY = Pattern.compile(
+            "(?is)[\\s(]*(select|show|set|use|describe|values|with(?!.*\\b(delete|update|insert|merge)\\b))\\b[^;]*;?\\s*");
+    private static final Pattern ADDITION =
             Pattern.compile("(?is)\\s*(create(?!\\s+or\\b)|insert(?!\\s+overwrite\\b))\\b[^;]*;?\\s*");
     private static final Pattern WRITING_NAME =
             Pattern.compile("(?i).*(write|output|print|create|delete|mkdir|append|store|touch|toLocal).*");
@@ -66,8 +76,15 @@ private static final Pattern ADDITION =
                         .find()) {
             return !PATH_METHOD.matcher(method).matches();
         }
-        return (owner.startsWith("java/") || owner.startsWith("org/"))
-                && List.of(NAMED_FILE_METHOD, VARIABLE_METHOD, CALENDAR_METHOD, SQL_METHOD, COMMAND_METHOD, URL_METHOD)
+        return (owner.startsWith("java") || owner.startsWith("org/"))
+                && List.of(
+                                NAMED_FILE_METHOD,
+                                VARIABLE_METHOD,
+                                SETTING_METHOD,
+                                CALENDAR_METHOD,
+                                SQL_METHOD,
+                                COMMAND_METHOD,
+                                URL_METHOD)
                         .stream()
                         .anyMatch(pattern -> pattern.matcher(method).matches());
     }
@@ -103,16 +120,26 @@ private static final Pattern ADDITION =
         if (VARIABLE_METHOD.matcher(method).matches()) {
             if (method.endsWith("getenv")) {
                 accesses.recordEnvironmentVariable(text.orElse(""));
+            } else if (method.endsWith("getProperties")) {
+                accesses.recordUnverifiableRead();
             } else {
                 text.filter(name -> !name.isEmpty())
                         .ifPresent(name -> accesses.recordProperty(name, !method.contains(".get")));
+            }
+        } else if (SETTING_METHOD.matcher(method).matches()) {
+            if (!operands.isEmpty() && operands.getFirst() instanceof Configuration settings) {
+                text.ifPresent(name -> recordVariables(accesses, settings, name, new HashSet<>()));
             }
         } else if (CALENDAR_METHOD.matcher(method).matches()) {
             accesses.recordDate();
         } else if (SQL_METHOD.matcher(method).matches()) {
             text.ifPresent(statement -> recordStatement(accesses, statement));
         } else if (COMMAND_METHOD.matcher(method).matches()) {
-            if (operands.stream().anyMatch(DriverCalls::isHttpQuery)) { accesses.recordUnverifiableRead(); } else { accesses.recordCommand(); }
+            if (operands.stream().anyMatch(DriverCalls::isHttpQuery)) {
+                accesses.recordUnverifiableRead();
+            } else {
+                accesses.recordCommand();
+            }
         } else if (URL_METHOD.matcher(method).matches()) {
             if (operands.getFirst() instanceof URL url && url.getProtocol().equals("file")) {
                 accesses.recordFileRead(url.getPath(), PathDepth.PATH_DEPTH_STATUS);
@@ -129,11 +156,27 @@ private static final Pattern ADDITION =
         }
     }
 
-    private static boolean isHttpQuery(@Nullable Object operand) {
-return (operand instanceof HttpRequest request ? request.method() : operand) instanceof String method && method.matches("GET|HEAD");
-}
+    /** Hadoop expands these from the environment, or from a system property or else another setting. */
+    private static void recordVariables(
+            ExternalAccesses accesses, Configuration settings, String name, Set<String> visitedNames) {
+        if (visitedNames.add(name) && settings.getRaw(name) instanceof String value) {
+            for (Matcher variable = SETTING_VARIABLE.matcher(value); variable.find(); ) {
+                if (variable.group(1) != null) {
+                    accesses.recordEnvironmentVariable(variable.group(1));
+                } else {
+                    accesses.recordProperty(variable.group(2), false);
+                    recordVariables(accesses, settings, variable.group(2), visitedNames);
+                }
+            }
+        }
+    }
 
-private static boolean isWriteMode(@Nullable Object operand) {
+    private static boolean isHttpQuery(@Nullable Object operand) {
+        return (operand instanceof HttpRequest request ? request.method() : operand) instanceof String method
+                && method.matches("GET|HEAD");
+    }
+
+    private static boolean isWriteMode(@Nullable Object operand) {
         return switch (operand) {
             case String mode -> mode.matches("rw[sd]?");
             case Set<?> options -> options.stream().anyMatch(option -> option == StandardOpenOption.WRITE);
@@ -143,9 +186,11 @@ private static boolean isWriteMode(@Nullable Object operand) {
     }
 
     private static void recordStatement(ExternalAccesses accesses, String text) {
-String statement = SQL_COMMENT.matcher(text).replaceAll(" ");
-if (QUERY.matcher(statement).matches()) {
+        String statement = SQL_COMMENT.matcher(text).replaceAll(" ");
+        if (QUERY.matcher(statement).matches()) {
             accesses.recordUnverifiableRead();
+        } else if (UPDATE.matcher(statement).matches()) {
+            accesses.recordUpdate(statement);
         } else {
             accesses.recordWrite(!ADDITION.matcher(statement).matches());
         }
@@ -153,8 +198,13 @@ if (QUERY.matcher(statement).matches()) {
 
     private static List<String> listLocalPaths(String method, List<@Nullable Object> operands) {
         if (NAMED_FILE_METHOD.matcher(method).matches()
-                && !operands.isEmpty()
-                && operands.getFirst() instanceof String name) {
+                && operands.stream()
+                                .skip(method.endsWith("<init>") ? 0 : 1)
+                                .limit(1)
+                                .filter(String.class::isInstance)
+                                .findFirst()
+                                .orElse(null)
+                        instanceof String name) {
             return List.of(name);
         }
         boolean isLocalCall = LOCAL_PATH_METHOD.matcher(method).matches()

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -31,9 +32,10 @@ public final class ExternalAccesses {
 
     private final Set<String> writtenPaths = ConcurrentHashMap.newKeySet();
     private final Set<String> writtenProperties = ConcurrentHashMap.newKeySet();
+    private final Set<String> updateStatements = ConcurrentHashMap.newKeySet();
     private volatile boolean hasUnverifiableRead;
     private volatile boolean hasWritten;
-private volatile boolean hasRunCommand;
+    private volatile boolean hasRunCommand;
     private volatile boolean mayHaveDeleted;
 
     /** {@code writeCheck} precedes each change of another system, and throws to prevent it. */
@@ -83,11 +85,17 @@ private volatile boolean hasRunCommand;
     }
 
     /** A subprocess or a request, which may read or delete anything, or nothing. */
-void recordCommand() { recordWrite(true); hasUnverifiableRead = true; hasRunCommand = true; }
+    void recordCommand() {
+        recordWrite(true);
+        hasUnverifiableRead = true;
+        hasRunCommand = true;
+    }
 
-public boolean hasRunCommand() { return hasRunCommand; }
+    public boolean hasRunCommand() {
+        return hasRunCommand;
+    }
 
-public boolean hasUnverifiableRead() {
+    public boolean hasUnverifiableRead() {
         return hasUnverifiableRead;
     }
 
@@ -95,8 +103,15 @@ public boolean hasUnverifiableRead() {
         return hasWritten;
     }
 
-    public boolean mayHaveDeleted() {
-        return mayHaveDeleted;
+    void recordUpdate(String statement) {
+        recordWrite(false);
+        updateStatements.add(statement.toLowerCase(Locale.ROOT));
+    }
+
+    /** Whether the driver may have undone what an earlier job wrote to {@code table}, which is empty if it is unknown. */
+    public boolean mayHaveUndone(String table) {
+        String name = table.toLowerCase(Locale.ROOT).replaceAll(".*\\.|\\W", "");
+        return mayHaveDeleted || updateStatements.stream().anyMatch(statement -> statement.contains(name));
     }
 
     /** After the driver has ended: what it read as it found it, and what it wrote as it left it. */

@@ -4,20 +4,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.objectweb.asm.MethodVisitor;
-import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodInsnNode;
-import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 
 /** Lets {@link DriverExit.ExitError} leave a method without running its {@code catch} and {@code finally} blocks. */
 final class HandlerBypass extends BufferedMethod {
     private static final String ERROR = Type.getInternalName(DriverExit.ExitError.class);
-
-    
 
     HandlerBypass(MethodVisitor next) {
         super(next);
@@ -39,7 +35,6 @@ final class HandlerBypass extends BufferedMethod {
             blocks.add(block);
         }
         tryCatchBlocks = blocks;
-        
     }
 
     /** The index after a constructor's call of another one on {@code this}, before which frames differ; otherwise zero. */

@@ -9,6 +9,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Collection;
 import java.util.Properties;
 import org.apache.hadoop.fs.Path;
 
@@ -39,15 +40,19 @@ record CompletionMarker(ClusterRunner runner, Driver driver) {
     }
 
     /**
-     * A driver needs no marker if calling it again changes nothing, and finds its one job. A chain may delete its
+     * Calling a driver of one job again is the surest check of its inputs, unless that repeats side effects. A chain may delete its
      * intermediate output, after which its stages cannot be matched one by one.
      */
     void writeIfNeeded(DriverSession session) throws IOException {
         ExternalAccesses external = session.getExternalAccesses();
-        // What the driver read may have changed. But after a command its jobs would repeat effects that it may not have undone.
-boolean isSkippable = external.hasUnverifiableRead()
-? external.hasRunCommand() && !session.getReports().values().stream().allMatch(JobReport::getSideEffectFree)
-: external.hasWritten() || session.hasChangedFiles() || session.getReports().size() != 1;
+        // What the driver read may have changed. But after a command its jobs would repeat effects that it may not have
+        // undone.
+        Collection<JobReport> jobs = session.getReports().values();
+        boolean isSkippable = external.hasUnverifiableRead()
+                ? external.hasRunCommand() && jobs.stream().anyMatch(JobReport::getWroteExternally)
+                : external.hasWritten()
+                        || jobs.size() != 1
+                        || (session.hasChangedFiles() && !jobs.stream().allMatch(JobReport::getSideEffectFree));
         if (!isSkippable) {
             return;
         }

@@ -38,6 +38,7 @@ import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.JobContext;
 import org.apache.hadoop.mapreduce.JobID;
 import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.hadoop.mapreduce.lib.db.DBConfiguration;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.input.FileSplit;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
@@ -177,7 +178,8 @@ final class StagedJob {
             settings.forEach((name, value) -> stageKey.putUnencodedChars('\0' + name + '\0' + value));
             spec.setRunId(options.runId())
                     .setClientId(session.getRunner().getClient().getClientId())
-                    .setRepeatsSideEffects(session.getExternalAccesses().mayHaveDeleted())
+                    .setRepeatsSideEffects(session.getExternalAccesses()
+                            .mayHaveUndone(job.get(DBConfiguration.OUTPUT_TABLE_NAME_PROPERTY, "")))
                     .setStageName(session.getDriver().name() + "/" + jobId.getId())
                     .setStageKey(stageKey.hash().toString());
         }

@@ -18,11 +18,13 @@ class DriverClassLoaderTest {
     @ParameterizedTest
     @ValueSource(classes = {ImmutableList.class, FileUtils.class, ObjectMapper.class})
     void everyClassOfALibraryVerifiesAfterTheRewrite(Class<?> member) throws Exception {
-        Path path = Path.of(member.getProtectionDomain().getCodeSource().getLocation().toURI());
+        Path path = Path.of(
+                member.getProtectionDomain().getCodeSource().getLocation().toURI());
         try (JobJar jar = new JobJar(path);
                 JarFile file = new JarFile(path.toFile());
                 DriverClassLoader loader = new DriverClassLoader(jar, Map::of)) {
-            List<String> names = file.stream().map(JarEntry::getName)
+            List<String> names = file.stream()
+                    .map(JarEntry::getName)
                     .filter(name -> name.endsWith(".class") && !name.contains("-"))
                     .map(name -> name.replaceFirst("\\.class$", "").replace('/', '.'))
                     .toList();

@@ -166,6 +166,14 @@ public final class Catalog {
         ChangeResult.Builder result = ChangeResult.newBuilder();
         if (change.hasAttempt()) {
             jobs.admitAttempt(change.getJobId(), change.getAttempt(), timeMillis);
+            if (change.hasDelete() || change.getRename().getReplace()) {
+                jobs.recordDeletion(
+                        change.getJobId(),
+                        change.getAttempt(),
+                        change.hasDelete()
+                                ? change.getDelete().getPath()
+                                : change.getRename().getTarget());
+            }
         } else if (change.hasRunClient()) {
             runs.admitClient(
                     change.getRunClient().getRunId(), change.getRunClient().getClientId());

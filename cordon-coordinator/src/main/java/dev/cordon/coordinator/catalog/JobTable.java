@@ -208,6 +208,17 @@ final class JobTable {
         accesses.admitAttempt(attempt);
     }
 
+    /** Precedes a task's change that may delete the files at or below {@code path}. */
+    void recordDeletion(long jobId, TaskAttempt attempt, String path) {
+        TaskAccesses accesses = getPins(jobId).accesses;
+        namespace.streamCurrentFiles(path).map(FileVersion::getMetadata).forEach(file -> {
+            accesses.recordDeletedVersion(file.getVersion(), attempt);
+            if (file.getCreatorJobId() == jobId) {
+                accesses.recordDeletedVersion(file.getReplacedVersion(), attempt);
+            }
+        });
+    }
+
     void recordRename(long jobId, TaskAttempt attempt, String target) {
         if (namespace.findNode(target) instanceof PathNode.Directory) {
             getPins(jobId).accesses.recordRenamedDirectory(target, attempt);
@@ -519,7 +530,8 @@ final class JobTable {
                         .clearOwnPaths()
                         .clearPathStates()
                         .clearAttemptNumbersByTask()
-                        .clearTaskIdsByRenamedDirectory(),
+                        .clearTaskIdsByRenamedDirectory()
+                        .clearTaskIdsByDeletedVersion(),
                 pins);
     }
 }

@@ -2,7 +2,10 @@ package dev.cordon.coordinator.catalog;
 
 import dev.cordon.protocol.catalog.Publish;
 import dev.cordon.protocol.files.FileEntry;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -23,7 +26,7 @@ record SideOutputs(Namespace namespace) {
         return marked.build();
     }
 
-    /** Removes the files of the running job's selected tasks, and restores the raw files that they replaced. */
+    /** Removes the files of the running job's selected tasks, and restores those that they replaced or deleted, which may have no other copy. */
     void rollBackFiles(long jobId, TaskAccesses accesses, Predicate<String> isSelectedTask, long timeMillis) {
         Map<Long, String> pathsByReplacedVersion = new HashMap<>();
         for (String path : namespace.getHistory().listOwnPaths(jobId)) {
@@ -39,22 +42,35 @@ record SideOutputs(Namespace namespace) {
                 namespace.removeSubtree(directory, Set.of(), timeMillis);
             }
         }
-        pathsByReplacedVersion.remove(0L);
-        if (pathsByReplacedVersion.isEmpty()) {
+        Set<Long> versions = new HashSet<>(accesses.takeDeletedVersions(isSelectedTask));
+        versions.addAll(pathsByReplacedVersion.keySet());
+        versions.remove(0L);
+        if (versions.isEmpty()) {
             return;
         }
         // The job holds the horizon back, so these versions still have their blocks unless they were purged.
-        for (FileVersion replaced : namespace.getRetiredFiles().stream().toList()) {
-            if (pathsByReplacedVersion.get(replaced.getVersion()) instanceof String path
-                    && !replaced.getMetadata().hasTable()) {
-                namespace.addFile(
-                        replaced.getEntry().toBuilder()
-                                .setPath(path)
-                                .clearCreator()
-                                .build(),
-                        timeMillis,
-                        replaced.getMetadata().getOwner());
-            }
+        List<FileEntry> restored = namespace.getRetiredFiles().stream()
+                .filter(file -> versions.contains(file.getVersion()))
+                .map(FileVersion::getEntry)
+                .filter(file -> file.getCreatorJobId() != jobId || !isSelectedTask.test(file.getCreator()))
+                .sorted(Comparator.comparingLong(FileEntry::getVersion).reversed())
+                .toList();
+        for (FileEntry file : restored) {
+            restoreFile(file, pathsByReplacedVersion.getOrDefault(file.getVersion(), file.getPath()), timeMillis);
+        }
+    }
+
+    /** An ingested file comes back held, since nothing has compared it with the values that were labeled meanwhile. */
+    private void restoreFile(FileEntry file, String path, long timeMillis) {
+        boolean isOccupied = namespace.findNode(path) != null;
+        for (String parent = CatalogPaths.getParent(path);
+                !parent.equals(CatalogPaths.ROOT);
+                parent = CatalogPaths.getParent(parent)) {
+            isOccupied |= namespace.findNode(parent) instanceof FileVersion;
+        }
+        if (!isOccupied) {
+            namespace.addFile(
+                    file.toBuilder().setPath(path).setHeld(file.hasTable()).build(), timeMillis, file.getOwner());
         }
     }
 }

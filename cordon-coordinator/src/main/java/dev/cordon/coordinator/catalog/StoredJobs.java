@@ -55,7 +55,9 @@ final class StoredJobs {
     /** What the submission fixed cannot be changed by a later report. */
     static JobReport.Builder mergeReport(StoredJob job, JobReport report) {
         JobReport submitted = job.getReport();
-        JobReport.Builder merged = report.toBuilder().clearExternalWrites();
+        JobReport.Builder merged = report.toBuilder()
+                .clearExternalWrites()
+                .setWroteExternally(submitted.getWroteExternally() || report.getExternalWritesCount() > 0);
         if (report.getState() == JobState.JOB_STATE_RUNNING) {
             merged.putAllExternalWrites(submitted.getExternalWritesMap())
                     .putAllExternalWrites(report.getExternalWritesMap());

@@ -28,6 +28,7 @@ final class TaskAccesses {
     private final Map<String, PathDepth> depthsByPath = new TreeMap<>();
     private final Map<String, Long> attemptNumbersByTask = new HashMap<>();
     private final Map<String, String> taskIdsByRenamedDirectory = new TreeMap<>();
+    private final Map<Long, String> taskIdsByDeletedVersion = new TreeMap<>();
 
     /** Whether an earlier attempt of the same task has made a change, which is not yet undone. */
     boolean isRetry(TaskAttempt attempt) {
@@ -40,11 +41,23 @@ final class TaskAccesses {
 
     /** Forgets and returns the directories that the selected tasks have renamed into place. */
     List<String> takeRenamedDirectories(Predicate<String> isSelectedTask) {
-        Set<String> selected = Maps.filterValues(taskIdsByRenamedDirectory, isSelectedTask::test)
-                .keySet();
-        List<String> paths = List.copyOf(selected);
+        return takeKeys(taskIdsByRenamedDirectory, isSelectedTask);
+    }
+
+    void recordDeletedVersion(long version, TaskAttempt attempt) {
+        taskIdsByDeletedVersion.put(version, attempt.getTaskId());
+    }
+
+    /** Forgets and returns the file versions that the selected tasks have deleted. */
+    List<Long> takeDeletedVersions(Predicate<String> isSelectedTask) {
+        return takeKeys(taskIdsByDeletedVersion, isSelectedTask);
+    }
+
+    private static <K> List<K> takeKeys(Map<K, String> taskIds, Predicate<String> isSelectedTask) {
+        Set<K> selected = Maps.filterValues(taskIds, isSelectedTask::test).keySet();
+        List<K> keys = List.copyOf(selected);
         selected.clear();
-        return paths;
+        return keys;
     }
 
     /** Refuses an attempt once a later one of its task has made a change. */
@@ -113,12 +126,14 @@ final class TaskAccesses {
         depthsByPath.forEach(
                 (path, depth) -> job.addPathStatesBuilder().setPath(path).setDepth(depth));
         return job.putAllAttemptNumbersByTask(attemptNumbersByTask)
-                .putAllTaskIdsByRenamedDirectory(taskIdsByRenamedDirectory);
+                .putAllTaskIdsByRenamedDirectory(taskIdsByRenamedDirectory)
+                .putAllTaskIdsByDeletedVersion(taskIdsByDeletedVersion);
     }
 
     void restoreSnapshot(StoredJob job) {
         job.getPathStatesList().forEach(state -> depthsByPath.put(state.getPath(), state.getDepth()));
         attemptNumbersByTask.putAll(job.getAttemptNumbersByTaskMap());
         taskIdsByRenamedDirectory.putAll(job.getTaskIdsByRenamedDirectoryMap());
+        taskIdsByDeletedVersion.putAll(job.getTaskIdsByDeletedVersionMap());
     }
 }

@@ -67,6 +67,26 @@ class WriterFencingTest {
     }
 
     @Test
+    void failedJobRestoresTheFilesThatItsTasksMovedByACopyOrReplacedByARename() {
+        driver.replaceFiles(driver.createFile("/inbox/claims", ""), driver.createFile("/state/table", "aa", "block"));
+        long jobId = driver.submitJob(driver.createJob("/out")).getJobReport().getId();
+        driver.applyChange(createWrite(jobId, "reduce-0", 1, "/archive/claims"));
+        driver.applyChange(createWrite(jobId, "reduce-0", 1, "/")
+                .setDelete(Delete.newBuilder().setPath("/inbox").setRecursive(true)));
+        driver.applyChange(createWrite(jobId, "reduce-0", 1, "/state/new"));
+        driver.applyChange(createWrite(jobId, "reduce-0", 1, "/")
+                .setRename(Rename.newBuilder()
+                        .setSource("/state/new")
+                        .setTarget("/state/table")
+                        .setReplace(true)));
+
+        driver.endJob(jobId, JobState.JOB_STATE_FAILED);
+
+        assertThat(driver.listFilePaths()).containsExactly("/inbox/claims", "/state/table");
+        assertThat(driver.getFile("/state/table", 0).getHeld()).isTrue();
+    }
+
+    @Test
     void retrySeesNoneOfTheFilesAndRenamedDirectoriesOfItsEarlierAttempt() {
         long jobId = driver.submitJob(driver.createJob("/out")).getJobReport().getId();
         driver.applyChange(createWrite(jobId, "reduce-1", 1, "/reports/other"));

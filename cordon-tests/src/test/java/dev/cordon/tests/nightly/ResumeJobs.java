@@ -1,7 +1,5 @@
 package dev.cordon.tests.nightly;
 
-import java.net.URI;
-import java.net.HttpURLConnection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
@@ -9,6 +7,8 @@ import java.io.FileReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -197,19 +197,29 @@ public final class ResumeJobs extends Configured implements Tool {
             }
             case "reload", "append" -> loadTable(mode, input, output);
             case "queried" -> {
-HttpURLConnection connection = (HttpURLConnection) URI.create(getConf().get("factor.url")).toURL().openConnection();
-connection.setRequestMethod("GET");
-try (InputStream factor = connection.getInputStream()) { getConf().set("factor", new String(factor.readAllBytes(), UTF_8)); }
-runJob(createJob(input, output));
-}
-case "subprocess" -> {
-Process reader = new ProcessBuilder("cat", "queried/factor").start();
-getConf().set("factor", new String(reader.getInputStream().readAllBytes(), UTF_8));
-Job job = createJob(input, output);
-job.setReducerClass(Reducer.class);
-runJob(job);
-}
-case "filtered" -> {
+                HttpURLConnection connection = (HttpURLConnection)
+                        URI.create(getConf().get("factor.url")).toURL().openConnection();
+                connection.setRequestMethod("GET");
+                try (InputStream factor = connection.getInputStream()) {
+                    getConf().set("factor", new String(factor.readAllBytes(), UTF_8));
+                }
+                runJob(createJob(input, output));
+            }
+            case "subprocess" -> {
+                Process reader = new ProcessBuilder("cat", "queried/factor").start();
+                getConf().set("factor", new String(reader.getInputStream().readAllBytes(), UTF_8));
+                Job job = createJob(input, output);
+                job.setReducerClass(Reducer.class);
+                runJob(job);
+            }
+            case "variable" -> {
+                getConf().set("source", "${report.factor}");
+                getConf().setLong("factor", getConf().getLong("source", 1));
+                getConf().unset("source");
+                files.delete(output, true);
+                runJob(createJob(input, output));
+            }
+            case "filtered" -> {
                 Job job = createJob(input, output);
                 FileInputFormat.setInputPathFilter(job, GatedFilter.class);
                 runJob(job);
@@ -268,8 +278,13 @@ case "filtered" -> {
         try (Connection connection = new DBConfiguration(getConf()).getConnection();
                 Statement statement = connection.createStatement()) {
             statement.execute("create table if not exists " + table + " (amount bigint)");
+            statement.execute("create table if not exists runs (state int)");
+            statement.execute("update runs set state = 1");
             if (table.equals("reload")) {
                 statement.execute("delete from " + table);
+            } else {
+                statement.executeQuery(
+                        "/* earlier rows */ with earlier as (select * from append) select count(*) from earlier");
             }
         }
         Job job = createJob(input, output);
