@@ -108,15 +108,20 @@ public final class ExternalAccesses {
         updateStatements.add(statement.toLowerCase(Locale.ROOT));
     }
 
-    /** Whether the driver may have undone what an earlier job wrote to {@code table}, which is empty if it is unknown. */
+    public boolean mayHaveDeleted() { return mayHaveDeleted; }
+
+/** Whether the driver may have undone what an earlier job wrote to {@code table}, which is empty if it is unknown. */
     public boolean mayHaveUndone(String table) {
         String name = table.toLowerCase(Locale.ROOT).replaceAll(".*\\.|\\W", "");
         return mayHaveDeleted || updateStatements.stream().anyMatch(statement -> statement.contains(name));
     }
 
-    /** After the driver has ended: what it read as it found it, and what it wrote as it left it. */
-    public Map<String, String> listStates() {
-        Map<String, String> states = new HashMap<>(firstStatesByKey);
+    /** After the driver has ended: what it read as it found it, and what it wrote as it left it.
+ *
+ * @param includesAmbientState whether to list the date and the whole environment, which often reach only a log line
+ */
+public Map<String, String> listStates(boolean includesAmbientState) { Map<String, String> states = new HashMap<>(firstStatesByKey);
+if (!includesAmbientState) { states.keySet().removeAll(Set.of(DATE + ":", VARIABLE + ":")); }
         for (String path : writtenPaths) {
             for (PathDepth depth : PathDepth.values()) {
                 states.computeIfPresent(depth + ":" + path, (key, _) -> readState(key));

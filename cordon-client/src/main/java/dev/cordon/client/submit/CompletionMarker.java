@@ -48,11 +48,12 @@ record CompletionMarker(ClusterRunner runner, Driver driver) {
         // What the driver read may have changed. But after a command its jobs would repeat effects that it may not have
         // undone.
         Collection<JobReport> jobs = session.getReports().values();
-        boolean isSkippable = external.hasUnverifiableRead()
-                ? external.hasRunCommand() && jobs.stream().anyMatch(JobReport::getWroteExternally)
-                : external.hasWritten()
-                        || jobs.size() != 1
-                        || (session.hasChangedFiles() && !jobs.stream().allMatch(JobReport::getSideEffectFree));
+        boolean hasExternalJob = jobs.stream().anyMatch(JobReport::getWroteExternally);
+// A chain that deletes its intermediate output cannot find its last job again, which would add its rows twice.
+boolean appends = hasExternalJob && !external.mayHaveDeleted() && jobs.size() > 1;
+boolean isSkippable = external.hasUnverifiableRead()
+? appends || (external.hasRunCommand() && hasExternalJob)
+: external.hasWritten() || jobs.size() != 1 || (session.hasChangedFiles() && !jobs.stream().allMatch(JobReport::getSideEffectFree));
         if (!isSkippable) {
             return;
         }
@@ -62,7 +63,7 @@ record CompletionMarker(ClusterRunner runner, Driver driver) {
         Properties states = new Properties();
         states.setProperty(IDENTITY, readState(IDENTITY));
         session.getInputs().listStates().forEach((key, state) -> states.setProperty(CLUSTER_PREFIX + key, state));
-        external.listStates().forEach((key, state) -> states.setProperty(EXTERNAL_PREFIX + key, state));
+        external.listStates(!appends).forEach((key, state) -> states.setProperty(EXTERNAL_PREFIX + key, state));
         try (OutputStream marker = runner.getFiles().create(getPath())) {
             states.store(marker, null);
         }

@@ -73,6 +73,8 @@ final class DriverSession implements DriverEnvironment, AccessListener {
             "false");
 
     private static final int MAX_SUBMISSION_ATTEMPTS = 10;
+/** Shorter than the start of another command, so a driver's loop of statements need not ask each time. */
+private static final long OWNERSHIP_CHECK_INTERVAL_NANOS = 200_000_000;
 
     private final ClusterRunner runner;
     private final Driver driver;
@@ -99,7 +101,8 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     /** Shared by submissions, so that the end of the driver waits for them. */
     private final ReadWriteLock submissionLock = new ReentrantReadWriteLock();
 
-    private volatile boolean hasEnded;
+    private volatile long ownershipCheckNanos = System.nanoTime() - OWNERSHIP_CHECK_INTERVAL_NANOS;
+private volatile boolean hasEnded;
     private volatile boolean hasChangedFiles;
     private volatile Path workingDirectory;
     private volatile @Nullable ClusterUnavailableException unavailability;
@@ -168,13 +171,11 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         }
         try {
             checkRunning();
-            runner.getStorage()
-                    .catalog()
-                    .updateRun(Run.newBuilder()
-                            .setId(getOptions().runId())
-                            .setClientId(runner.getClient().getClientId())
-                            .build());
-        } catch (IOException e) {
+long nowNanos = System.nanoTime();
+if (nowNanos - ownershipCheckNanos >= OWNERSHIP_CHECK_INTERVAL_NANOS) {
+runner.getStorage().catalog().updateRun(Run.newBuilder().setId(getOptions().runId()).setClientId(runner.getClient().getClientId()).build());
+ownershipCheckNanos = nowNanos;
+} } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }

@@ -1,5 +1,6 @@
 package dev.cordon.tests.nightly;
 
+import java.time.LocalDate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
@@ -195,7 +196,13 @@ public final class ResumeJobs extends Configured implements Tool {
                 count.setOutputFormatClass(NullOutputFormat.class);
                 runJob(count);
             }
-            case "reload", "append" -> loadTable(mode, input, output);
+            case "dated" -> {
+System.out.println(LocalDate.now() + " " + System.getenv().size());
+runJob(createJob(input, output));
+loadTable(mode, new Path(output, "part-*"), output.suffix("-load"));
+files.delete(output, true);
+}
+case "reload", "append" -> loadTable(mode, input, output);
             case "queried" -> {
                 HttpURLConnection connection = (HttpURLConnection)
                         URI.create(getConf().get("factor.url")).toURL().openConnection();
@@ -284,7 +291,7 @@ public final class ResumeJobs extends Configured implements Tool {
                 statement.execute("delete from " + table);
             } else {
                 statement.executeQuery(
-                        "/* earlier rows */ with earlier as (select * from append) select count(*) from earlier");
+                        "/* earlier rows */ with earlier as (select * from " + table + ") select count(*) from earlier");
             }
         }
         Job job = createJob(input, output);
