@@ -126,7 +126,8 @@ if (!includesAmbientState) { states.keySet().removeAll(Set.of(DATE + ":", VARIAB
             for (PathDepth depth : PathDepth.values()) {
                 states.computeIfPresent(depth + ":" + path, (key, _) -> readState(key));
             }
-            states.put(EXISTENCE + ":" + path, readState(EXISTENCE + ":" + path));
+            states.computeIfPresent(PathDepth.PATH_DEPTH_LISTING + ":" + new File(path).getParent(), (key, _) -> readState(key));
+states.put(EXISTENCE + ":" + path, readState(EXISTENCE + ":" + path));
         }
         return states;
     }
