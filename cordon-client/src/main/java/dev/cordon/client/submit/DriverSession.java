@@ -1,5 +1,6 @@
 package dev.cordon.client.submit;
 
+import java.io.File;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import dev.cordon.client.driver.BundledServices;
@@ -125,8 +126,7 @@ private volatile boolean hasEnded;
         for (String argument : driver.arguments()) {
             Splitter.onPattern("[=,#]")
                     .omitEmptyStrings()
-                    .split(argument)
-                    .forEach(word -> external.recordFileRead(word, PathDepth.PATH_DEPTH_STATUS));
+                    .splitToStream(argument).filter(word -> new File(word).isFile()).forEach(word -> external.recordFileRead(word, PathDepth.PATH_DEPTH_STATUS));
         }
     }
 
