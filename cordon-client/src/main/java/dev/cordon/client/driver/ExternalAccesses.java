@@ -108,26 +108,32 @@ public final class ExternalAccesses {
         updateStatements.add(statement.toLowerCase(Locale.ROOT));
     }
 
-    public boolean mayHaveDeleted() { return mayHaveDeleted; }
+    public boolean mayHaveDeleted() {
+        return mayHaveDeleted;
+    }
 
-/** Whether the driver may have undone what an earlier job wrote to {@code table}, which is empty if it is unknown. */
+    /** Whether the driver may have undone what an earlier job wrote to {@code table}, which is empty if it is unknown. */
     public boolean mayHaveUndone(String table) {
         String name = table.toLowerCase(Locale.ROOT).replaceAll(".*\\.|\\W", "");
         return mayHaveDeleted || updateStatements.stream().anyMatch(statement -> statement.contains(name));
     }
 
     /** After the driver has ended: what it read as it found it, and what it wrote as it left it.
- *
- * @param includesAmbientState whether to list the date and the whole environment, which often reach only a log line
- */
-public Map<String, String> listStates(boolean includesAmbientState) { Map<String, String> states = new HashMap<>(firstStatesByKey);
-if (!includesAmbientState) { states.keySet().removeAll(Set.of(DATE + ":", VARIABLE + ":")); }
+     *
+     * @param includesAmbientState whether to list the date and the whole environment, which often reach only a log line
+     */
+    public Map<String, String> listStates(boolean includesAmbientState) {
+        Map<String, String> states = new HashMap<>(firstStatesByKey);
+        if (!includesAmbientState) {
+            states.keySet().removeAll(Set.of(DATE + ":", VARIABLE + ":"));
+        }
         for (String path : writtenPaths) {
             for (PathDepth depth : PathDepth.values()) {
                 states.computeIfPresent(depth + ":" + path, (key, _) -> readState(key));
             }
-            states.computeIfPresent(PathDepth.PATH_DEPTH_LISTING + ":" + new File(path).getParent(), (key, _) -> readState(key));
-states.put(EXISTENCE + ":" + path, readState(EXISTENCE + ":" + path));
+            states.computeIfPresent(
+                    PathDepth.PATH_DEPTH_LISTING + ":" + new File(path).getParent(), (key, _) -> readState(key));
+            states.put(EXISTENCE + ":" + path, readState(EXISTENCE + ":" + path));
         }
         return states;
     }

@@ -49,11 +49,13 @@ record CompletionMarker(ClusterRunner runner, Driver driver) {
         // undone.
         Collection<JobReport> jobs = session.getReports().values();
         boolean hasExternalJob = jobs.stream().anyMatch(JobReport::getWroteExternally);
-// A chain that deletes its intermediate output cannot find its last job again, which would add its rows twice.
-boolean appends = hasExternalJob && !external.mayHaveDeleted() && jobs.size() > 1;
-boolean isSkippable = external.hasUnverifiableRead()
-? appends || (external.hasRunCommand() && hasExternalJob)
-: external.hasWritten() || jobs.size() != 1 || (session.hasChangedFiles() && !jobs.stream().allMatch(JobReport::getSideEffectFree));
+        // A chain that deletes its intermediate output cannot find its last job again, which would add its rows twice.
+        boolean appends = hasExternalJob && !external.mayHaveDeleted() && jobs.size() > 1;
+        boolean isSkippable = external.hasUnverifiableRead()
+                ? appends || (external.hasRunCommand() && hasExternalJob)
+                : external.hasWritten()
+                        || jobs.size() != 1
+                        || (session.hasChangedFiles() && !jobs.stream().allMatch(JobReport::getSideEffectFree));
         if (!isSkippable) {
             return;
         }

@@ -1,6 +1,5 @@
 package dev.cordon.client.submit;
 
-import java.io.File;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import dev.cordon.client.driver.BundledServices;
@@ -26,6 +25,7 @@ import dev.cordon.storage.hadoop.AccessListener;
 import dev.cordon.storage.hadoop.ClusterFileContext;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import dev.cordon.storage.hadoop.ReadSet;
+import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -74,8 +74,8 @@ final class DriverSession implements DriverEnvironment, AccessListener {
             "false");
 
     private static final int MAX_SUBMISSION_ATTEMPTS = 10;
-/** Shorter than the start of another command, so a driver's loop of statements need not ask each time. */
-private static final long OWNERSHIP_CHECK_INTERVAL_NANOS = 200_000_000;
+    /** Shorter than the start of another command, so a driver's loop of statements need not ask each time. */
+    private static final long OWNERSHIP_CHECK_INTERVAL_NANOS = 200_000_000;
 
     private final ClusterRunner runner;
     private final Driver driver;
@@ -103,7 +103,7 @@ private static final long OWNERSHIP_CHECK_INTERVAL_NANOS = 200_000_000;
     private final ReadWriteLock submissionLock = new ReentrantReadWriteLock();
 
     private volatile long ownershipCheckNanos = System.nanoTime() - OWNERSHIP_CHECK_INTERVAL_NANOS;
-private volatile boolean hasEnded;
+    private volatile boolean hasEnded;
     private volatile boolean hasChangedFiles;
     private volatile Path workingDirectory;
     private volatile @Nullable ClusterUnavailableException unavailability;
@@ -126,7 +126,9 @@ private volatile boolean hasEnded;
         for (String argument : driver.arguments()) {
             Splitter.onPattern("[=,#]")
                     .omitEmptyStrings()
-                    .splitToStream(argument).filter(word -> new File(word).isFile()).forEach(word -> external.recordFileRead(word, PathDepth.PATH_DEPTH_STATUS));
+                    .splitToStream(argument)
+                    .filter(word -> new File(word).isFile())
+                    .forEach(word -> external.recordFileRead(word, PathDepth.PATH_DEPTH_STATUS));
         }
     }
 
@@ -171,11 +173,17 @@ private volatile boolean hasEnded;
         }
         try {
             checkRunning();
-long nowNanos = System.nanoTime();
-if (nowNanos - ownershipCheckNanos >= OWNERSHIP_CHECK_INTERVAL_NANOS) {
-runner.getStorage().catalog().updateRun(Run.newBuilder().setId(getOptions().runId()).setClientId(runner.getClient().getClientId()).build());
-ownershipCheckNanos = nowNanos;
-} } catch (IOException e) {
+            long nowNanos = System.nanoTime();
+            if (nowNanos - ownershipCheckNanos >= OWNERSHIP_CHECK_INTERVAL_NANOS) {
+                runner.getStorage()
+                        .catalog()
+                        .updateRun(Run.newBuilder()
+                                .setId(getOptions().runId())
+                                .setClientId(runner.getClient().getClientId())
+                                .build());
+                ownershipCheckNanos = nowNanos;
+            }
+        } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }

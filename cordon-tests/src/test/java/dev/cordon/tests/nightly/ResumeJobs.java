@@ -1,6 +1,5 @@
 package dev.cordon.tests.nightly;
 
-import java.time.LocalDate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
@@ -16,6 +15,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.LocalDate;
 import java.util.Arrays;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.conf.Configured;
@@ -197,12 +197,12 @@ public final class ResumeJobs extends Configured implements Tool {
                 runJob(count);
             }
             case "dated" -> {
-System.out.println(LocalDate.now() + " " + System.getenv().size());
-runJob(createJob(input, output));
-loadTable(mode, new Path(output, "part-*"), output.suffix("-load"));
-files.delete(output, true);
-}
-case "reload", "append" -> loadTable(mode, input, output);
+                System.out.println(LocalDate.now() + " " + System.getenv().size());
+                runJob(createJob(input, output));
+                loadTable(mode, new Path(output, "part-*"), output.suffix("-load"));
+                files.delete(output, true);
+            }
+            case "reload", "append" -> loadTable(mode, input, output);
             case "queried" -> {
                 HttpURLConnection connection = (HttpURLConnection)
                         URI.create(getConf().get("factor.url")).toURL().openConnection();
@@ -290,8 +290,8 @@ case "reload", "append" -> loadTable(mode, input, output);
             if (table.equals("reload")) {
                 statement.execute("delete from " + table);
             } else {
-                statement.executeQuery(
-                        "/* earlier rows */ with earlier as (select * from " + table + ") select count(*) from earlier");
+                statement.executeQuery("/* earlier rows */ with earlier as (select * from " + table
+                        + ") select count(*) from earlier");
             }
         }
         Job job = createJob(input, output);

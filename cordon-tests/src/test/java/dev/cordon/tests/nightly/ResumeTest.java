@@ -168,15 +168,16 @@ class ResumeTest {
     }
 
     @Test
-void chainThatAppendsToATableIsNotRepeatedAlthoughItsDriverHasAQuery() throws Exception {
-createInput("dated");
-Path manifest = writeManifest(describeJob("job", "'-Ddatabase=" + getDatabaseUrl("dated") + "', dated, /dated"));
-String runId = getRunId(cordon.run("batch", manifest).assertSuccess());
-cordon.run("batch", "--resume", runId, manifest).assertSuccess();
-assertThat(countRows("dated")).isEqualTo(1);
-}
+    void chainThatAppendsToATableIsNotRepeatedAlthoughItsDriverHasAQuery() throws Exception {
+        createInput("dated");
+        Path manifest =
+                writeManifest(describeJob("job", "'-Ddatabase=" + getDatabaseUrl("dated") + "', dated, /dated"));
+        String runId = getRunId(cordon.run("batch", manifest).assertSuccess());
+        cordon.run("batch", "--resume", runId, manifest).assertSuccess();
+        assertThat(countRows("dated")).isEqualTo(1);
+    }
 
-@Test
+    @Test
     void driverIsCalledAgainWhenAVariableInASettingHasChanged() throws IOException {
         createInput("variable");
         Path manifest = writeManifest(describeJob("job", "variable, /variable"));

@@ -1,0 +1,49 @@
+# Open leads
+
+What the fixes left undone, and what testers suspected without a script. Developers and testers were models. The
+`leads-*.md` files have the details of each area. Nothing here has a reproducer, unless it says so.
+
+## Possible leaks
+
+- Seen once each in a `scan` field: the intact spelling of a labeled value that holds U+FFFD; lower-cased misdecoded
+  UTF-8; `3/26/1961, 12:00 a.m.`; the names of nested JSON members; Python's `b'Name'`.
+- `FilterSearch` clears a comparison that a probe ran on a public field, which is evidence and no proof. A family of
+  settings that is read with a sensitive suffix sends its names. Joined values under 10 characters are not found.
+- A second header with no known name is found only if it moves a column's shape. The header rules were tuned on the
+  random tables that also tested them.
+- Not tried against the fixes: Parquet, labels under kills and pauses, `relabel` racing `--hold`.
+
+## Possible wrong answers and loss
+
+- `library-methods.txt` was reviewed by documented behavior, and not line by line against the libraries' sources.
+- A reducer's loop that catches a failed static initializer for each value differs in-process; the worker's guard
+  should restart the job, which was not run. An initializer that the loop triggers and that changes an accumulator.
+- A replayed mapper's own increments of `MAP_OUTPUT_RECORDS`; `intern()` among one job's tasks on a worker.
+- Tasks' writes to local files or raw sockets are not recognized, and can repeat. Disk errors that `Formatter` or a shared
+  library swallows are not seen.
+- A resume does not see what tasks read outside the cluster, or what `-libjars` classes do in a driver. After a subprocess
+  or an unrelated `DELETE`, a driver that had failed repeats its database job.
+- Two failed jobs that overwrite one side file may restore the first one's output.
+- A restore still loses files that `fs -put -f` or other content replaced after the backup.
+- A mismatch is lost if its finder and the leader die together.
+- A driver's method near 64 KB may no longer fit after `AccessRewriter`.
+
+## Availability and lesser promises
+
+- A kill or timeout calls neither `abortJob` nor `abortTask`. `addDeprecation` and `setLoginUser` are shared between drivers.
+- A driver that waits in an executor keeps the process-state lock. A subprocess whose parent has exited survives `job kill`.
+- A refused trusted worker shows as `UP`. File tasks and fetches of map output have no deadline.
+- Nothing is collected if leaders change more often than every 5 minutes. `EntryTable` is memory-mapped.
+- A purge misses a job's undeclared reads, unless the job succeeded in a batch. An unwritable export target exits with 3.
+- Pig was never compared. Package versions and `getJar()` are null in tasks.
+
+## Tests
+
+- `ChaosTest.killChangesNoOutputAndLosesNoLinkBytes` missed its 3% by 0.3 points once, at a load average above 200. The
+  gap equalled the bytes that the link had accepted and not delivered to the killed gateway. The guess is that their
+  report took longer than the test's 1 s; the cause is not established.
+- A second reader asks that `SimulatedGroup` assert that some five-member seeds leave the lost member down, that
+  `SimulatedMember` retire before it readmits, as `GroupSupervisor` does, and that a restore's test assert that earlier job
+  logs are gone.
+- Many new tests were not run without their fixes; each bug's file says so. There is no real-process test of a read-only or
+  stalled worker disk.
