@@ -6,7 +6,7 @@
 - **Fix.** `PolicyCorrection` scans the new file under the earlier policy too, and removes only the difference, and
   nothing that other values may share. A policy that adds a column removes nothing.
 - **Test.** `DictionaryChangeTest.aNewPolicyKeepsTheValuesOfEarlierVersions` and
-  `aCorrectionRemovesOnlyTheValuesOfItsColumnAlsoFromTheBases`; `LabelModelTest`. `IngestTest` had asserted that a value
+  `aCorrectionRemovesOnlyTheValuesOfItsColumnThatNoEarlierVersionHeld`; `LabelModelTest`. `IngestTest` had asserted that a value
   of only an earlier version is removed, and now asserts that it stays.
 - **Cost.** A correction scans twice and sanitizes twice, and may upload the first result. Wrongly labeled values that
   only earlier versions held stay until a purge.

@@ -146,6 +146,8 @@ class SpellingTest {
             7 | 7.0000000000
             1042 | 1.042E3
             1042 | 1042,00
+            100000 | 1e+05
+            9046 | 9,046.00
             """)
     void equatesTheSpellingsOfASubject(String subject, String otherSpelling) throws IOException {
         String person = formatRow(subject, "", "Vornquist", "", "");
@@ -168,6 +170,11 @@ class SpellingTest {
             2139.0 | zip 02139 | true | true
             02139 | zip 2139 | true | true
             1961 | 1961 | true | false
+            02139 | 2139.0 | true | false
+            471 | 471.0 | true | false
+            4714.0 | 4714.00 | true | false
+            4711 | 4,711.00 | true | false
+            4711 | 4711.5 | false | false
             1961 | 1961-05-06 | false | false
             Lee | the Lees | true | true
             """)
@@ -180,6 +187,18 @@ class SpellingTest {
         assertThat(isWithheld(formatRow("", "", value, text, ""))).isEqualTo(expectedInRecord);
         assertThat(isWithheld(person, formatRow("PERSON", "", "", text, ""))).isEqualTo(expectedInSubject);
         assertThat(isWithheld(person, formatRow("OTHER", "", "", text, text))).isFalse();
+    }
+
+    /** The second column is a subject with the key that an earlier release stored for the first. */
+    @ParameterizedTest
+    @CsvSource({"42.0, 420", "7.00, 700", "1e+05, 1e05"})
+    void findsOwnValuesUnderTheSubjectKeyOfAnEarlierRelease(String subject, String storedSubject) throws IOException {
+        String person = formatRow(storedSubject, "", "Vornquist", "", "");
+
+        assertThat(isWithheld(person, formatRow(subject, "", "", "", "Ms Vornquist")))
+                .isTrue();
+        assertThat(isWithheld(person, formatRow("51.0", "", "", "", "Ms Vornquist")))
+                .isFalse();
     }
 
     @ParameterizedTest

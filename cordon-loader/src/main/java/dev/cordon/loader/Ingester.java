@@ -362,7 +362,7 @@ public final class Ingester implements AutoCloseable {
         Map<String, Policy> earlierPolicies =
                 replacesPolicies ? PolicyCorrection.findCorrectedPolicies(sources, existingByPath) : Map.of();
         NewSegments segments = new NewSegments(storage, writerTag);
-        // A correction changes the segments of the bases.
+        // A correction may change the segments of the existing version.
         segments.chooseBases(sources, existingByPath, storesAllEntries || !earlierPolicies.isEmpty());
         return new Scan(collectValues(sources, segments, refusesProblems), segments, earlierPolicies);
     }

@@ -20,7 +20,8 @@ import java.util.stream.Stream;
 
 /**
  * What a policy that labels less takes out of the dictionary: only values that the published file holds, that the
- * earlier policy would label in it, and that the new policy does not.
+ * earlier policy would label in it, and that the new policy does not. The segments of other versions stay whole, since
+ * an entry does not tell which column labeled it.
  *
  * @param remainders what stays of the superseded segments; published before the files
  * @param supersededPaths the segments that the files' publication removes
@@ -80,11 +81,17 @@ record PolicyCorrection(List<FileEntry> remainders, Set<String> supersededPaths,
                 continue;
             }
             expectedVersions.put(existing.getPath(), existing.getVersion());
+            String hash = file.contentHash();
+            // A base also stands for the later versions that stored only the entries which it lacks.
+            if (!hash.equals(existing.getContentHash())
+                    || existing.getDictionaryBasesList().contains(hash)) {
+                continue;
+            }
             EntrySet removed = new EntrySet();
             for (FileEntry segment : unlabeled.listOwnSegments(file)) {
                 LongStream.of(readSegment(storage, segment).entries()).forEach(removed::addEntry);
             }
-            for (String hash : removed.getSize() == 0 ? List.<String>of() : NewSegments.listHashes(existing)) {
+            if (removed.getSize() > 0) {
                 for (FileEntry segment : segmentsByHash.getOrDefault(hash, List.of())) {
                     DictionarySegment earlier = readSegment(storage, segment);
                     long[] remainder = earlier.subtractValues(removed);

@@ -58,9 +58,10 @@ final class Escapes {
             Pattern.compile("(?:[\\xC2-\\xDF]|[\\xE0-\\xEF]#|[\\xF0-\\xF4]##)#|(?<quote>â€)"
                     .replace("#", "[\\x80-\\x9F" + CONTINUATION + "]"));
 
-    private static final Pattern FLOATING_POINT =
-            Pattern.compile("(?<![\\w.])(?:\\d\\.\\d{1,30}[eE]\\+?\\d{1,2}|\\d{5,30}\\.0+)(?![\\w.]*\\w)");
-    private static final Pattern WHOLE_NUMBER = Pattern.compile("\\s*\"?([-+]?\\d+)(?:\\.0+|,00?)\"?\\s*");
+    private static final Pattern FLOATING_POINT = Pattern.compile(
+            "(?<![\\w.])(?:\\d\\.\\d{1,30}[eE]\\+?\\d{1,2}|\\d[eE]\\+\\d{2}|\\d{5,30}\\.0+)(?![\\w.]*\\w)");
+    private static final Pattern WHOLE_NUMBER =
+            Pattern.compile("\\s*\"?([-+]?\\d+(?:,\\d{3}){0,9})(?:\\.0+|,00?)\"?\\s*");
 
     /** A date in any order that was exported as a timestamp, with or without a zone. */
     private static final Pattern MIDNIGHT = Pattern.compile("(?i)\\s*\"?(?:"
@@ -235,7 +236,7 @@ final class Escapes {
         if (isValue && number.matches()) {
             return number.group(1);
         }
-        return text.contains(".")
+        return text.contains(".") || text.contains("+")
                 ? replaceMatches(
                         FLOATING_POINT,
                         text,

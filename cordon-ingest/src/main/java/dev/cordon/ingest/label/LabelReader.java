@@ -1,5 +1,6 @@
 package dev.cordon.ingest.label;
 
+import dev.cordon.ingest.label.ValueMatcher.Subject;
 import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
@@ -79,7 +80,7 @@ final class LabelReader {
     long[] readSubjectKeys(RecordParser aligned, NormalizedText buffer) {
         List<String> nested = aligned.listNestedValues(schema.getSubjectColumn());
         if (nested.isEmpty()) {
-            return new long[] {readSubjectKey(aligned, buffer)};
+            return new long[] {readSubject(aligned, buffer).key()};
         }
         return nested.stream()
                 .mapToLong(value -> {
@@ -90,15 +91,15 @@ final class LabelReader {
                 .toArray();
     }
 
-    /** The key for a search. A subject that is an array or object stands for every subject. Overwrites {@code buffer}. */
-    long readSubjectKey(RecordParser aligned, NormalizedText buffer) {
+    /** The subject for a search. A subject that is an array or object stands for every subject. Overwrites {@code buffer}. */
+    Subject readSubject(RecordParser aligned, NormalizedText buffer) {
         if (schema.getSubjectColumn() < 0) {
-            return ValueMatcher.NO_SUBJECT;
+            return Subject.NONE;
         }
         if (!aligned.listNestedValues(schema.getSubjectColumn()).isEmpty()) {
-            return ValueMatcher.ANY_SUBJECT;
+            return Subject.ANY;
         }
         buffer.setValue(aligned, schema.getSubjectColumn());
-        return ValueMatcher.computeSubjectKey(buffer);
+        return Subject.parse(buffer);
     }
 }

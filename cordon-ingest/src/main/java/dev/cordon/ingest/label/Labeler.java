@@ -2,6 +2,7 @@ package dev.cordon.ingest.label;
 
 import com.google.common.primitives.Ints;
 import dev.cordon.ingest.InvalidInputException;
+import dev.cordon.ingest.label.ValueMatcher.Subject;
 import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
@@ -43,7 +44,7 @@ public final class Labeler {
     private final boolean[] isWithheld;
     private final int minimumWeight;
     private final RecordLabels.Builder result = RecordLabels.newBuilder();
-    private long subjectKey;
+    private Subject subject = Subject.NONE;
 
     private record Match(int columnIndex, String words) {}
 
@@ -165,7 +166,7 @@ public final class Labeler {
     }
 
     private void collectOwnValues() {
-        subjectKey = labels.readSubjectKey(record, text);
+        subject = labels.readSubject(record, text);
         ownValues.clear();
         for (int field = 0; field < record.getFieldCount(); field++) {
             if (labels.fields.holdsLabeledValue(field)) {
@@ -200,7 +201,7 @@ public final class Labeler {
             if (ownValues.occursIn(text, column.isPublic())) {
                 return WithholdingReason.OWN_RECORD;
             }
-            WithholdingReason reason = matcher.findReason(text, scope, subjectKey, column.key());
+            WithholdingReason reason = matcher.findReason(text, scope, subject, column.key());
             if (reason == WithholdingReason.DICTIONARY) {
                 countMatch(index, "'" + matcher.formatMatch() + "'");
             }

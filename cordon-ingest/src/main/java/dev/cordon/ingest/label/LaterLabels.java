@@ -8,6 +8,7 @@ import com.google.common.base.CharMatcher;
 import dev.cordon.format.BlockView;
 import dev.cordon.format.ColumnVector;
 import dev.cordon.format.FieldBytes;
+import dev.cordon.ingest.label.ValueMatcher.Subject;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.table.Schema;
 import java.io.IOException;
@@ -67,8 +68,8 @@ public final class LaterLabels {
             if (codes != null && cleanCodes.get(codes[row])) {
                 continue;
             }
-            if (occurInField(vector, row, column, ValueMatcher.ANY_SUBJECT)) {
-                if (occurInField(vector, row, column, readSubjectKey(row))) {
+            if (occurInField(vector, row, column, Subject.ANY)) {
+                if (occurInField(vector, row, column, readSubject(row))) {
                     return true;
                 }
             } else if (codes != null) {
@@ -78,12 +79,12 @@ public final class LaterLabels {
         return false;
     }
 
-    private boolean occurInField(ColumnVector vector, int row, Schema.Column column, long subjectKey) {
+    private boolean occurInField(ColumnVector vector, int row, Schema.Column column, Subject subject) {
         readField(vector, row);
         text.setText(field.array, field.offset, field.length, encoding);
         ValueMatcher.Scope scope = column.isPublic() ? ValueMatcher.Scope.PUBLIC : ValueMatcher.Scope.SCAN;
         do {
-            if (matcher.findReason(text, scope, subjectKey, column.key()) != null) {
+            if (matcher.findReason(text, scope, subject, column.key()) != null) {
                 return true;
             }
         } while (text.decodeEscapes());
@@ -114,21 +115,21 @@ public final class LaterLabels {
         }
     }
 
-    private long readSubjectKey(int row) {
+    private Subject readSubject(int row) {
         if (schema.getSubjectColumn() < 0) {
-            return ValueMatcher.NO_SUBJECT;
+            return Subject.NONE;
         }
         ColumnVector subjects = originalColumns.apply(schema.getSubjectColumn());
         if (subjects == null) {
-            return ValueMatcher.ANY_SUBJECT;
+            return Subject.ANY;
         }
         subjects.readField(row, field);
         if (schema.getPolicy().format() == Policy.Format.JSONL
                 && new String(field.array, field.offset, field.length, UTF_8).matches("\\??[{\\[]")) {
-            return ValueMatcher.ANY_SUBJECT;
+            return Subject.ANY;
         }
         readField(subjects, row);
         text.setValue(field.array, field.offset, field.length, encoding);
-        return ValueMatcher.computeSubjectKey(text);
+        return Subject.parse(text);
     }
 }

@@ -221,6 +221,10 @@ final class NormalizedText {
         if (tokenCount == 2 && isNumber(0) && isZero(1) && (starts[1] >= 5 || !splitsCamelCase)) {
             return true;
         }
+        // As in the value 9,046.00.
+        if (!splitsCamelCase && tokenCount > 2 && isZero(tokenCount - 1) && isNumber(0, tokenCount)) {
+            return true;
+        }
         for (int token = 1; token < Math.min(tokenCount, 8); token++) {
             if (starts[token] >= 5 && getLength(token, token + 1) >= 2 && isZero(token)) {
                 return true;
@@ -230,7 +234,7 @@ final class NormalizedText {
         return tokenCount > 0 && starts[1] >= 12 && (int) (long) LONGS.get(bytes, 8) == 0x30303030;
     }
 
-    private boolean isZero(int token) {
+    boolean isZero(int token) {
         return bytes[getUnpaddedStart(token)] == '0';
     }
 

@@ -36,13 +36,18 @@ final class OwnValues {
         boolean countsIn(NormalizedText publicText, int token) {
             return switch (publicFields) {
                 case ALL -> true;
-                case WITH_WORD_OR_EQUAL ->
-                    publicText.hasWord()
-                            || (token == 0
-                                    && (publicText.getTokenCount() == 1 || publicText.getLength() == bytes.length));
+                case WITH_WORD_OR_EQUAL -> publicText.hasWord() || (token == 0 && isWholeField(publicText));
                 case WITH_WORD -> publicText.hasWord();
                 case NONE -> false;
             };
+        }
+
+        /** For a text that starts with the value. A fraction of zeros may follow it. */
+        private boolean isWholeField(NormalizedText text) {
+            int lastToken = text.getTokenCount() - 1;
+            return lastToken == 0
+                    || text.getLength() == bytes.length
+                    || (text.isZero(lastToken) && (lastToken == 1 || text.getTokenStart(lastToken) == bytes.length));
         }
     }
 

@@ -22,7 +22,7 @@ final class ValueMatcher {
     /** The subject key of a record that has none. */
     static final long NO_SUBJECT = 0;
     /** A subject key that matches the own values of every subject. */
-    static final long ANY_SUBJECT = 1;
+    private static final long ANY_SUBJECT = 1;
 
     /** In a field, a number with exactly this many digits matches only as it is grouped. A shorter one may be an amount. */
     static final int MIN_DIGITS = 5;
@@ -49,6 +49,22 @@ final class ValueMatcher {
         NAME
     }
 
+    /**
+     * The subject whose own values a search finds.
+     *
+     * @param undecodedKey the key of the subject as it is spelled. Earlier releases undid fewer notations, as in 42.0,
+     *     and the segments of replaced and deleted files keep their keys.
+     */
+    record Subject(long key, long undecodedKey) {
+        static final Subject NONE = new Subject(NO_SUBJECT, NO_SUBJECT);
+        static final Subject ANY = new Subject(ANY_SUBJECT, ANY_SUBJECT);
+
+        static Subject parse(NormalizedText value) {
+            long undecodedKey = value.computeUnpaddedKey();
+            return new Subject(computeSubjectKey(value), undecodedKey);
+        }
+    }
+
     private final Dictionary dictionary;
     private final boolean hasFirstReleaseEntries;
     private final Probes values = new Probes();
@@ -58,7 +74,7 @@ final class ValueMatcher {
 
     private NormalizedText text = new NormalizedText();
     private Scope scope = Scope.SCAN;
-    private long subjectKey;
+    private Subject subject = Subject.NONE;
     private long columnKey;
     private @Nullable WithholdingReason reason;
     private boolean hasFoundEntry;
@@ -126,7 +142,7 @@ final class ValueMatcher {
         byte[] bytes = code.getBytes(UTF_8);
         text.setText(bytes, 0, bytes.length, UTF_8);
         do {
-            findReason(text, codeScope, NO_SUBJECT, 0);
+            findReason(text, codeScope, Subject.NONE, 0);
         } while (text.decodeEscapes());
         if (text.isUndecodable()) {
             found.add(code);
@@ -140,10 +156,10 @@ final class ValueMatcher {
 
     /** Searches the current spelling of {@code field}. Returns why it is withheld, or null. */
     @Nullable
-    WithholdingReason findReason(NormalizedText field, Scope fieldScope, long fieldSubjectKey, long fieldColumnKey) {
+    WithholdingReason findReason(NormalizedText field, Scope fieldScope, Subject fieldSubject, long fieldColumnKey) {
         text = field;
         scope = fieldScope;
-        subjectKey = fieldSubjectKey;
+        subject = fieldSubject;
         columnKey = fieldColumnKey;
         reason = null;
         hasFoundEntry = false;
@@ -321,12 +337,16 @@ final class ValueMatcher {
 
     /** In a public field without a word, a short number is an amount or a part of a date, unless it is the subject. */
     private boolean isSubjectValue(long key, int flags, boolean isAmount) {
+        long subjectKey = subject.key();
         if ((flags & Entries.OWN_VALUE) == 0 || subjectKey == NO_SUBJECT) {
             return false;
         }
         return subjectKey == ANY_SUBJECT
                 || ((scope != Scope.PUBLIC || !isAmount || key == subjectKey || text.hasWord())
-                        && dictionary.getFlags(Entries.combineKeys(key, subjectKey)) != 0);
+                        && (dictionary.getFlags(Entries.combineKeys(key, subjectKey)) != 0
+                                || (subject.undecodedKey() != subjectKey
+                                        && dictionary.getFlags(Entries.combineKeys(key, subject.undecodedKey()))
+                                                != 0)));
     }
 
     private boolean isDictionaryValue(long key, int flags, int firstToken, int endToken) {

@@ -141,8 +141,8 @@ class DictionaryChangeTest {
     }
 
     @Test
-    void aCorrectionRemovesOnlyTheValuesOfItsColumnAlsoFromTheBases() throws IOException {
-        ingest("/corrected", STRICT, "name,ward\nHarbor Viewer,Harbor View\n");
+    void aCorrectionRemovesOnlyTheValuesOfItsColumnThatNoEarlierVersionHeld() throws IOException {
+        ingest("/corrected", STRICT, "name,ward\nHarbor Viewer,Garden Wing\n");
         ingest("/corrected", STRICT, "name,ward\nLater Patient,Harbor View\n");
 
         relabel("/corrected", NAMES);
@@ -151,6 +151,36 @@ class DictionaryChangeTest {
         assertThat(isInDictionary("Harbor View")).isFalse();
         assertThat(isInDictionary("Harbor Viewer")).isTrue();
         assertThat(isInDictionary("Later Patient")).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Rhea Relabeled, true", "Rolf Replaced, false"})
+    void aCorrectionKeepsAValueThatAnEarlierVersionHeldInASensitiveColumn(String name, boolean usesRelabel)
+            throws IOException {
+        String path = "/moved/" + usesRelabel;
+        String content = "name,ward\nOther Person," + name + "\n";
+        ingest(path, STRICT, "name,ward\n" + name + ",x\n");
+        ingest(path, STRICT, content);
+
+        if (usesRelabel) {
+            relabel(path, NAMES);
+        } else {
+            ingest(path, NAMES, content);
+        }
+
+        assertThat(isInDictionary(name)).isTrue();
+    }
+
+    @Test
+    void aCorrectionKeepsTheValuesOfAContentThatIsTheBaseOfAnotherVersion() throws IOException {
+        String content = "name,ward\nOther Person,Vera Reverted\n";
+        ingest("/reverted", STRICT, content);
+        ingest("/reverted", STRICT, "name,ward\nVera Reverted,x\n");
+        ingest("/reverted", STRICT, content);
+
+        relabel("/reverted", NAMES);
+
+        assertThat(isInDictionary("Vera Reverted")).isTrue();
     }
 
     @Test
