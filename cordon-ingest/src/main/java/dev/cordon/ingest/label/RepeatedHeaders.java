@@ -230,7 +230,9 @@ final class RepeatedHeaders {
             return replacesNumber
                     && values.length == 0
                     && columns.length > 1
-                    && fields.stream().noneMatch(String::isEmpty);
+                    && fields.stream().noneMatch(String::isEmpty)
+                    && !schema.getPolicy().hasSingleHeader()
+                    && !sharesValueWithRecord(line, fields);
         }
         // An ID or a date shows a record, but a year or the like may be a name.
         boolean hasId = IntStream.of(values)
@@ -252,6 +254,27 @@ final class RepeatedHeaders {
                 && fields.stream().skip(1).noneMatch(String::isEmpty)
                 && (namedCount >= columns.length / 3
                         || IntStream.range(0, columns.length).anyMatch(wasStructured));
+    }
+
+    /**
+     * Whether one of the {@code fields} of {@code line} is the value of its column in a record without column names.
+     * Later records count only if none precedes {@code line}: they may belong to another export.
+     */
+    private boolean sharesValueWithRecord(RecordParser line, List<String> fields) {
+        RecordParser record = records.createParser();
+        for (int count = 0; count < SAMPLE_RECORDS && record.parseNextRecord(); count++) {
+            if (referenceStart >= 0 && record.getRecordStart() >= line.getRecordStart()) {
+                break;
+            }
+            if (record.getStatus() == Status.WELL_FORMED && hasStructuredField(record) && countNames(record) == 0) {
+                List<String> values = listNames(record);
+                if (IntStream.range(0, Math.min(fields.size(), values.size()))
+                        .anyMatch(field -> fields.get(field).equals(values.get(field)))) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** The column that each field names, or -1. The label column holds names anyway. */

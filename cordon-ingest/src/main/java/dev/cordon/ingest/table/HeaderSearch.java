@@ -22,6 +22,10 @@ final class HeaderSearch {
     private static final int MAX_FULL_TITLE_ROWS = 10;
 
     private static final Pattern MISSING_VALUE = Pattern.compile("n/?a|nan|null|none|unknown|\\\\n|[-?.]+");
+    /** Words that stand in a column of measurements. */
+    private static final Pattern QUALITATIVE_RESULT = Pattern.compile(
+            "neg(ative)?|pos(itive)?|(not |un)?detected|(non-?)?reactive|(ab)?normal|trace|pending|inconclusive|not done");
+
     private static final Pattern DIGITS = Pattern.compile("\\d+");
 
     // These numbers are also the names of a pivot table's columns.
@@ -42,10 +46,16 @@ final class HeaderSearch {
         required = policy.listRequiredColumns();
         listed = policy.listNamedColumns();
         Integer titleRows = policy.titleRowCount();
-        lineStarts = head.listLineStarts((titleRows == null ? MAX_TITLE_ROWS : titleRows) + 1L);
-        candidates = lineStarts.stream()
-                .skip(titleRows == null ? 0 : titleRows)
-                .flatMap(start -> policy.listDelimiters().stream().map(delimiter -> head.readLine(start, delimiter)))
+        lineStarts = head.listLineStarts((titleRows == null ? 0 : titleRows) + 1L + MAX_TITLE_ROWS);
+        candidates = readLines(
+                titleRows == null
+                        ? lineStarts.stream()
+                        : lineStarts.stream().skip(titleRows).limit(1));
+    }
+
+    private List<Line> readLines(Stream<Integer> starts) {
+        return starts.flatMap(
+                        start -> policy.listDelimiters().stream().map(delimiter -> head.readLine(start, delimiter)))
                 .toList();
     }
 
@@ -55,8 +65,46 @@ final class HeaderSearch {
         if (policy.titleRowCount() == null) {
             verifyTitle(header);
             verifyFollowingLines(header);
+        } else {
+            verifyDeclaredHeader(header);
         }
         return header;
+    }
+
+    /** An export may have fewer or more title lines than {@code title_rows}; another line then fits the policy better. */
+    private void verifyDeclaredHeader(Line header) throws InvalidInputException {
+        long nameCount = countListedNames(header);
+        List<Line> rows = selectByWidth(
+                head.readRecords(header.end(), header.delimiter(), MAX_TITLE_ROWS + SAMPLE_RECORDS), header);
+        for (Line line : readLines(lineStarts.stream())) {
+            if (countListedNames(line) < Math.max(1, nameCount)
+                    || !line.listNames().containsAll(required)) {
+                continue;
+            }
+            boolean hasMoreNames = countListedNames(line) > nameCount;
+            boolean isRival = line.start() < header.start()
+                    ? hasMoreNames || isRecordBelow(header, line)
+                    : line.start() >= header.end()
+                            && !policy.hasSingleHeader()
+                            && (hasMoreNames || (rows.contains(line) && fillsUnnamedColumn(line, header)))
+                            && !isData(line, header, rows);
+            if (isRival) {
+                throw new InvalidInputException(
+                        "'title_rows: %d' selects line %d as the header, but line %d fits the policy's columns better; set 'title_rows' to the number of lines above this file's header%s"
+                                .formatted(
+                                        countTitleRows(header),
+                                        countTitleRows(header) + 1,
+                                        countTitleRows(line) + 1,
+                                        line.start() < header.start()
+                                                ? ", or remove the title"
+                                                : ", or add 'single_header: true' if the later line is a record"));
+            }
+        }
+    }
+
+    private boolean isRecordBelow(Line record, Line header) {
+        List<Line> rows = selectByWidth(head.readRecords(header.end(), header.delimiter(), SAMPLE_RECORDS), header);
+        return !header.hasBlankField() && rows.indexOf(record) == 0 && isData(record, header, rows);
     }
 
     int countTitleRows(Line header) {
@@ -209,7 +257,9 @@ final class HeaderSearch {
                         rows.stream()
                                 .filter(row -> !row.hasBlankField())
                                 .limit(1)
-                                .filter(row -> lineStarts.contains(row.start()) && isUnlistedHeader(row, header, rows)))
+                                .filter(row -> lineStarts.contains(row.start())
+                                        && isUnlistedHeader(row, header, rows)
+                                        && !hasRecordValues(row, header, rows)))
                 .findFirst()
                 .orElse(null);
         if (rival != null) {
@@ -219,6 +269,33 @@ final class HeaderSearch {
                     "line %d and line %d could both be the header; add 'title_rows: %d' or 'title_rows: %d' to the policy. If a second header has other columns, or another order, ingest each export as a file"
                             .formatted(first + 1, second + 1, first, second));
         }
+    }
+
+    /**
+     * Whether {@code row} shares its value of a listed column with two other {@code rows}, or has a qualitative result
+     * in each column of numbers. Below a padded {@code header}, the rows may be further title lines.
+     */
+    private boolean hasRecordValues(Line row, Line header, List<Line> rows) {
+        List<String> values = row.listNames();
+        List<Line> others = rows.stream()
+                .filter(other -> !other.listNames().equals(values))
+                .limit(SAMPLE_RECORDS)
+                .toList();
+        boolean sharesValue = IntStream.range(0, row.getWidth())
+                .filter(column -> listed.contains(header.listNames().get(column)) && isText(values.get(column)))
+                .anyMatch(column -> others.stream()
+                                .filter(other -> other.fields()
+                                        .get(column)
+                                        .equals(row.fields().get(column)))
+                                .count()
+                        >= 2);
+        List<String> results = IntStream.range(0, row.getWidth())
+                .filter(column -> others.stream().allMatch(other -> other.isNumeric(column)))
+                .mapToObj(values::get)
+                .toList();
+        return !header.hasBlankField()
+                && !results.isEmpty()
+                && (sharesValue || results.stream().allMatch(QUALITATIVE_RESULT.asMatchPredicate()));
     }
 
     /** Whether {@code line}, which has the policy's names, belongs to the {@code rows} below {@code header}. */

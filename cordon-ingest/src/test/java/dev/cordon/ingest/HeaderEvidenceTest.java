@@ -1,0 +1,66 @@
+package dev.cordon.ingest;
+
+import static dev.cordon.ingest.Blocks.sanitize;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What tells a record from a header. A slash ends a line. */
+class HeaderEvidenceTest {
+    private static final String OPTIONAL_POLICY =
+            "{format: csv, default: public, title_rows: 1, columns: {patient: sensitive}, optional: [patient]}";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            patient,ward/Secret One,ICU/Secret Two,ICU/Secret Three,ER
+            patient;ward/Secret One;ICU/Secret Two;ICU
+            patient,payer,amount/Secret One,Patient,120/Secret Two,Insurer,110
+            Census,/North,May/patient,ward/Secret One,ICU/Secret Two,ER
+            Census,/North,/patient,ward/Secret One,ICU/Secret Two,ER
+            Census,,/Sorted by,Patient,/patient,ward,unit/Secret One,ICU,A/Secret Two,ER,B
+            """)
+    void refusesTitleRowsThatMissTheHeader(String lines) {
+        assertThatThrownBy(() -> sanitize(OPTIONAL_POLICY, lines.replace('/', '\n')))
+                .hasMessageContaining("'title_rows: 1' selects line 2")
+                .hasMessageNotContaining("Secret");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            Census/patient,ward/Secret,ICU ! #|ICU
+            Sorted by,Patient/patient,ward/Secret,ICU ! #|ICU
+            Census/beds,ward/3,ICU ! 3|ICU
+            """)
+    void acceptsTitleRowsThatSelectTheHeader(String lines, String expectedRow) throws IOException {
+        assertThat(sanitize(OPTIONAL_POLICY, lines.replace('/', '\n'))).containsExactly(expectedRow);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            columns: {ward: public} ! name,ward,result/Secret,ICU,negative/Al,ER,1.5/Bo,ER,2.5
+            columns: {ward: public} ! name,ward,result/Secret,ER,hemolyzed/Al,ER,1.5/Bo,ER,2.5
+            default: public, columns: {patient: sensitive} ! patient,payer,amount/Secret,Patient,120/Al,Insurer,110/Bo,Insurer,111
+            columns: {ward: public, code: public} ! name,ward,code,other/Al,ER,E10,no/Secret,ER,Other,yes/Bo,ER,J10,no
+            columns: {ward: public, code: public} ! name,ward,code,other/Secret,ER,Other,yes/Al,ER,E10,no/Bo,ER,J10,no
+            """)
+    void acceptsOneUnusualRecord(String keys, String lines) throws IOException {
+        assertThat(sanitize("{format: csv, " + keys + "}", lines.replace('/', '\n')))
+                .hasSize(3)
+                .allMatch(row -> row.startsWith("#|"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            Ward,North,May/Patient,Site,Charge/Secret,ER,110/Al,ER,111 ! could both be the header
+            Ward,North,/Filter,a,b/Filter,c,d/Filter,e,f/Patient,Site,Charge/Secret,ER,110 ! could both be the header
+            Ward,North,,/Patient,Site,Asthma,Charge/Secret,ER,Asthma,110/Al,ER,Asthma,111 ! could both be the header
+            name,ward,code,other/Al,ER,E10,no/unit,patient,other,asthma/ER,Secret,no,asthma ! a second header
+            """)
+    void refusesAHeaderOfOtherNames(String lines, String expectedMessage) {
+        assertThatThrownBy(() -> sanitize("{format: csv, columns: {ward: public}}", lines.replace('/', '\n')))
+                .hasMessageContaining(expectedMessage);
+    }
+}
