@@ -75,6 +75,9 @@ public final class InputFlow implements Opcodes {
 
     private record Content(AbstractInsnNode allocation) {}
 
+    /** Has an origin once a part of the record may be a key of {@code container}. */
+    private record Keys(Origin container) {}
+
     private record Capture(AbstractInsnNode lambda) {}
 
     private final ClassHierarchy hierarchy;
@@ -110,6 +113,8 @@ public final class InputFlow implements Opcodes {
         }
         do {
             flow.hasChanged = false;
+            // Only the last pass sees all that a map holds.
+            flow.operands.clear();
             flow.operations.forEach(flow::applyOperation);
         } while (flow.hasChanged);
         return new Result(flow.operands.values(), flow.testedOrigins);
@@ -319,6 +324,13 @@ public final class InputFlow implements Opcodes {
             boolean isCopy = name.equals("arraycopy");
             addContent(values.get(isCopy ? 2 : 0), isCopy ? flattened.getFirst() : selectInput(flattened.get(1)));
         }
+        if (name.matches("reverse|sort|parallelSort|shuffle|rotate|shift|swap")) {
+            // An index no longer identifies a column.
+            flattened.getFirst().stream()
+                    .filter(origin -> unwrap(origin) instanceof Allocation(AbstractInsnNode array)
+                            && getOrigins(new Content(array)).contains(Marker.FIELDS))
+                    .forEach(array -> addContent(Set.of(array), Set.of(Marker.UNRESOLVED)));
+        }
         // The result of these holds no constant of a stream's earlier elements, or of a matcher's pattern.
         Set<Origin> first =
                 name.matches("(flatM|m)ap(To\\w+)?|group") ? selectInput(flattened.getFirst()) : flattened.getFirst();
@@ -326,6 +338,12 @@ public final class InputFlow implements Opcodes {
         List<Set<Origin>> arguments = flattened.subList(1, flattened.size());
         switch (kind) {
             case STORE -> {
+                if (!arguments.isEmpty() && !selectInput(arguments.getFirst()).isEmpty()) {
+                    values.getFirst().forEach(map -> addOrigins(new Keys(unwrap(map)), Set.of(Marker.UNRESOLVED)));
+                }
+                if (testsMembership(operation, method)) {
+                    addOperands(operation, flattened.subList(0, 2), CallKind.LOOKUP, false);
+                }
                 if (!owner.endsWith("Format")) {
                     values.subList(1, values.size()).forEach(value -> addContent(values.getFirst(), value));
                     addContent(values.getFirst(), returned);
@@ -338,8 +356,11 @@ public final class InputFlow implements Opcodes {
             case COMBINATION -> sources.addAll(arguments);
             case SELECTION -> arguments.forEach(argument -> sources.add(selectInput(argument)));
             case LOOKUP -> {
-                // With a constant key, the call selects a part of the record.
-                if (!arguments.isEmpty() && !selectInput(arguments.getFirst()).isEmpty()) {
+                // A constant index only selects a part of the record, but a constant key may equal one.
+                if (!arguments.isEmpty()
+                        && (!selectInput(arguments.getFirst()).isEmpty()
+                                || !(method.getDesc().startsWith("(I)L")
+                                        || namesOwnEntry(flattened.getFirst(), arguments.getFirst())))) {
                     addOperands(operation, flattened.subList(0, 2), kind, false);
                 }
                 arguments.stream().skip(1).forEach(sources::add);
@@ -365,6 +386,23 @@ public final class InputFlow implements Opcodes {
         addOrigins(new Content(operation.instruction()), result);
         result.add(new Allocation(operation.instruction()));
         return result;
+    }
+
+    /** Whether the code itself has stored {@code key} in {@code map}, and no key that is a part of the record. */
+    private boolean namesOwnEntry(Set<Origin> map, Set<Origin> key) {
+        Set<Origin> content = map.stream().map(InputFlow::unwrap).collect(Collectors.toSet());
+        return key.stream().map(InputFlow::unwrap).allMatch(content::contains)
+                && content.stream()
+                        .noneMatch(origin -> origin instanceof Allocation(AbstractInsnNode creation)
+                                && (!getOrigins(new Keys(origin)).isEmpty()
+                                        || creation instanceof InvokeDynamicInsnNode));
+    }
+
+    /** Whether the code uses a result of {@code method} that tells whether a set or a map already had the key. */
+    private static boolean testsMembership(Operation operation, Handle method) {
+        return method.getOwner().matches("java/util/.*(Set|Map|Collection|Hashtable)")
+                && method.getName().matches("add|addAll|put|putIfAbsent|merge")
+                && operation.instruction().getNext().getOpcode() != POP;
     }
 
     /** Nothing can be stored in a string or a number. */

@@ -54,7 +54,12 @@ final class CodeCheck {
 
     private static final Pattern CAMEL_CASE = Pattern.compile("(?<=\\p{Ll})(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll})");
 
-    private static final Pattern DATE = Pattern.compile("(\\d{1,4}([-/.]\\d{1,4}){2}|\\d{8})([T ][\\d:.]+Z?)?");
+    /** The year, month and day must be in range, since phone numbers and identifiers have the same shapes. */
+    private static final Pattern DATE = Pattern.compile(
+            "(<y>[-/.]<m>[-/.]<d>|(<m>[-/.]<d>|<d>[-/.]<m>)[-/.](<y>|\\d\\d)|(?=\\d{8})<y><m><d>)([T ][\\d:.]+Z?)?"
+                    .replace("<y>", "(19|20)\\d\\d")
+                    .replace("<m>", "(0?[1-9]|1[0-2])")
+                    .replace("<d>", "(0?[1-9]|[12]\\d|3[01])"));
 
     private static final String SUGGESTION =
             "'cordon explain' lists the words; an administrator can declare ordinary ones with 'cordon policy allow'";

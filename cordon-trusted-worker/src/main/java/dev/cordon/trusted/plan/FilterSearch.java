@@ -239,8 +239,13 @@ final class FilterSearch implements InputFlow.Schema {
             for (String text : listTexts(operand.origin())) {
                 boolean isUnproven =
                         needsSensitiveField || searchedTexts.contains(text) || !(isProbed || operand.isOrdering());
+                // Two texts are also compared as numbers: by their characters, bytes or hash codes.
+                boolean isText = !isNumeric
+                        || (!(operand.origin() instanceof Origin.Constant(Number _))
+                                && !operand.isOrdering()
+                                && text.chars().anyMatch(Character::isLetter));
                 if ((comparedTexts.contains(text) || (isUnproven && !visibleTexts.contains(text)))
-                        && (isNumeric ? mayBeCode(text) : maySpellValue(text))) {
+                        && ((isNumeric && mayBeCode(text)) || (isText && maySpellValue(text)))) {
                     operands.merge(
                             text,
                             describeOperand(operand),
