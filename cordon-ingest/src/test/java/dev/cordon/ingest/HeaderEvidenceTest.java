@@ -40,7 +40,6 @@ class HeaderEvidenceTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '!', textBlock = """
-            columns: {ward: public} ! name,ward,result/Secret,ICU,negative/Al,ER,1.5/Bo,ER,2.5
             columns: {ward: public} ! name,ward,result/Secret,ER,hemolyzed/Al,ER,1.5/Bo,ER,2.5
             default: public, columns: {patient: sensitive} ! patient,payer,amount/Secret,Patient,120/Al,Insurer,110/Bo,Insurer,111
             columns: {ward: public, code: public} ! name,ward,code,other/Al,ER,E10,no/Secret,ER,Other,yes/Bo,ER,J10,no

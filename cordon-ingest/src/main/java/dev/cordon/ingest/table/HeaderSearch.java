@@ -22,9 +22,7 @@ final class HeaderSearch {
     private static final int MAX_FULL_TITLE_ROWS = 10;
 
     private static final Pattern MISSING_VALUE = Pattern.compile("n/?a|nan|null|none|unknown|\\\\n|[-?.]+");
-    /** Words that stand in a column of measurements. */
-    private static final Pattern QUALITATIVE_RESULT = Pattern.compile(
-            "neg(ative)?|pos(itive)?|(not |un)?detected|(non-?)?reactive|(ab)?normal|trace|pending|inconclusive|not done");
+    
 
     private static final Pattern DIGITS = Pattern.compile("\\d+");
 
@@ -272,8 +270,8 @@ final class HeaderSearch {
     }
 
     /**
-     * Whether {@code row} shares its value of a listed column with two other {@code rows}, or has a qualitative result
-     * in each column of numbers. Below a padded {@code header}, the rows may be further title lines.
+     * Whether {@code row} shares its value of a listed column with two other {@code rows}.
+ * Below a padded {@code header}, the rows may be further title lines.
      */
     private boolean hasRecordValues(Line row, Line header, List<Line> rows) {
         List<String> values = row.listNames();
@@ -289,13 +287,8 @@ final class HeaderSearch {
                                         .equals(row.fields().get(column)))
                                 .count()
                         >= 2);
-        List<String> results = IntStream.range(0, row.getWidth())
-                .filter(column -> others.stream().allMatch(other -> other.isNumeric(column)))
-                .mapToObj(values::get)
-                .toList();
-        return !header.hasBlankField()
-                && !results.isEmpty()
-                && (sharesValue || results.stream().allMatch(QUALITATIVE_RESULT.asMatchPredicate()));
+        boolean hasNumericColumn = IntStream.range(0, row.getWidth()).anyMatch(column -> others.stream().allMatch(other -> other.isNumeric(column)));
+return !header.hasBlankField() && hasNumericColumn && sharesValue;
     }
 
     /** Whether {@code line}, which has the policy's names, belongs to the {@code rows} below {@code header}. */

@@ -17,6 +17,7 @@ import dev.cordon.runtime.map.BlockMapper.SplitRange;
 import dev.cordon.runtime.map.ColumnarSplitMapper;
 import dev.cordon.storage.FileBlocks;
 import dev.cordon.trusted.TaskException;
+import dev.cordon.trusted.plan.LineCodecs;
 import dev.cordon.trusted.plan.TaggedSplits;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -7,7 +7,6 @@ import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.protocol.job.Split;
 import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.storage.FileBlocks;
-import dev.cordon.trusted.input.LineCodecs;
 import java.util.List;
 import java.util.Optional;
 import org.apache.hadoop.mapreduce.lib.input.LineRecordReader;

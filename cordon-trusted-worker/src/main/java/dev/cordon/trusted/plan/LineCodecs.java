@@ -1,4 +1,4 @@
-package dev.cordon.trusted.input;
+package dev.cordon.trusted.plan;
 
 import dev.cordon.api.Compression;
 import dev.cordon.api.ZstdCodec;
