@@ -22,7 +22,6 @@ final class HeaderSearch {
     private static final int MAX_FULL_TITLE_ROWS = 10;
 
     private static final Pattern MISSING_VALUE = Pattern.compile("n/?a|nan|null|none|unknown|\\\\n|[-?.]+");
-    
 
     private static final Pattern DIGITS = Pattern.compile("\\d+");
 
@@ -271,7 +270,7 @@ final class HeaderSearch {
 
     /**
      * Whether {@code row} shares its value of a listed column with two other {@code rows}.
- * Below a padded {@code header}, the rows may be further title lines.
+     * Below a padded {@code header}, the rows may be further title lines.
      */
     private boolean hasRecordValues(Line row, Line header, List<Line> rows) {
         List<String> values = row.listNames();
@@ -287,8 +286,9 @@ final class HeaderSearch {
                                         .equals(row.fields().get(column)))
                                 .count()
                         >= 2);
-        boolean hasNumericColumn = IntStream.range(0, row.getWidth()).anyMatch(column -> others.stream().allMatch(other -> other.isNumeric(column)));
-return !header.hasBlankField() && hasNumericColumn && sharesValue;
+        boolean hasNumericColumn = IntStream.range(0, row.getWidth())
+                .anyMatch(column -> others.stream().allMatch(other -> other.isNumeric(column)));
+        return !header.hasBlankField() && hasNumericColumn && sharesValue;
     }
 
     /** Whether {@code line}, which has the policy's names, belongs to the {@code rows} below {@code header}. */

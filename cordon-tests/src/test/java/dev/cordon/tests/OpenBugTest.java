@@ -1,0 +1,80 @@
+package dev.cordon.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.cordon.cli.CordonCommand;
+import dev.cordon.local.Program;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs the scripts that show the README's known issues, and expects each to fail. A script exits with 0 when Cordon is
+ * right, 1 when it is wrong, and 2 when its set-up has failed. The test of a fix replaces its script.
+ */
+@Timeout(600)
+class OpenBugTest {
+    private static final Path SCRIPTS = Path.of("src/test/open-bugs").toAbsolutePath();
+
+    static List<String> listBugNames() throws IOException {
+        try (Stream<Path> directories = Files.list(SCRIPTS)) {
+            return directories
+                    .filter(directory -> Files.exists(directory.resolve("run.sh")))
+                    .map(directory -> directory.getFileName().toString())
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listBugNames")
+    void bugStillShows(String name, @TempDir Path directory) throws Exception {
+        Path log = directory.resolve("log");
+        Process script = new ProcessBuilder(
+                        "bash",
+                        SCRIPTS.resolve(name + "/run.sh").toString(),
+                        writeLauncher(directory).toString())
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+        try {
+            int status = script.waitFor();
+            assumeTrue(status != 2, "The set-up has failed: " + Files.readString(log));
+            assertThat(status)
+                    .as("exit status, with output:%n%s", Files.readString(log))
+                    .isEqualTo(1);
+        } finally {
+            script.destroy();
+        }
+    }
+
+    /** The checkout's own launcher would start another build. */
+    private static Path writeLauncher(Path root) throws IOException {
+        String javaHome = System.getProperty("java.home");
+        String classPath = new Program("cordon-cli", CordonCommand.class.getName()).readClassPath();
+        Files.writeString(
+                Files.createDirectories(root.resolve("cordon-cli/target")).resolve("cordon-cli.classpath"), classPath);
+        writeScript(root, "find-jdk", "echo '" + javaHome + "'");
+        return writeScript(
+                root,
+                "cordon",
+                "exec '%s/bin/java' --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow"
+                                .formatted(javaHome)
+                        + " -XX:TieredStopAtLevel=1 -Dorg.slf4j.simpleLogger.defaultLogLevel=error -cp '%s' %s \"$@\""
+                                .formatted(classPath, CordonCommand.class.getName()));
+    }
+
+    private static Path writeScript(Path root, String name, String command) throws IOException {
+        Path script = Files.writeString(
+                Files.createDirectories(root.resolve("bin")).resolve(name), "#!/bin/sh\n" + command + "\n");
+        assertThat(script.toFile().setExecutable(true)).isTrue();
+        return script;
+    }
+}
