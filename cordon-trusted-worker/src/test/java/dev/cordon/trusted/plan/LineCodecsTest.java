@@ -1,4 +1,4 @@
-package dev.cordon.trusted.input;
+package dev.cordon.trusted.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
