@@ -47,8 +47,15 @@ public final class OpenFiles implements Closeable {
         for (FSDataOutputStream stream : List.copyOf(streams)) {
             stream.close();
         }
+        for (FileSystem fileSystem : List.copyOf(markedPaths.values())) {
+            deleteMarkedPaths(fileSystem);
+        }
+    }
+
+    /** Deletes the paths that were marked through {@code fileSystem}, as its {@code close} does on Hadoop. */
+    public void deleteMarkedPaths(FileSystem fileSystem) throws IOException {
         for (Path path : List.copyOf(markedPaths.keySet())) {
-            if (markedPaths.remove(path) instanceof FileSystem fileSystem) {
+            if (markedPaths.remove(path, fileSystem)) {
                 fileSystem.delete(path, true);
             }
         }

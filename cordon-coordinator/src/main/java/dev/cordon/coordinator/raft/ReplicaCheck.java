@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -86,15 +87,28 @@ final class ReplicaCheck {
 
     /** Asks again while a silent worker keeps a block below the minimum of replicas. */
     CompletableFuture<ReplicaAnswers> confirmReplicas(Collection<Block> blocks) {
-        CompletableFuture<ReplicaAnswers> result =
-                ReplicaAnswers.askWorkers(transport, blocks, ROUND_TIMEOUTS.getFirst());
+        CompletableFuture<ReplicaAnswers> result = askWorkers(blocks, ROUND_TIMEOUTS.getFirst());
         for (Duration timeout : Iterables.skip(ROUND_TIMEOUTS, 1)) {
-            result = result.thenCompose(
-                    answers -> answers.hasSilentWorker() && !blocks.stream().allMatch(answers::hasMinimumReplicas)
-                            ? ReplicaAnswers.askWorkers(transport, blocks, timeout)
-                            : CompletableFuture.completedFuture(answers));
+            result = result.thenCompose(answers -> isUndecided(blocks, answers)
+                    ? askWorkers(blocks, timeout)
+                    : CompletableFuture.completedFuture(answers));
         }
         return result;
+    }
+
+    /** An undecided round lasts its whole timeout. A worker that has yet to learn of a restore refuses at once. */
+    private CompletableFuture<ReplicaAnswers> askWorkers(Collection<Block> blocks, Duration timeout) {
+        long endNanos = System.nanoTime() + timeout.toNanos();
+        return ReplicaAnswers.askWorkers(transport, blocks, timeout)
+                .thenCompose(answers -> isUndecided(blocks, answers)
+                        ? CompletableFuture.supplyAsync(
+                                () -> answers,
+                                CompletableFuture.delayedExecutor(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS))
+                        : CompletableFuture.completedFuture(answers));
+    }
+
+    private static boolean isUndecided(Collection<Block> blocks, ReplicaAnswers answers) {
+        return answers.hasSilentWorker() && !blocks.stream().allMatch(answers::hasMinimumReplicas);
     }
 
     private static FileEntry removeReplicas(

@@ -93,6 +93,8 @@ final class ScheduledJob {
     boolean offloaded;
     int untrustedSlicesInFlight;
     int outOfMemoryCount;
+    /** All partitions are finished, but repeated map tasks may have removed files that they have yet to write again. */
+    boolean awaitsMapTasks;
 
     /** A slice took so long that the job would delay any other in its tasks. */
     boolean hasStalled;
@@ -175,6 +177,10 @@ final class ScheduledJob {
                 && !merging.isRejected()
                 && scan.isOfBlocks()
                 && spec.getPlacement() != Placement.PLACEMENT_TRUSTED;
+    }
+
+    boolean isMapped() {
+        return ledger.isComplete() && replays.isComplete();
     }
 
     boolean isReadyToReduce() {

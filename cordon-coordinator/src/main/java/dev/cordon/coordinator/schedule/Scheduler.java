@@ -536,9 +536,9 @@ public final class Scheduler implements UntrustedPool.Listener {
         } else if (timeoutMillis > 0 && TimeUnit.NANOSECONDS.toMillis(nowNanos - job.submittedNanos) > timeoutMillis) {
             lifecycle.fail(job, JobState.JOB_STATE_FAILED, "the job exceeded its timeout of " + timeoutMillis + " ms");
         } else if (job.phase == ScheduledJob.Phase.RUNNING
-                && !job.writes.getAll().isEmpty()
+                && (job.awaitsMapTasks ? job.isMapped() : !job.writes.getAll().isEmpty())
                 && job.reduces.getUnfinishedCount() == 0) {
-            // An earlier leader has recorded the results of all partitions.
+            // The repeated map tasks have ended, or an earlier leader has recorded the results of all partitions.
             lifecycle.commit(job);
         } else if (saves && job.phase == ScheduledJob.Phase.RUNNING && job.getLinkBytes() != job.savedLinkBytes) {
             var unused = saveReport(job);

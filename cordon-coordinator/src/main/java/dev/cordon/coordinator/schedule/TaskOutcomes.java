@@ -209,7 +209,10 @@ final class TaskOutcomes {
         if (!job.reduces.accept(task.unit(), finished)) {
             rejectSplit(job, "the key ranges were not adjacent");
         } else if (job.reduces.getUnfinishedCount() == 0) {
-            lifecycle.commit(job);
+            job.awaitsMapTasks = job.plan.getHasSideEffects() && !job.isMapped();
+            if (!job.awaitsMapTasks) {
+                lifecycle.commit(job);
+            }
         }
     }
 

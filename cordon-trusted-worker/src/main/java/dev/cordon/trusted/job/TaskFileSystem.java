@@ -191,6 +191,12 @@ public final class TaskFileSystem extends ClusterFileSystem {
     }
 
     @Override
+    public void close() throws IOException {
+        openFiles.deleteMarkedPaths(this);
+        super.close();
+    }
+
+    @Override
     public boolean cancelDeleteOnExit(Path path) {
         return openFiles.cancelDeleteOnExit(this, path);
     }
