@@ -28,6 +28,13 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - A mismatch is lost if its finder and the leader die together.
 - A driver's method near 64 KB may no longer fit after `AccessRewriter`.
 
+## Labels and tasks, from the last reviews
+
+- A prefix of digits that a mapper compares through `charAt` can still leave as a constant.
+- A subject spelled `42%2E0` is not matched with `42`. `Source.openStoredFile` searches for the header again.
+- A read-only JDBC `execute` or HTTP POST counts as an external write, so a lost worker fails the job.
+- `LocalFileRewriter` misses relative paths given to `StreamResult`, `FileHandler` and `ImageIO`.
+
 ## Availability and lesser promises
 
 - A kill or timeout calls neither `abortJob` nor `abortTask`. `addDeprecation` and `setLoginUser` are shared between drivers.
@@ -42,6 +49,9 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - `ChaosTest.killChangesNoOutputAndLosesNoLinkBytes` missed its 3% by 0.3 points once, at a load average above 200. The
   gap equalled the bytes that the link had accepted and not delivered to the killed gateway. The guess is that their
   report took longer than the test's 1 s; the cause is not established.
+- `ReplicaRecoveryTest.workersKeepTheirBlobsUntilALostCatalogIsRestored` once found 0 replicas of a file written just after
+  the restore. The guess is that the workers refused every round of `ReplicaCheck` at once, so an undecided round now lasts
+  its whole timeout. The failure was not reproduced.
 - A second reader asks that `SimulatedGroup` assert that some five-member seeds leave the lost member down, that
   `SimulatedMember` retire before it readmits, as `GroupSupervisor` does, and that a restore's test assert that earlier job
   logs are gone.

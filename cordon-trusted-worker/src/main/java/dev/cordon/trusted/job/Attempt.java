@@ -122,7 +122,8 @@ public final class Attempt {
     }
 
     /** Ends the attempt with the first reason given, whatever the job's code does with the resulting exceptions. */
-    public void abort(TaskException reason) {
+    public synchronized void abort(TaskException reason) {
+        // Without the lock, a second caller could return before the first has cancelled the execution, and then write.
         if (abortReason.compareAndSet(null, reason)) {
             execution.cancel();
         }
