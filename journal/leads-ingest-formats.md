@@ -4,6 +4,7 @@
 |---|---|
 | Valid rows with apostrophes or a final backslash lose dictionary values | Real, and fixed: `ExcludedValueTest`. The rows still stay inside. |
 | A units row and a `,,,,,` row become data | Not changed. Both are valid records, and the reference reads them too. Their fields have the right columns. |
+| `Source.openStoredFile` searches for the header again | Not a bug. The search depends only on the bytes and the policy, so it repeats its result for a file of this release. An earlier release may have guessed wrongly, and reusing its header would send the wrong columns again. Jobs still read such a file, the upgrade withdraws its blocks and goes on, and `relabel --policy` with the named key settles it. |
 | LZ4 Parquet asks for a Maven dependency | Fixed: the error names the supported codecs. It has no test. |
 | Parquet with a NUL in a value is "not text" | Fixed, and checked by hand with a file from pyarrow. |
 | An extreme INT96 prints as year -294554 | Not changed. The years 1 and 9999 print correctly. The sample of the Parquet project holds the year 290000, which does not fit 64 bits of nanoseconds; it was not run again. |

@@ -5,8 +5,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## Possible leaks
 
-- Seen once each in a `scan` field: the intact spelling of a labeled value that holds U+FFFD; lower-cased misdecoded
-  UTF-8; `3/26/1961, 12:00 a.m.`; the names of nested JSON members; Python's `b'Name'`.
 - `FilterSearch` clears a comparison that a probe ran on a public field, which is evidence and no proof. A family of
   settings that is read with a sensitive suffix sends its names. Joined values under 10 characters are not found.
 - A second header with no known name is found only if it moves a column's shape. The header rules were tuned on the
@@ -31,7 +29,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
 ## Labels and tasks, from the last reviews
 
 - A prefix of digits that a mapper compares through `charAt` can still leave as a constant.
-- A subject spelled `42%2E0` is not matched with `42`. `Source.openStoredFile` searches for the header again.
 - A read-only JDBC `execute` or HTTP POST counts as an external write, so a lost worker fails the job.
 - `LocalFileRewriter` misses relative paths given to `StreamResult`, `FileHandler` and `ImageIO`.
 

@@ -101,4 +101,33 @@ class ExcludedValueTest {
 
         assertThat(sanitize(JSON_POLICY, file)).singleElement().asString().doesNotContain("Pennywhistle");
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            # A labeled member of subject P1, the subject of a note, its text, and whether the note leaves.
+            "relatives":{"Zelda Quill":"sister"} | P2 | Zelda Quill | false
+            "charts":[{"48213977":{"open":true}}] | P2 | 48213977 | false
+            "codes":{"e11.9":1} | P2 | E11.9 | false
+            "emails":{"zq@example.org":1} | P2 | zq@example.org | false
+            "relatives":{"Zelda":"sister"} | P1 | Zelda | false
+            "name":{"Zelda Quill":1} | P1 | Quill | false
+            "address":{"City":"Salem"} | P2 | city | true
+            "address":{"city":"Salem","line1":"Elm","postalCode":"x"} | P1 | city, line 1 and postal code | true
+            """)
+    void nestedMemberNamesThatMayBeDataAreLabeled(
+            String member, String subject, String mention, boolean expectedToLeave) throws IOException {
+        String file =
+                "{\"patient\":\"P1\",%s,\"note\":\"fine\"}\n{\"patient\":\"%s\",\"name\":\"\",\"note\":\"%s called\"}\n"
+                        .formatted(member, subject, mention);
+
+        assertThat(String.join("\n", sanitize(JSON_POLICY, file)).contains("called"))
+                .isEqualTo(expectedToLeave);
+    }
+
+    @Test
+    void aNestedMemberNameIsAnOwnValueOfItsRecord() throws IOException {
+        String file = "{\"patient\":\"\",\"name\":{\"Marigold\":true},\"note\":\"met Marigold\"}\n";
+
+        assertThat(sanitize(JSON_POLICY, file)).singleElement().asString().doesNotContain("Marigold");
+    }
 }

@@ -14,6 +14,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -86,6 +87,26 @@ class SpellingTest {
             Mar 11 1961 12:00AM | born Mar 11, 1961
             19610311000000-0500 | born 1961-03-11
             19610311T000000Z | born 19610311
+            3/26/1961, 12:00 a.m. | born 3/26/1961
+            26/3/1961 12:00:00 a. m. | born 26/3/1961
+            March 26, 1961 at 12:00:00 AM | born March 26, 1961
+            26.03.1961 um 00:00 | born 26.03.1961
+            1961/3/26 上午12:00:00 | born 1961/3/26
+            b'Zelda Quill' | met Zelda Quill
+            b"O'Zrien" | met O'Zrien
+            b'M\\xc3\\xbcller' | met Müller
+            u'Vornquist' | met Vornquist
+            [b'Vornquist'] | met Vornquist
+            bytearray(b'Vornquist') | met Vornquist
+            Some(Vornquist) | met Vornquist
+            Optional[Vornquist] | met Vornquist
+            np.int64(4821397) | chart 4821397
+            Timestamp('1961-03-11 00:00:00') | born 1961-03-11
+            Mu\uFFFDoz | met Muñoz
+            Jos\uFFFD\uFFFD Mu\uFFFD\uFFFDoz | met JOSÉ MUÑOZ
+            Jos? Quill | met José Quill
+            José Muñoz | met Jos? Mu?oz
+            Muñoz | met MU??OZ
             """)
     void findsAValueOfAnotherRecord(String value, String note) throws IOException {
         assertThat(isWithheld(formatRow("P-1", value, "", "", ""), formatRow("P-2", "", "", "", note)))
@@ -148,6 +169,9 @@ class SpellingTest {
             1042 | 1042,00
             100000 | 1e+05
             9046 | 9,046.00
+            42 | 42%2E0
+            42 | b'42'
+            A 42 | A_x0020_42
             """)
     void equatesTheSpellingsOfASubject(String subject, String otherSpelling) throws IOException {
         String person = formatRow(subject, "", "Vornquist", "", "");
@@ -191,7 +215,7 @@ class SpellingTest {
 
     /** The second column is a subject with the key that an earlier release stored for the first. */
     @ParameterizedTest
-    @CsvSource({"42.0, 420", "7.00, 700", "1e+05, 1e05"})
+    @CsvSource({"42.0, 420", "7.00, 700", "1e+05, 1e05", "42%2E0, 420", "42&#46;0, 420"})
     void findsOwnValuesUnderTheSubjectKeyOfAnEarlierRelease(String subject, String storedSubject) throws IOException {
         String person = formatRow(storedSubject, "", "Vornquist", "", "");
 
@@ -205,5 +229,43 @@ class SpellingTest {
     @CsvSource({"4711, scans/4711/letter.pdf", "4711, 4711", "47, 2027/47", "47.0, 00047"})
     void withholdsAShortSubjectFromItsPublicFields(String subject, String reference) throws IOException {
         assertThat(isWithheld(formatRow(subject, "", "", reference, ""))).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Muñoz",
+                "MÜLLER",
+                "MARTÍNOZ",
+                "Weißkopf",
+                "Nguyễn",
+                "Łukasz",
+                "Čapek",
+                "Simões",
+                "Жуковар",
+                "O’Zrien"
+            })
+    void findsAValueInMisdecodedTextWhoseCaseWasChanged(String value) throws IOException {
+        for (Charset charset : List.of(ISO_8859_1, Charset.forName("windows-1252"))) {
+            String misdecoded = new String((value + " called").getBytes(UTF_8), charset);
+            for (String note : List.of(misdecoded.toLowerCase(Locale.ROOT), misdecoded.toUpperCase(Locale.ROOT))) {
+                assertThat(isWithheld(formatRow("P-1", value, "", "", ""), formatRow("P-2", "", "", "", note)))
+                        .as(note)
+                        .isTrue();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Müller, met Möller", "Mu\uFFFDoz, met Mutoz", "Fran, met François", "Sá, yes? s? sí"})
+    void aLostLetterMatchesOnlyAnAccentedOne(String value, String note) throws IOException {
+        assertThat(isWithheld(formatRow("P-1", value, "", "", ""), formatRow("P-2", "", "", "", note)))
+                .isFalse();
+    }
+
+    @Test
+    void withholdsAPublicFieldThatIsALiteralOfAValue() throws IOException {
+        assertThat(isWithheld(formatRow("P-1", "Vornquist", "", "", ""), formatRow("P-2", "", "", "b'Vornquist'", "")))
+                .isTrue();
     }
 }

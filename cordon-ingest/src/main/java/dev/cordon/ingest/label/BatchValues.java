@@ -68,13 +68,17 @@ final class BatchValues {
                 Schema.Column column = schema.getValueColumn(record, field);
                 text.setValue(record, field);
                 do {
-                    boolean isFoundEverywhere = addDictionaryValue(column);
+                    boolean isFoundEverywhere = (!record.isMapKey(field) || !isOneWord()) && addDictionaryValue(column);
                     for (long subjectKey : subjectKeys) {
                         addSubjectValues(column, subjectKey, isFoundEverywhere);
                     }
                 } while (text.decodeEscapes());
             }
         }
+    }
+
+    private boolean isOneWord() {
+        return text.getTokenCount() == 1 && !text.isNumber(0);
     }
 
     /** Whether the value is long enough for the dictionary. */

@@ -58,6 +58,24 @@ final class Escapes {
             Pattern.compile("(?:[\\xC2-\\xDF]|[\\xE0-\\xEF]#|[\\xF0-\\xF4]##)#|(?<quote>â€)"
                     .replace("#", "[\\x80-\\x9F" + CONTINUATION + "]"));
 
+    /** A sequence of {@link #MISDECODED} in a text whose case was changed afterwards. */
+    private static final Pattern RECASED =
+            Pattern.compile("([\\xC0-\\xFE])([\\x80-\\x9F" + CONTINUATION + "\u039C\u0191\u00FF]{1,3})");
+
+    /** Such a sequence of two bytes, whose second byte is not known: both cases of its letter are bytes. */
+    private static final Pattern AMBIGUOUS_CASE =
+            Pattern.compile("[\\xC3-\\xC5\\xCE-\\xD1][ŠŒŽ]|[\\xE3-\\xE5\\xEE-\\xF1](?:[šœž](?!#)|\\?\\p{L})"
+                    .replace("#", CONTINUATION));
+
+    /** A whole text as a program prints it, such as {@code b'Name'}, {@code Decimal('42')} or {@code Some(Name)}. */
+    private static final Pattern LITERAL = Pattern.compile("(?s)\\s*+\"?+(?:"
+            + "(?:\\[?[buN]|[A-Za-z][\\w.]*+\\(b?)['\"]++(?<quoted>.*?[^'\"])['\"]++[)\\]]?"
+            + "|(?:Some|Optional|np\\.\\w++)[(\\[](?<bare>.+)[)\\]])\"?\\s*+");
+
+    private static final Pattern WORD = Pattern.compile("[\\p{L}?\\uFFFD]++");
+    private static final Pattern LOST_OR_ACCENTED = Pattern.compile("([?\\uFFFD]++)|[^a-z?\\uFFFD]++");
+    private static final CharMatcher ASCII_LETTER = CharMatcher.inRange('a', 'z');
+
     private static final Pattern FLOATING_POINT = Pattern.compile(
             "(?<![\\w.])(?:\\d\\.\\d{1,30}[eE]\\+?\\d{1,2}|\\d[eE]\\+\\d{2}|\\d{5,30}\\.0+)(?![\\w.]*\\w)");
     private static final Pattern WHOLE_NUMBER =
@@ -66,7 +84,8 @@ final class Escapes {
     /** A date in any order that was exported as a timestamp, with or without a zone. */
     private static final Pattern MIDNIGHT = Pattern.compile("(?i)\\s*\"?(?:"
             + "(?<date>\\d{1,4}[-/. ]{0,2}(?:\\d{1,2}|\\p{L}{3,9})[-/., ]{0,2}\\d{1,4}|[\\p{L}., ]{3,24}\\d{1,2},? +\\d{4})"
-            + "(?:T|[ ,:_.-]{1,3})(?:0?0(?:[:.]?00){1,2}(?:[.,:]0+)?|12(?:[:.]00){1,2}(?:[.,:]0+)?(?=\\h?AM))"
+            + "(?:T|[\\h,:_.-]{1,3}(?:\\p{L}{1,3}\\.?\\h?)?)"
+            + "(?:0?0(?:[:.]?00){1,2}|(?:(?<=(?:上午|午前|오전)\\h?)|(?=[\\d:.,]++\\h?A\\.?\\h?M))12(?:[:.]00){1,2})(?:[.,:]0+)?"
             + "|(?<compact>[12]\\d{3}[01]\\d[0-3]\\d)0000(?:00(?:\\.0+)?)?)"
             + "(?:\\h*[-+\\[(\"\\p{L}].{0,60})?\\s*");
 
@@ -95,14 +114,14 @@ final class Escapes {
                 decodeUrl(text),
                 decodeBackslashes(text),
                 decodeEntities(text),
+                decodeSpreadsheet(text),
                 decodeMisdecoded(text),
+                decodeRecased(text),
+                decodeLiteral(text),
                 decodeWidened(text, isValue)));
         if (text.contains("=")) {
             decodings.add(replaceMatches(
                     QUOTED_PRINTABLE, SOFT_LINE_BREAK.matcher(text).replaceAll(""), Escapes::decodeEscapedBytes));
-        }
-        if (text.contains("_x")) {
-            decodings.add(replaceMatches(SPREADSHEET, text, match -> decodeCodePoint(match.group(1))));
         }
         if (text.contains("<") || text.contains("[")) {
             decodings.add(MARKUP.matcher(text).replaceAll(" "));
@@ -124,15 +143,51 @@ final class Escapes {
     static String decodeSubject(String subject) {
         String decoded = subject;
         for (int level = 0; level < MAX_SUBJECT_LEVELS; level++) {
-            decoded = decodeEntities(decodeUrl(decodeBackslashes(decodeMisdecoded(decoded))));
+            decoded = decodeSpreadsheet(decodeEscapes(decodeLiteral(decodeMisdecoded(decodeRecased(decoded)))));
         }
         return decodeWidened(decoded, true);
+    }
+
+    /** The spelling under which the second release stored a subject whose other notations it did not undo. */
+    static String decodeEarlierSubject(String subject) {
+        String decoded = subject;
+        for (int level = 0; level < MAX_SUBJECT_LEVELS; level++) {
+            decoded = decodeEscapes(decoded);
+        }
+        return decoded;
+    }
+
+    private static String decodeEscapes(String text) {
+        return decodeEntities(decodeUrl(decodeBackslashes(text)));
+    }
+
+    /**
+     * Replaces accented letters, and those that a wrong encoding turned into {@code ?} or U+FFFD, by two placeholders. A
+     * value has them swapped, so that a lost letter matches an accented one, and different accented ones do not match.
+     */
+    static Optional<String> maskLetters(String text, boolean isValue) {
+        if (!text.contains("?") && CharMatcher.ascii().matchesAllOf(text)) {
+            return Optional.empty();
+        }
+        String lowerCase = Normalizer.normalize(text, Normalizer.Form.NFC).toLowerCase(Locale.ROOT);
+        String masked = replaceMatches(
+                WORD,
+                lowerCase,
+                word -> ASCII_LETTER.countIn(word.group()) < 2 || ASCII_LETTER.matchesAllOf(word.group())
+                        ? word.group()
+                        : replaceMatches(
+                                LOST_OR_ACCENTED,
+                                word.group(),
+                                run -> (run.group(1) != null) == isValue ? "qxq" : "qzq"));
+        return masked.equals(lowerCase) ? Optional.empty() : Optional.of(masked);
     }
 
     /** Whether {@code text} has a notation or a damage that may hide a value, and that no decoding undoes. */
     static boolean isUndecodable(String text) {
         return ((text.contains("?") || text.contains("\uFFFD") || text.contains("\\ansicpg"))
                         && UNDECODABLE.matcher(text).find())
+                || (!CharMatcher.ascii().matchesAllOf(text)
+                        && AMBIGUOUS_CASE.matcher(text).find())
                 || (text.contains("&")
                         && ENTITY.matcher(text)
                                 .results()
@@ -224,6 +279,30 @@ final class Escapes {
             }
             return match.group("quote") != null ? " " : decodeBytes(bytes);
         });
+    }
+
+    /** The number of bytes that follow the first tells the case that it had. */
+    private static String decodeRecased(String text) {
+        if (CharMatcher.inRange('\u00C0', '\u00FE').matchesNoneOf(text)) {
+            return text;
+        }
+        return decodeMisdecoded(replaceMatches(RECASED, text, match -> {
+            char first = match.group(1).charAt(0);
+            return (match.group(2).length() == 1 ? Character.toUpperCase(first) : Character.toLowerCase(first))
+                    + match.group(2)
+                            .replace('\u039C', 'µ')
+                            .replace('\u0191', 'ƒ')
+                            .replace('\u00FF', 'Ÿ');
+        }));
+    }
+
+    private static String decodeSpreadsheet(String text) {
+        return text.contains("_x") ? replaceMatches(SPREADSHEET, text, match -> decodeCodePoint(match.group(1))) : text;
+    }
+
+    private static String decodeLiteral(String text) {
+        Matcher literal = LITERAL.matcher(text);
+        return literal.matches() ? Objects.requireNonNullElse(literal.group("quoted"), literal.group("bare")) : text;
     }
 
     /** Writes floating-point whole numbers as integers, and midnight as a date. */

@@ -108,11 +108,9 @@ final class NormalizedText {
         return true;
     }
 
-    /** Replaces a value by the spelling that names its subject. */
-    void decodeSubject() {
-        if (mayHaveEscapes) {
-            setValue(Escapes.decodeSubject(getSpelling()));
-        }
+    /** Returns false only if the current spelling has no notation to undo. */
+    boolean mayHaveEscapes() {
+        return mayHaveEscapes;
     }
 
     boolean isDecoded() {
@@ -193,6 +191,7 @@ final class NormalizedText {
                 allBits |= word;
                 escapeBits |= matchRange(word, '%', '&')
                         | matchRange(word, '<', '=')
+                        | matchRange(word, '?', '?')
                         | matchRange(word, '[', '\\')
                         | (afterUnderscore & matchRange(word, 'x', 'x'))
                         | (afterDigit & matchRange(lowerCase, 'e', 'e'));
@@ -212,8 +211,18 @@ final class NormalizedText {
         length = size;
         tokenCount = tokens;
         starts[tokens] = size;
-        mayHaveEscapes = escapeBits != 0 || mayBeWidened();
+        mayHaveEscapes = escapeBits != 0 || mayBeWidened() || mayBeLiteral(text, offset, end);
         return (allBits & HIGH_BITS) == 0;
+    }
+
+    /** Whether the text ends with a quote or a bracket, as {@code b'Name'} does. */
+    private static boolean mayBeLiteral(byte[] text, int offset, int end) {
+        // A delimited field still has its enclosing quotes.
+        int last = end > offset && text[offset] == '"' ? end - 2 : end - 1;
+        while (last > offset && text[last] == ' ') {
+            last--;
+        }
+        return last > offset && (text[last] == '\'' || text[last] == '"' || text[last] == ')');
     }
 
     /** Whether the text may be a whole number with a fraction of zeros, or a date with a time of zeros. */

@@ -12,6 +12,9 @@ final class Spellings {
     private static final long MAX_TOTAL_LENGTH = 64 << 20;
 
     private final Set<String> known = new HashSet<>();
+    /** The results of {@link Escapes#maskLetters}, which are not decoded further. */
+    private final Set<String> masked = new HashSet<>();
+
     private final Queue<String> pending = new ArrayDeque<>();
     private final boolean isValue;
     private long totalLength;
@@ -24,6 +27,10 @@ final class Spellings {
     }
 
     void addDecodings(String spelling) {
+        if (masked.contains(spelling)) {
+            return;
+        }
+        Escapes.maskLetters(spelling, isValue).filter(masked::add).ifPresent(pending::add);
         isIncomplete = isIncomplete || Escapes.isUndecodable(spelling);
         for (String decoded : Escapes.listDecodings(spelling, isValue)) {
             if (known.contains(decoded)) {

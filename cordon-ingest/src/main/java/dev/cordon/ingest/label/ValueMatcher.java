@@ -52,7 +52,7 @@ final class ValueMatcher {
     /**
      * The subject whose own values a search finds.
      *
-     * @param undecodedKey the key of the subject as it is spelled. Earlier releases undid fewer notations, as in 42.0,
+     * @param undecodedKey the key with only the escapes undone. Earlier releases undid fewer notations, as in 42.0,
      *     and the segments of replaced and deleted files keep their keys.
      */
     record Subject(long key, long undecodedKey) {
@@ -60,8 +60,13 @@ final class ValueMatcher {
         static final Subject ANY = new Subject(ANY_SUBJECT, ANY_SUBJECT);
 
         static Subject parse(NormalizedText value) {
-            long undecodedKey = value.computeUnpaddedKey();
-            return new Subject(computeSubjectKey(value), undecodedKey);
+            String spelling = value.mayHaveEscapes() ? value.getSpelling() : null;
+            long key = computeSubjectKey(value);
+            if (spelling == null) {
+                return new Subject(key, key);
+            }
+            value.setValue(Escapes.decodeEarlierSubject(spelling));
+            return new Subject(key, value.computeUnpaddedKey());
         }
     }
 
@@ -132,7 +137,9 @@ final class ValueMatcher {
 
     /** Returns the key of the subject that {@code value} names. */
     static long computeSubjectKey(NormalizedText value) {
-        value.decodeSubject();
+        if (value.mayHaveEscapes()) {
+            value.setValue(Escapes.decodeSubject(value.getSpelling()));
+        }
         return value.getTokenCount() == 0 ? NO_SUBJECT : value.computeUnpaddedKey();
     }
 

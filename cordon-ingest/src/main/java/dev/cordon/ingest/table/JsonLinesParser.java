@@ -3,6 +3,8 @@ package dev.cordon.ingest.table;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /**
  * One JSON object on each line. A field is a member's unescaped text, and is empty for a null or absent member. The
@@ -22,10 +25,15 @@ import java.util.TreeMap;
 final class JsonLinesParser extends LineParser {
     static final JsonFactory JSON = new JsonFactory();
 
+    /** A member's name as programs spell it. Any other may be the key of a map, and so a part of the data. */
+    private static final Pattern PROPERTY_NAME = Pattern.compile("[_@$#]*[a-z][A-Za-z_-]*(?:(?<=.{4})\\d{1,2})?");
+
     private final Schema schema;
     private final int labelColumn;
     private final BitSet seenColumns = new BitSet();
     private final Map<Integer, List<String>> nestedValues = new TreeMap<>();
+    private final ListMultimap<Integer, String> mapKeysByColumn = ArrayListMultimap.create();
+    private int firstMapKeyField;
     private final Map<Integer, Integer> parentColumnsByField = new HashMap<>();
     private byte[] data = new byte[1024];
     private int dataSize;
@@ -63,6 +71,7 @@ final class JsonLinesParser extends LineParser {
         }
         seenColumns.clear();
         nestedValues.clear();
+        mapKeysByColumn.clear();
         parentColumnsByField.clear();
         Arrays.fill(tokenStarts, 0);
         Arrays.fill(tokenLengths, 0);
@@ -82,13 +91,18 @@ final class JsonLinesParser extends LineParser {
 
                 parser.nextToken();
                 if (column < 0) {
-                    addUnlistedValues(readScalars(parser));
+                    addUnlistedValues(readScalars(parser, column));
                 } else {
                     seenColumns.set(column);
                     parseMember(parser, line, name, column);
                 }
             }
             nestedValues.forEach(this::addNestedValues);
+            firstMapKeyField = fieldCount;
+            mapKeysByColumn.forEach((column, key) -> {
+                parentColumnsByField.put(fieldCount, column);
+                addField(appendText(key), dataSize);
+            });
             return parser.nextToken() == null;
         } catch (IOException e) {
             return false;
@@ -108,7 +122,7 @@ final class JsonLinesParser extends LineParser {
             setField(column, tokenStarts[column] + quoteLength, dataSize - quoteLength);
             return;
         }
-        List<String> values = readScalars(parser);
+        List<String> values = readScalars(parser, column);
         boolean isNested = kind.isStructStart() && column != labelColumn;
         if (!isNested || !schema.getColumn(column).isSensitive()) {
             setField(column, appendText(String.join(";", values)), dataSize);
@@ -146,6 +160,7 @@ final class JsonLinesParser extends LineParser {
                     || schema.listLabeledColumns(getFieldText(labelColumn))
                             .noneMatch(index -> index == column || index < 0)) {
                 status = Status.MISQUOTED;
+                mapKeysByColumn.removeAll(column);
                 return;
             }
             shapes[column] = NOT_STORABLE;
@@ -162,17 +177,27 @@ final class JsonLinesParser extends LineParser {
     }
 
     @Override
+    public boolean isMapKey(int field) {
+        return field >= firstMapKeyField;
+    }
+
+    @Override
     public List<String> listNestedValues(int column) {
         return nestedValues.getOrDefault(column, List.of());
     }
 
-    private static List<String> readScalars(JsonParser parser) throws IOException {
+    /** Also collects the map keys that are nested in {@code column}, which is -1 for an unlisted member. */
+    private List<String> readScalars(JsonParser parser, int column) throws IOException {
         List<String> values = new ArrayList<>(1);
         int depth = 0;
         for (JsonToken token = parser.currentToken(); ; token = parser.nextToken()) {
             depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
             if (token.isScalarValue() && token != JsonToken.VALUE_NULL) {
                 values.add(parser.getText());
+            } else if (token == JsonToken.FIELD_NAME
+                    && (column < 0 || column != labelColumn)
+                    && !PROPERTY_NAME.matcher(parser.getText()).matches()) {
+                mapKeysByColumn.put(column, parser.getText());
             }
             if (depth == 0) {
                 return values;

@@ -148,6 +148,11 @@ public abstract sealed class RecordParser permits DelimitedParser, LineParser {
         return -1;
     }
 
+    /** Whether {@code field} is the name of a nested member. It may be data, or an ordinary word such as City. */
+    public boolean isMapKey(int field) {
+        return false;
+    }
+
     /** The scalars in the column's array or object; empty if it is neither. */
     public List<String> listNestedValues(int column) {
         return List.of();
