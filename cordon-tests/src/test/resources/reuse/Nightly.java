@@ -72,6 +72,11 @@ public class Nightly extends Configured implements Tool {
             }
             case "window" -> job.setMapperClass(WindowMapper.class);
             case "cohort" -> job.setMapperClass(CohortMapper.class);
+            case "deferred" -> job.setMapperClass(DeferredDateMapper.class);
+            case "public-lookup" -> {
+                job.addCacheFile(new Path("/regions/wards.csv").toUri());
+                job.setMapperClass(PromotionMapper.class);
+            }
             case "promoted" -> {
                 job.addCacheFile(new Path("/promotions/wards.csv").toUri());
                 job.setMapperClass(PromotionMapper.class);
@@ -219,13 +224,21 @@ class PromotionMapper extends WindowMapper {
     }
 }
 
-/** Compares with its date only in the rows that the untrusted pool defers, since they need a sensitive column. */
+/** Compares only a sensitive column with its date, so the date is a filter's operand, and the job stays inside. */
 class CohortMapper extends WindowMapper {
     @Override
     protected void setup(Context context) {
         today = LocalDate.parse(context.getConfiguration().get("cutoff"));
     }
 
+    @Override
+    boolean isSelected(String[] fields) {
+        return fields[1].length() == 4 || LocalDate.parse(fields[4]).isBefore(today);
+    }
+}
+
+/** Compares with its date only in the rows that the untrusted pool defers, since they need a sensitive column. */
+class DeferredDateMapper extends CohortMapper {
     @Override
     boolean isSelected(String[] fields) {
         LocalDate day = LocalDate.ofYearDay(1990, 1 + Math.floorMod((fields[2] + fields[3]).hashCode(), 365));

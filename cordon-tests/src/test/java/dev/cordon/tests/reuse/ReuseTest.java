@@ -45,7 +45,9 @@ class ReuseTest {
             "opened",
             "window",
             "cohort",
+            "deferred",
             "promoted",
+            "public-lookup",
             "replayed",
             "whole");
     private static final List<String> UNCACHED_JOBS = List.of("clock");
@@ -98,9 +100,14 @@ class ReuseTest {
             ingest("/other", writeRows("q"));
             ingestRates();
             Files.writeString(
-                    directory.resolve("wards.yaml"), "{format: csv, columns: {ward: public, manager: public}}");
-            Files.writeString(directory.resolve("wards.csv"), "ward,manager\nW1,North\nW2,South\n");
+                    directory.resolve("wards.yaml"), "{format: csv, columns: {ward: public, manager: sensitive}}");
+            Files.writeString(directory.resolve("wards.csv"), "ward,manager\nW1,QX901\nW2,QX902\n");
             cordon.run("ingest", "--wait", "--policy=wards.yaml", "wards.csv", "/promotions")
+                    .assertSuccess();
+            Files.writeString(
+                    directory.resolve("wards.yaml"), "{format: csv, columns: {ward: public, region: public}}");
+            Files.writeString(directory.resolve("wards.csv"), "ward,region\nW1,North\nW2,South\n");
+            cordon.run("ingest", "--wait", "--policy=wards.yaml", "wards.csv", "/regions")
                     .assertSuccess();
             Map<String, JobReport> reports = runNight("untrusted");
             for (String mode : List.of("-replayed-", "-whole-")) {
@@ -108,7 +115,12 @@ class ReuseTest {
                         .anyMatch(file ->
                                 file.toString().contains(mode) && file.toFile().length() > 0);
             }
-            for (String name : List.of("fold", "window", "cohort", "promoted", "replayed")) {
+            for (String name : List.of("cohort", "promoted")) {
+                assertThat(getReport(reports, name).getRowsMappedUntrusted())
+                        .as(name)
+                        .isZero();
+            }
+            for (String name : List.of("fold", "window", "deferred", "public-lookup", "replayed")) {
                 assertThat(getReport(reports, name).getRowsMappedUntrusted())
                         .as("%s", getReport(reports, name))
                         .isPositive();
@@ -184,15 +196,21 @@ class ReuseTest {
                 runNight("untrusted");
                 settings.putAll(Map.of("today", "2026-06-20", "cutoff", "1990-09-15"));
                 Map<String, JobReport> reports = runNight("untrusted");
-                for (String name : List.of("window", "promoted", "replayed")) {
+                for (String name : List.of("window", "public-lookup", "replayed")) {
                     assertMappedRows(reports, name, 2 * (ROWS_PER_FILE + 1));
                     assertThat(getReport(reports, name).getRowsMappedUntrusted())
                             .as(name)
                             .isBetween(1L, (long) ROWS_PER_FILE);
                 }
-                assertThat(getReport(reports, "cohort").getRowsReused()).isZero();
-                assertThat(getReport(reports, "cohort").getRowsMappedUntrusted())
-                        .isZero();
+                assertMappedRows(reports, "promoted", 2 * (ROWS_PER_FILE + 1));
+                for (String name : List.of("cohort", "deferred")) {
+                    assertThat(getReport(reports, name).getRowsReused())
+                            .as(name)
+                            .isZero();
+                    assertThat(getReport(reports, name).getRowsMappedUntrusted())
+                            .as(name)
+                            .isZero();
+                }
             }
             case KILLED_WORKER -> {
                 ingest("/data", writeRows("k"));

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -215,7 +216,7 @@ class SharedWorkerTest {
         assertThat(getReport("/locales/formatting").getRowsMappedUntrusted()).isZero();
         assertThat(cordon.getCluster().getNodeDirectory("untrusted-1").resolve(NodeProcess.LOG_FILE))
                 .content()
-                .contains(" in the locale data");
+                .contains("differ in the locale data");
     }
 
     @Test
@@ -236,7 +237,7 @@ class SharedWorkerTest {
         assertThat(getReport("/" + mapper + "/job").getRowsMappedUntrusted()).isZero();
         assertThat(cordon.getCluster().getNodeDirectory("untrusted-1").resolve(NodeProcess.LOG_FILE))
                 .content()
-                .contains(" in " + difference);
+                .containsPattern("differ in (.+ and in )?" + Pattern.quote(difference));
     }
 
     @Test

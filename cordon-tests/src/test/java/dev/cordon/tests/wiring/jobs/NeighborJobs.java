@@ -248,6 +248,8 @@ public final class NeighborJobs extends Configured implements Tool {
     public static class Crashing extends Plain {
         @Override
         protected void setup(Context context) throws IOException, InterruptedException {
+            Thread thread = new Thread(() -> {});
+            thread.start();
             // The first subprocess gives the job its own JVM.
             new ProcessBuilder("true").start().waitFor();
             FileSystem files = FileSystem.get(context.getConfiguration());
