@@ -33,7 +33,7 @@ class OpenBugTest {
         }
     }
 
-    @ParameterizedTest
+    @ParameterizedTest(allowZeroInvocations = true)
     @MethodSource("listBugNames")
     void bugStillShows(String name, @TempDir Path directory) throws Exception {
         Path log = directory.resolve("log");
