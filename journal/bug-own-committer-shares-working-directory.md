@@ -1,13 +1,8 @@
 # own-committer-shares-working-directory
 
-**Open.** Found by an independent tester, a model, who read the fixes. No fix has been tried yet. `OpenBugTest` runs its script, and expects it to fail.
-
-**Kind:** wrong answer (incomplete fix of tasks-share-working-directory; priority 2)
-**Promise:** P2, X1; jobs.md: "A task starts in empty working and temporary directories"
-**Trigger:** three reducers append to `scratch.txt` and read it back, and the output format overrides `getOutputCommitter`.
-**Expected:** 300 rows, as with Hadoop's committer.
-**Got:** SUCCEEDED with 600 rows: each reducer also finds the earlier ones' rows.
-**Cause:** `JobProcessMain.deleteTaskFiles` runs between tasks of the `TaskQueue`, but `Reduction.runWithCommitter` runs all partitions in one of them.
-**Same mistake elsewhere:** `--reference` shares one directory between all reducers too (seen). By reading: the splits of `runBothStages`; and `ProcessState.restore` and `OpenFiles.close` do not run between these tasks either.
-**Repeats:** 2 of 2 runs on the fixed code; the control passed 1 of 1.
-**In bfbe6e28:** yes (1 of 1).
+- **Found by:** an independent tester, a model, who read the fixes.
+- **Showed as:** Three reducers that append to `scratch.txt` gave 600 rows for 300, under an output format that overrides `getOutputCommitter`.
+- **Cause:** The process was reset between the scheduler's tasks, and one of those runs all partitions of such a job.
+- **Fix:** `Attempt.callNestedTask` gives each split and partition its own streams, local files and process-wide state. Those of the committer are set aside meanwhile, as they would be in Hadoop's application master. The reference still runs all tasks in the command's directory, as Hadoop's local runner does: it cannot tell a task's files from the user's.
+- **Test:** `TaskEnvironmentTest.tasksOfAnOwnCommitterShareNoLocalState`. All four cases failed without the fix.
+- **Cost:** None.

@@ -4,5 +4,5 @@
 - **Showed as:** Paths that a task had marked with `deleteOnExit` still existed after it closed the file system.
 - **Cause:** A regression: the marks moved to `OpenFiles`, which deleted them only at the end of the attempt.
 - **Fix:** `TaskFileSystem.close` deletes the paths that were marked through it.
-- **Test:** Only the reproducer, which failed before the fix and passes now. It has no test in the project yet.
+- **Test:** `TaskEnvironmentTest.closeOfAFileSystemDeletesItsMarkedPaths`, which failed with the fix reverted.
 - **Cost:** None.

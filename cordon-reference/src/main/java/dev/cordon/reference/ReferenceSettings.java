@@ -26,15 +26,19 @@ public final class ReferenceSettings {
 
     public static Map<String, String> getSettings() {
         Map<String, String> settings = new HashMap<>(Map.of(
-                "mapreduce.framework.name", FRAMEWORK_NAME,
-                "fs.defaultFS", "file:///",
-                "fs.file.impl", ReferenceFileSystem.class.getName(),
-                "fs.AbstractFileSystem.file.impl", RawLocalFs.class.getName(),
+                "mapreduce.framework.name",
+                FRAMEWORK_NAME,
+                "fs.defaultFS",
+                "file:///",
+                "fs.file.impl",
+                ReferenceFileSystem.class.getName(),
+                "fs.AbstractFileSystem.file.impl",
+                RawLocalFs.class.getName(),
                 // The JVM-wide cache may hold a stock local file system, whose block size is 32 MiB.
-                "fs.file.impl.disable.cache", "true",
-                // Version 2 exposes a task's output before the job commits.
-                "mapreduce.fileoutputcommitter.algorithm.version", "1",
-                "mapreduce.client.libjars.wildcard", "false"));
+                "fs.file.impl.disable.cache",
+                "true",
+                "mapreduce.client.libjars.wildcard",
+                "false"));
         for (String name : List.of(MAP_OUTPUTS, MAPPED_FILES)) {
             settings.compute(name, (_, _) -> System.getProperty(name));
         }

@@ -83,7 +83,19 @@ final class TaskScope extends StatusReporter implements Reporter, Closeable {
         return ReflectionUtils.newInstance(type, configuration);
     }
 
+    /** Hadoop's own committers get the algorithm 1, which shows no part file before the job commits. */
     OutputCommitter createCommitter(boolean usesNewApi) throws Exception {
+        OutputCommitter committer = instantiateCommitter(usesNewApi);
+        if (committer.getClass() != FileOutputCommitter.class
+                && committer.getClass() != org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.class) {
+            return committer;
+        }
+        configuration.setInt(
+                org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION, 1);
+        return instantiateCommitter(usesNewApi);
+    }
+
+    private OutputCommitter instantiateCommitter(boolean usesNewApi) throws Exception {
         return usesNewApi
                 ? instantiate(context.getOutputFormatClass()).getOutputCommitter(context)
                 : configuration.getOutputCommitter();

@@ -88,6 +88,17 @@ public final class GatedJobs {
         }
     }
 
+    /** The last task creates a temporary file once it has passed the gate. */
+    public static class SpillingReducer extends RowReducer {
+        @Override
+        protected void cleanup(Context context) throws IOException, InterruptedException {
+            super.cleanup(context);
+            if (context.getTaskAttemptID().getTaskID().getId() == TASK_COUNT - 1) {
+                File.createTempFile("values", ".tmp").delete();
+            }
+        }
+    }
+
     /** Commits each row at once. */
     public static class InsertingReducer extends RowReducer {
         @Override
@@ -140,6 +151,11 @@ public final class GatedJobs {
             case "statements" -> {
                 job.setReducerClass(InsertingReducer.class);
                 job.setOutputFormatClass(NullOutputFormat.class);
+            }
+            case "temporary-file" -> {
+                job.setPartitionerClass(RandomPartitioner.class);
+                job.setReducerClass(SpillingReducer.class);
+                DBOutputFormat.setOutput(job, "lines", "line");
             }
             case "export" -> {
                 job.setMapperClass(RowMapper.class);

@@ -112,8 +112,19 @@ class RepeatedTaskTest {
         assertThat(listRows()).isNotEmpty().doesNotHaveDuplicates();
     }
 
-    private static CommandResult runJob(String kind, String target, Fault fault) throws Exception {
+    @Test
+    void temporaryFileOfTheLastReducerDoesNotRestartADatabaseJob() throws Exception {
+        runSql("drop table if exists lines; create table lines (line varchar)");
         Path gate = Files.createTempDirectory(directory, "gate");
+        TestCluster.RunningCommand client = runUntilGate("temporary-file", url, gate);
+
+        Files.createFile(gate.resolve("open"));
+
+        client.result().join().assertSuccess();
+        assertThat(listRows()).containsExactlyInAnyOrderElementsOf(LINES);
+    }
+
+    private static TestCluster.RunningCommand runUntilGate(String kind, String target, Path gate) throws Exception {
         TestCluster.RunningCommand client = cordon.startCommand(
                 "jar", "gated.jar", GatedJobs.class.getName(), "-Dgate=" + gate, kind, "/input", target);
         waitUntil(() -> gate.toFile().list().length > 0 || client.result().isDone());
@@ -121,6 +132,12 @@ class RepeatedTaskTest {
             waitUntil(() -> client.result().isDone() || getProgress(kind) > 0.6);
         }
         assertThat(client.result()).isNotDone();
+        return client;
+    }
+
+    private static CommandResult runJob(String kind, String target, Fault fault) throws Exception {
+        Path gate = Files.createTempDirectory(directory, "gate");
+        TestCluster.RunningCommand client = runUntilGate(kind, target, gate);
         // A linearizable write follows the records of the finished tasks into the log.
         cordon.run("job", "priority", getReport().getId(), 1).assertSuccess();
         String leaderId = cordon.getCluster().getStatus().leaderId();

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Committers, file systems, local files and default resources, as a task has them on Hadoop. */
@@ -123,6 +124,46 @@ class TaskEnvironmentTest {
                         .filter(line -> line.startsWith("is new")))
                 .hasSize(6)
                 .containsOnly("is new: true");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "jobs.jar, EnvironmentJobs$ListingFormat, scratch, 6",
+        "jobs.jar, EnvironmentJobs$ListingFormat, property, 3",
+        "committers.jar, CommitterFormats$ScratchFormat, scratch, 6",
+        "committers.jar, CommitterFormats$ScratchFormat, property, 3"
+    })
+    void tasksOfAnOwnCommitterShareNoLocalState(String jarName, String format, String kind, int expectedCount)
+            throws IOException {
+        String output = "/own-" + jarName + "-" + kind;
+        String setting = "-Dmapreduce.job.outputformat.class=" + EnvironmentJobs.class.getPackageName() + "." + format;
+        cordon.run("jar", jarName, JOBS, setting, kind, "/input", output).assertSuccess();
+        assertThat(cordon.run("fs", "-cat", output + "/part-*")
+                        .output()
+                        .lines()
+                        .filter(line -> line.startsWith("is new")))
+                .hasSize(expectedCount)
+                .containsOnly("is new: true");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-Dunused=1, 3", "-Dmapreduce.fileoutputcommitter.algorithm.version=1, 0"})
+    void ownCommitterGetsTheAlgorithmOfTheJob(String setting, String expectedPartCount) throws IOException {
+        String format = "-Dmapreduce.job.outputformat.class=" + EnvironmentJobs.ListingFormat.class.getName();
+        String name = "parts-" + expectedPartCount;
+        cordon.run("jar", jar, JOBS, format, setting, "plain", "/input", "/" + name)
+                .assertSuccess();
+        cordon.run("jar", "--reference", jar, JOBS, format, setting, "plain", input, directory.resolve(name))
+                .assertSuccess();
+        assertThat(List.of(cordon.downloadTree("/" + name), TestCluster.readTree(directory.resolve(name))))
+                .allSatisfy(files -> assertThat(files).containsEntry("_PARTS", expectedPartCount));
+    }
+
+    @Test
+    void closeOfAFileSystemDeletesItsMarkedPaths() throws IOException {
+        cordon.run("jar", jar, JOBS, "-Dreducers=1", "close", "/input", "/closed")
+                .assertSuccess();
+        assertThat(cordon.downloadTree("/closed").get("part-r-00000")).endsWith("exists: false\n");
     }
 
     @ParameterizedTest

@@ -4,6 +4,7 @@ import dev.cordon.jvm.OpenFiles;
 import dev.cordon.jvm.ProcessStateGuard;
 import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.task.FailureKind;
+import dev.cordon.runtime.hadoop.JobClassLoader;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.trusted.NodeFaults;
 import dev.cordon.trusted.TaskException;
@@ -12,6 +13,8 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.hadoop.mapred.JobConf;
+import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.jspecify.annotations.Nullable;
 
 /** One job's part of a task. Everything that may call the job's code runs in {@link #call}. */
@@ -22,8 +25,10 @@ public final class Attempt {
     private final JobResources resources;
     private final @Nullable AttemptOutput output;
     private final JobExecution execution;
-    private final OpenFiles openFiles = new OpenFiles();
+
     private final AtomicReference<@Nullable TaskException> abortReason = new AtomicReference<>();
+    private volatile OpenFiles openFiles = new OpenFiles();
+    private volatile boolean runsNestedTask;
     private volatile long number;
     private volatile String kind = "";
     private volatile String taskId = "";
@@ -70,8 +75,11 @@ public final class Attempt {
                 .build();
     }
 
+    /** Nested tasks are repeated together, so their changes of the cluster count as the enclosing task's. */
     void setTaskId(String taskId) {
-        this.taskId = taskId;
+        if (!runsNestedTask) {
+            this.taskId = taskId;
+        }
     }
 
     @Nullable
@@ -98,6 +106,24 @@ public final class Attempt {
         } finally {
             CURRENT.set(null);
             job.removeAttempt(this);
+        }
+    }
+
+    /**
+     * Runs one of Hadoop's tasks within {@link #call}, between the methods of a job's committer. It shares no open streams,
+     * local files or process-wide state with them. Without a {@code process}, job code cannot change the latter two.
+     */
+    public <T> T callNestedTask(@Nullable ExclusiveProcess process, Callable<T> body) throws Exception {
+        OpenFiles committerFiles = openFiles;
+        openFiles = new OpenFiles();
+        runsNestedTask = true;
+        try (Closeable _ = process == null ? () -> {} : process.suspendState()) {
+            T result = body.call();
+            openFiles.close();
+            return result;
+        } finally {
+            runsNestedTask = false;
+            openFiles = committerFiles;
         }
     }
 
@@ -133,16 +159,31 @@ public final class Attempt {
         writePermit = permit;
     }
 
-    /** The job first gets the most isolation, since a later restart for more would repeat the write. */
     void beforeExternalWrite(String operation) {
         if (!writePermit.isGranted()) {
-            execution.beforeOperation(operation, ProcessStateGuard.Effect.REPLACES_STATE);
+            requireFinalPlan(operation);
         }
         acquireWritePermit();
     }
 
+    /** Causes now each restart that the job's code could cause later, when it would repeat a write outside the cluster. */
+    void requireFinalPlan(String operation) {
+        execution.beforeOperation(operation, ProcessStateGuard.Effect.REPLACES_STATE);
+        JobConf configuration = resources.getJob().configuration();
+        if (resources.getSpec().getReduceCount() > 0
+                && !resources.getPlan().getSortsInMapTask()
+                && (configuration.get(MRJobConfig.KEY_COMPARATOR) != null
+                        || configuration.getMapOutputKeyClass().getClassLoader() instanceof JobClassLoader)) {
+            abort(
+                    new TaskException(
+                            FailureKind.FAILURE_KIND_INCONSISTENT_ORDER,
+                            "the job has its own sort order and writes outside the cluster, so each split is sorted in its map task"));
+            execution.recordProgress();
+        }
+    }
+
     /** Returns once the catalog has recorded that this task writes outside the cluster. Throws if it must not. */
-    void acquireWritePermit() {
+    private void acquireWritePermit() {
         execution.recordProgress();
         if (!writePermit.tryAcquire()) {
             abort(TaskException.forCancellation());

@@ -190,22 +190,33 @@ public final class HadoopTask extends TaskReporter {
     public RecordSink openOutput(Enum<?> recordCounter) throws Exception {
         if (usesNewApi) {
             OutputFormat<Object, Object> format = createOutputFormat();
+            OutputDestination destination = prepareDestination(format.getClass());
             RecordWriter<Object, Object> writer = TextLineWriter.canReplaceWriter(format, context)
                     ? TextLineWriter.openWorkFile((TextOutputFormat<?, ?>) format, context)
                     : SequenceRecordWriter.canReplaceWriter(format, context)
                             ? SequenceRecordWriter.openWorkFile((SequenceFileOutputFormat<?, ?>) format, context)
                             : format.getRecordWriter(context);
             return createSink(recordCounter, writer::write, () -> writer.close(context))
-                    .setDestination(OutputDestination.classify(format.getClass(), configuration));
+                    .setDestination(destination);
         }
+        OutputDestination destination =
+                prepareDestination(configuration.getOutputFormat().getClass());
         String name = String.format(
                 Locale.ROOT, "part-%05d", context.getTaskAttemptID().getTaskID().getId());
         org.apache.hadoop.mapred.RecordWriter<Object, Object> writer = configuration
                 .getOutputFormat()
                 .getRecordWriter(FileSystem.get(configuration), configuration, name, this);
         return createSink(recordCounter, writer::write, () -> writer.close(this))
-                .setDestination(OutputDestination.classify(
-                        configuration.getOutputFormat().getClass(), configuration));
+                .setDestination(destination);
+    }
+
+    /** Precedes the connection, whose driver would first restart the job with less isolation than its commit needs. */
+    private OutputDestination prepareDestination(Class<?> formatClass) {
+        OutputDestination destination = OutputDestination.classify(formatClass, configuration);
+        if (destination == OutputDestination.DATABASE) {
+            attempt.requireFinalPlan("DBOutputFormat");
+        }
+        return destination;
     }
 
     /**

@@ -86,11 +86,9 @@ public final class JobResources {
         configuration.set(MRConfig.LOCAL_DIR, directory.toString());
         configuration.set(MRJobConfig.JOB_LOCAL_DIR, directory.toString());
         // An attempt's directory is private until the job commits, so its files may take their final names at once.
-        // Another committer may write elsewhere, where version 1 shows nothing before commitJob.
-        String algorithmSetting = FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION;
-        configuration.set(
-                algorithmSetting,
-                definition.getPlan().getHasOwnCommitter() ? spec.getSettingsOrDefault(algorithmSetting, "1") : "2");
+        if (!definition.getPlan().getHasOwnCommitter()) {
+            configuration.setInt(FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION, 2);
+        }
         clusterFileSystem = services.files().openFileSystem(definition.getJobId());
         sideFiles = SideFiles.localize(configuration, clusterFileSystem, directory);
         try {

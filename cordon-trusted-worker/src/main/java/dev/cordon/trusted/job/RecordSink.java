@@ -12,6 +12,8 @@ import org.apache.hadoop.mapreduce.TaskAttemptContext;
 /** Where a task of either API writes its records. */
 public final class RecordSink extends RecordWriter<Object, Object>
         implements OutputCollector<Object, Object>, Closeable {
+    private static final String OPERATION = "an output format that writes no files";
+
     private final Attempt attempt;
     private final Counter recordCounter;
     private final Consumer consumer;
@@ -45,7 +47,7 @@ public final class RecordSink extends RecordWriter<Object, Object>
     public void write(Object key, Object value) throws IOException, InterruptedException {
         attempt.recordProgress();
         if (destination == OutputDestination.OTHER) {
-            attempt.beforeExternalWrite("an output format that writes no files");
+            attempt.beforeExternalWrite(OPERATION);
         }
         consumer.accept(key, value);
         recordCounter.increment(1);
@@ -72,7 +74,7 @@ public final class RecordSink extends RecordWriter<Object, Object>
             if (destination == OutputDestination.CLUSTER) {
                 closer.close();
             } else if (isComplete) {
-                attempt.acquireWritePermit();
+                attempt.beforeExternalWrite(OPERATION);
                 closer.close();
             }
         } catch (Exception e) {

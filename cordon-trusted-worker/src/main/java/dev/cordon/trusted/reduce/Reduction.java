@@ -24,6 +24,7 @@ import dev.cordon.trusted.NodeFaults;
 import dev.cordon.trusted.TaskException;
 import dev.cordon.trusted.job.Attempt;
 import dev.cordon.trusted.job.AttemptOutput;
+import dev.cordon.trusted.job.ExclusiveProcess;
 import dev.cordon.trusted.job.HadoopTask;
 import dev.cordon.trusted.job.JobResources;
 import dev.cordon.trusted.job.JobTable;
@@ -57,6 +58,7 @@ public final class Reduction extends Task {
     private final @Nullable WorkerJob job;
     private final FetchedPartition fetched;
     private final MapOutputEndpoint localStores;
+    private final @Nullable ExclusiveProcess process;
     private final List<FetchedPartition> laterPartitions = new ArrayList<>();
     private final AttemptOutput output;
     private final Map<String, FileEntry> files = new TreeMap<>();
@@ -67,7 +69,13 @@ public final class Reduction extends Task {
 
     private long cpuNanos;
 
-    public Reduction(TaskServices services, ReduceTask message, JobTable jobs, MapOutputEndpoint localStores) {
+    public Reduction(
+            TaskServices services,
+            ReduceTask message,
+            JobTable jobs,
+            MapOutputEndpoint localStores,
+            @Nullable ExclusiveProcess process) {
+        this.process = process;
         this.services = services;
         this.message = message;
         this.localStores = localStores;
@@ -226,12 +234,12 @@ public final class Reduction extends Task {
             restoreMapFiles(attempt);
         }
         if (getJob().getSpec().getReduceCount() == 0) {
-            writeMapOutput(attempt);
+            attempt.callNestedTask(process, () -> writeMapOutput(attempt));
             return;
         }
-        counters.addAll(runReducer(attempt, fetched.listMapOutputs(), 0, false));
+        counters.addAll(runNestedReducer(attempt, fetched.listMapOutputs(), 0));
         for (int index = 0; index < laterPartitions.size(); index++) {
-            counters.addAll(runReducer(attempt, laterPartitions.get(index).listMapOutputs(), index + 1, false));
+            counters.addAll(runNestedReducer(attempt, laterPartitions.get(index).listMapOutputs(), index + 1));
         }
     }
 
@@ -241,14 +249,14 @@ public final class Reduction extends Task {
         try (Shuffle.MapOutputBuffer buffer =
                 reduceCount == 0 ? null : resources.getOutputShuffle().createBuffer(services.spillSpace())) {
             for (int index = 0; index < resources.getSpec().getSplitsCount(); index++) {
-                counters.addAll(new SplitRunner(
-                                attempt, index, StoreKind.STORE_KIND_MAIN, _ -> Objects.requireNonNull(buffer), _ -> {})
-                        .mapSplit());
+                SplitRunner runner = new SplitRunner(
+                        attempt, index, StoreKind.STORE_KIND_MAIN, _ -> Objects.requireNonNull(buffer), _ -> {});
+                counters.addAll(attempt.callNestedTask(process, runner::mapSplit));
             }
             for (int partition = 0; partition < reduceCount; partition++) {
                 try (ByteLog mapOutput = new ByteLog(services.spillSpace())) {
                     Objects.requireNonNull(buffer).writePartition(partition, mapOutput);
-                    counters.addAll(runReducer(attempt, List.of(mapOutput.getContent()), partition, false));
+                    counters.addAll(runNestedReducer(attempt, List.of(mapOutput.getContent()), partition));
                 }
             }
         }
@@ -275,6 +283,10 @@ public final class Reduction extends Task {
                                 "A file of the map stage is unreadable: " + e, message.getStoresList());
             }
         }
+    }
+
+    private TaskCounters runNestedReducer(Attempt attempt, List<ByteLog.Range> data, int partition) throws Exception {
+        return attempt.callNestedTask(process, () -> runReducer(attempt, data, partition, false));
     }
 
     private TaskCounters runReducer(Attempt attempt, List<ByteLog.Range> data, int partition, boolean commitsJob)

@@ -78,7 +78,9 @@ final class JobHost implements AutoCloseable {
                                 : new SplitMapping(services, command.getMap(), jobs, mapOutput),
                         reply);
             case SEGMENT -> queue.submit(new SegmentMapping(services, command.getSegment(), jobs), reply);
-            case REDUCE -> queue.submit(new Reduction(services, command.getReduce(), jobs, mapOutput), reply);
+            case REDUCE ->
+                queue.submit(
+                        new Reduction(services, command.getReduce(), jobs, mapOutput, queue.exclusiveProcess), reply);
             case CANCEL_TASK_ID -> queue.cancelTask(command.getCancelTaskId());
             case PERMIT_WRITE_TASK_ID -> queue.permitWrite(command.getPermitWriteTaskId());
             // The listing reads the disk, and must not wait behind running tasks.

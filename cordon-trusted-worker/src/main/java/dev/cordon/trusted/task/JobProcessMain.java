@@ -1,10 +1,8 @@
 package dev.cordon.trusted.task;
 
-import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.cordon.format.NativeLibraries;
-import dev.cordon.jvm.ProcessState;
 import dev.cordon.protocol.task.FetchMapOutputRequest;
 import dev.cordon.protocol.task.Isolation;
 import dev.cordon.protocol.task.MapOutputChunk;
@@ -20,7 +18,7 @@ import dev.cordon.storage.StorageClient;
 import dev.cordon.storage.hadoop.AccessListener;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import dev.cordon.trusted.TaskException;
-import dev.cordon.trusted.input.WorkingDirectory;
+import dev.cordon.trusted.job.ExclusiveProcess;
 import dev.cordon.trusted.job.StoredClusterFiles;
 import dev.cordon.trusted.reduce.MapOutputEndpoint;
 import java.io.BufferedInputStream;
@@ -35,7 +33,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -129,41 +126,16 @@ public final class JobProcessMain {
         JobClassLoaders.disableSharing();
         StorageClient storage = StorageClient.create(transport);
         CordonFileSystem.install(storage, AccessListener.NONE);
-        ProcessState initialState = ProcessState.capture();
+        Path scratch = Path.of(SCRATCH_DIRECTORY).toAbsolutePath();
         TaskQueue queue = isolation == Isolation.ISOLATION_EXCLUSIVE
-                ? new TaskQueue(1, () -> {
-                    initialState.restore();
-                    deleteTaskFiles();
-                })
+                ? new TaskQueue(
+                        1,
+                        new ExclusiveProcess(
+                                Path.of(TEMPORARY_DIRECTORY).toAbsolutePath(),
+                                scratch,
+                                Set.of(COMMAND_SOCKET, FETCH_SOCKET, READY_FILE, LOG_FILE)))
                 : new TaskQueue(transport.getConfig().threadCount(), null);
-        return new JobHost(
-                transport,
-                new StoredClusterFiles(storage),
-                Path.of(SCRATCH_DIRECTORY).toAbsolutePath(),
-                queue,
-                (_, _) -> null);
-    }
-
-    /** Leaves the next task empty working and temporary directories, or else ends the process. */
-    private static void deleteTaskFiles() {
-        Set<String> ownNames = Set.of(COMMAND_SOCKET, FETCH_SOCKET, READY_FILE, LOG_FILE, SCRATCH_DIRECTORY);
-        Path directory = Path.of("").toAbsolutePath();
-        try {
-            for (Path entry : MoreFiles.listFiles(directory)) {
-                // A fetch may still use the links to the side files.
-                if (!ownNames.contains(entry.getFileName().toString())
-                        && !entry.endsWith(TEMPORARY_DIRECTORY)
-                        && !WorkingDirectory.isSideFileLink(entry, directory.resolve(SCRATCH_DIRECTORY))) {
-                    MoreFiles.deleteRecursively(entry);
-                }
-            }
-            MoreFiles.deleteDirectoryContents(Files.createDirectories(directory.resolve(TEMPORARY_DIRECTORY)));
-        } catch (NoSuchFileException e) {
-            // A fetch has removed a link meanwhile.
-            deleteTaskFiles();
-        } catch (IOException e) {
-            NodeProcess.exitForRestart("Cannot delete the files of a task: " + e);
-        }
+        return new JobHost(transport, new StoredClusterFiles(storage), scratch, queue, (_, _) -> null);
     }
 
     private static void serveFetch(MapOutputEndpoint stores, SocketChannel socket) {

@@ -7,6 +7,7 @@ import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.runtime.ThreadCpuTime;
 import dev.cordon.trusted.TaskException;
 import dev.cordon.trusted.job.Attempt;
+import dev.cordon.trusted.job.ExclusiveProcess;
 import dev.cordon.trusted.job.Task;
 import java.io.IOException;
 import java.time.Duration;
@@ -58,8 +59,8 @@ final class TaskQueue implements AutoCloseable {
     private final AtomicLong arrivalCount = new AtomicLong();
     private final int threadCount;
 
-    /** Runs after each task, when the process runs one task at a time. */
-    private final @Nullable Runnable processReset;
+    /** Null unless the process runs one task at a time. */
+    final @Nullable ExclusiveProcess exclusiveProcess;
 
     private Map<Long, Long> stalledJobIdsByTask = Map.of();
 
@@ -67,9 +68,9 @@ final class TaskQueue implements AutoCloseable {
         void run() throws IOException;
     }
 
-    TaskQueue(int threadCount, @Nullable Runnable processReset) {
+    TaskQueue(int threadCount, @Nullable ExclusiveProcess exclusiveProcess) {
         this.threadCount = threadCount;
-        this.processReset = processReset;
+        this.exclusiveProcess = exclusiveProcess;
         Comparator<Runnable> order = Comparator.comparing(
                 Entry.class::cast,
                 Comparator.comparing((Entry entry) -> entry.task.getKind())
@@ -137,7 +138,7 @@ final class TaskQueue implements AutoCloseable {
         abandoned.removeIf(entry -> !entry.holdsCpuThread);
         stalledJobIdsByTask = stalled;
         int poolSize =
-                processReset != null ? threadCount : threadCount + abandoned.size() + stalled.size() + blockedCount;
+                exclusiveProcess != null ? threadCount : threadCount + abandoned.size() + stalled.size() + blockedCount;
         if (poolSize != cpuThreads.getCorePoolSize()) {
             cpuThreads.setMaximumPoolSize(Math.max(poolSize, cpuThreads.getCorePoolSize()));
             cpuThreads.setCorePoolSize(poolSize);
@@ -185,8 +186,8 @@ final class TaskQueue implements AutoCloseable {
                 runStep(task::run, () -> ioThreads.execute(() -> runStep(task::finish, () -> answer(null))));
             } finally {
                 holdsCpuThread = false;
-                if (processReset != null) {
-                    processReset.run();
+                if (exclusiveProcess != null) {
+                    exclusiveProcess.resetState();
                 }
             }
         }

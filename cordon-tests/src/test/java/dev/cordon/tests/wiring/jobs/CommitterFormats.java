@@ -1,9 +1,11 @@
 package dev.cordon.tests.wiring.jobs;
 
+import java.io.File;
 import java.io.FileWriter;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
@@ -55,6 +57,33 @@ public final class CommitterFormats {
                 public void abortJob(JobContext job, JobStatus.State state) throws IOException {
                     super.abortJob(job, state);
                     recordEvent(job, "abortJob");
+                }
+            };
+        }
+    }
+
+    /** Keeps local files and a property from setupJob to commitJob, under the names that the tasks use too. */
+    public static class ScratchFormat extends TextOutputFormat<Text, LongWritable> {
+        @Override
+        public synchronized OutputCommitter getOutputCommitter(TaskAttemptContext task) throws IOException {
+            return new FileOutputCommitter(getOutputPath(task), task) {
+                @Override
+                public void setupJob(JobContext job) throws IOException {
+                    super.setupJob(job);
+                    System.setProperty("owner", "committer");
+                    for (File file : EnvironmentJobs.listScratchFiles()) {
+                        Files.writeString(file.toPath(), "committer");
+                    }
+                }
+
+                @Override
+                public void commitJob(JobContext job) throws IOException {
+                    for (File file : EnvironmentJobs.listScratchFiles()) {
+                        if (!Files.readString(file.toPath()).equals(System.getProperty("owner"))) {
+                            throw new IOException("A task has changed " + file + " or the property owner");
+                        }
+                    }
+                    super.commitJob(job);
                 }
             };
         }

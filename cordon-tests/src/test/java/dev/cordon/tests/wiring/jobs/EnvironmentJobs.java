@@ -8,6 +8,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -39,6 +40,10 @@ public final class EnvironmentJobs {
 
     private static String getKind(JobContext context) {
         return context.getConfiguration().get("kind");
+    }
+
+    static List<File> listScratchFiles() {
+        return List.of(new File("values.tmp"), new File(System.getProperty("java.io.tmpdir"), "values.tmp"));
     }
 
     private static void writeText(OutputStream output, String text) throws IOException {
@@ -92,9 +97,22 @@ public final class EnvironmentJobs {
                 case "existing" -> useExistingFiles(context);
                 case "link" -> context.write(new Text(Files.readString(java.nio.file.Path.of("tmp"))), null);
                 case "scratch" -> {
-                    context.write(new Text("is new: " + new File("values.tmp").createNewFile()), null);
-                    File temporary = new File(System.getProperty("java.io.tmpdir"), "values.tmp");
-                    context.write(new Text("is new: " + temporary.createNewFile()), null);
+                    for (File file : listScratchFiles()) {
+                        context.write(new Text("is new: " + file.createNewFile()), null);
+                    }
+                }
+                case "property" ->
+                    context.write(new Text("is new: " + (System.setProperty("owner", "task") == null)), null);
+                case "close" -> {
+                    Path marked = new Path("/marked-" + context.getTaskAttemptID());
+                    try (FileSystem files = FileSystem.newInstance(context.getConfiguration())) {
+                        files.create(marked).close();
+                        files.deleteOnExit(marked);
+                    }
+                    context.write(
+                            new Text("exists: "
+                                    + FileSystem.get(context.getConfiguration()).exists(marked)),
+                            null);
                 }
                 case "swallowed-fault", "caught-fault", "thrown-fault" -> writeToFullDiskOnce(context);
                 default -> {}
@@ -164,6 +182,22 @@ public final class EnvironmentJobs {
         @Override
         public synchronized OutputCommitter getOutputCommitter(TaskAttemptContext context) throws IOException {
             return new FileOutputCommitter(new Path(context.getConfiguration().get("directory")), context);
+        }
+    }
+
+    /** Lists the part files before Hadoop's commitJob, which finds them only under the commit algorithm 2. */
+    public static class ListingFormat extends TextOutputFormat<Text, LongWritable> {
+        @Override
+        public synchronized OutputCommitter getOutputCommitter(TaskAttemptContext task) throws IOException {
+            return new FileOutputCommitter(getOutputPath(task), task) {
+                @Override
+                public void commitJob(JobContext job) throws IOException {
+                    FileSystem files = getOutputPath().getFileSystem(job.getConfiguration());
+                    int partCount = files.globStatus(new Path(getOutputPath(), "part-*")).length;
+                    writeText(files.create(new Path(getOutputPath(), "_PARTS")), "" + partCount);
+                    super.commitJob(job);
+                }
+            };
         }
     }
 
