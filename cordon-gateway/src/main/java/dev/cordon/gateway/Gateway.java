@@ -67,7 +67,8 @@ public final class Gateway implements AutoCloseable {
                 NodeProcess.reportFailures(this::runSession), 0, RECONNECT_DELAY.toMillis(), TimeUnit.MILLISECONDS);
         threads.scheduleWithFixedDelay(
                 NodeProcess.reportFailures(this::syncAuditLog), 0, SYNC_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-        threads.scheduleWithFixedDelay(this::syncLinkTotals, 0, SYNC_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        threads.scheduleWithFixedDelay(
+                NodeProcess.reportFailures(this::syncLinkTotals), 0, SYNC_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     @Override

@@ -23,7 +23,9 @@ import java.util.stream.Collectors;
 /** Builds and starts the JVM of a node or of the link emulator. */
 final class NodeLauncher {
     private static final List<String> COMMON_OPTIONS = readOptions("node.options");
-    private static final List<String> SERVICE_OPTIONS = List.of("-Xms128m", "-Xmx2g", "-XX:ActiveProcessorCount=2");
+    /** These nodes exit when a soft reference is cleared, so only an exhausted heap may clear one. */
+    private static final List<String> SERVICE_OPTIONS =
+            List.of("-Xms128m", "-Xmx2g", "-XX:ActiveProcessorCount=2", "-XX:SoftRefLRUPolicyMSPerMB=100000000");
     /** At the size of a local cluster, the optimizing compiler costs a coordinator more than it saves. */
     private static final List<String> COORDINATOR_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
 

@@ -1,5 +1,6 @@
 package dev.cordon.storage;
 
+import dev.cordon.protocol.transport.NodeProcess;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
@@ -32,7 +33,8 @@ public final class DiskMonitor implements AutoCloseable {
     }
 
     public void start() {
-        executor.scheduleWithFixedDelay(this::probeDirectories, 0, 1, TimeUnit.SECONDS);
+        executor.scheduleWithFixedDelay(
+                NodeProcess.retryAfterOutOfMemory(this::probeDirectories), 0, 1, TimeUnit.SECONDS);
         executor.scheduleWithFixedDelay(secondsSinceProbe::incrementAndGet, 1, 1, TimeUnit.SECONDS);
     }
 

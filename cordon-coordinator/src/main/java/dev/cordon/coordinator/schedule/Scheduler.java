@@ -509,6 +509,7 @@ public final class Scheduler implements UntrustedPool.Listener {
         }
         session.threadCount = Math.max(1, hello.getThreadCount());
         session.incarnation = hello.getIncarnation();
+        session.heapShortageCount = hello.getHeapShortageCount();
         refusalsByWorker.remove(session.workerId);
         avoidance.forgetWorker(session.workerId);
         deaths.onHello(session);

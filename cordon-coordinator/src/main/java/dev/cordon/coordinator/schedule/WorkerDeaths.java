@@ -6,13 +6,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Moves job code out of the workers' processes when several of them have ended while they ran the same task. */
+/** Moves job code out of the workers' processes when several of them have ended, or stalled on a full heap, while they ran the same task. */
 final class WorkerDeaths {
     private static final int MAX_DEATH_COUNT = 3;
 
     private record LostTask(ScheduledJob job, JobFailures.TaskKey key) {}
 
-    private record LostSession(long incarnation, List<LostTask> tasks) {}
+    private record LostSession(long incarnation, long heapShortageCount, List<LostTask> tasks) {}
 
     private final JobLifecycle lifecycle;
     private final Map<String, LostSession> lostSessionsByWorker = new HashMap<>();
@@ -29,13 +29,17 @@ final class WorkerDeaths {
         }
         lostSessionsByWorker.put(
                 session.workerId,
-                new LostSession(session.incarnation, lost.stream().distinct().toList()));
+                new LostSession(
+                        session.incarnation,
+                        session.heapShortageCount,
+                        lost.stream().distinct().toList()));
     }
 
-    /** Only a worker that returns in another process is known to have died. */
+    /** A session counts only if its worker returns in another process, or after a heap shortage. */
     void onHello(WorkerSession session) {
         LostSession lost = lostSessionsByWorker.remove(session.workerId);
-        if (lost == null || lost.incarnation == session.incarnation) {
+        if (lost == null
+                || (lost.incarnation == session.incarnation && lost.heapShortageCount == session.heapShortageCount)) {
             return;
         }
         for (LostTask task : lost.tasks) {
@@ -43,7 +47,7 @@ final class WorkerDeaths {
             if (job.failures.recordWorkerDeath(task.key) < MAX_DEATH_COUNT) {
                 continue;
             }
-            String cause = MAX_DEATH_COUNT + " workers ended while they ran one of its tasks";
+            String cause = MAX_DEATH_COUNT + " workers ended or ran out of memory while they ran one of its tasks";
             if (task.key.kind() == Task.Plan.class) {
                 job.unanalyzedReason = cause;
             } else if (job.phase == ScheduledJob.Phase.RUNNING

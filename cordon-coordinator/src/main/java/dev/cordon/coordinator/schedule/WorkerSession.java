@@ -43,6 +43,8 @@ public final class WorkerSession {
 
     int threadCount;
     long incarnation;
+
+    long heapShortageCount;
     long lastEventNanos;
 
     private final Map<Long, Integer> definedGenerations = new HashMap<>();

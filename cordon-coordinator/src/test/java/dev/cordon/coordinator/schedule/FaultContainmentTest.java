@@ -16,6 +16,7 @@ import dev.cordon.protocol.task.SliceKind;
 import dev.cordon.protocol.task.StoreReference;
 import dev.cordon.protocol.task.TaskFailure;
 import dev.cordon.protocol.task.WorkerEvent;
+import dev.cordon.protocol.task.WorkerHello;
 import io.grpc.Status;
 import java.util.List;
 import java.util.function.Function;
@@ -164,6 +165,27 @@ class FaultContainmentTest {
         cluster.runFor(60);
 
         assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void taskDuringWhichSessionsEndMovesToAProcessOnlyAfterHeapShortages(boolean isHeapShort) {
+        Predicate<Call> isShared = call -> call.worker().commands.stream()
+                .allMatch(command -> command.getDefineJob().getPlan().getIsolation() == Isolation.ISOLATION_SHARED);
+        cluster.intercepts = call -> {
+            boolean endsSession = call.isPartition(1) && isShared.test(call);
+            if (endsSession) {
+                WorkerHello.Builder hello = call.worker().hello;
+                call.worker().kill(1);
+                hello.clearIncarnation().setHeapShortageCount(hello.getHeapShortageCount() + (isHeapShort ? 1 : 0));
+            }
+            return endsSession;
+        };
+        long jobId = cluster.submit();
+        cluster.runFor(60);
+
+        assertThat(cluster.getState(jobId))
+                .isEqualTo(isHeapShort ? JobState.JOB_STATE_SUCCEEDED : JobState.JOB_STATE_RUNNING);
     }
 
     @Test

@@ -8,6 +8,8 @@ import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.RegionalSettings;
 import dev.cordon.protocol.node.Role;
+import io.grpc.netty.shaded.io.netty.util.internal.logging.InternalLoggerFactory;
+import io.grpc.netty.shaded.io.netty.util.internal.logging.JdkLoggerFactory;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -73,10 +75,13 @@ public final class NodeProcess {
                     .map(Member::role)
                     .findFirst()
                     .orElse(null);
-            if (role == Role.TRUSTED_WORKER || role == Role.UNTRUSTED_WORKER) {
+            boolean isWorker = role == Role.TRUSTED_WORKER || role == Role.UNTRUSTED_WORKER;
+            if (isWorker) {
                 applyRegionalSettings(config.regionalSettings());
             }
-            starter.start(config, new Transport(config));
+            Transport transport = new Transport(config);
+            starter.start(config, transport);
+            OutOfMemoryMonitor.start(transport, isWorker);
             markReady(directory);
             LoggerFactory.getLogger(NodeProcess.class).info("Node {} is ready", config.id());
             new CountDownLatch(1).await();
@@ -91,6 +96,8 @@ public final class NodeProcess {
 
     /** Makes this process exit when one of its own threads ends with an exception: it would otherwise stay up, but do nothing. */
     public static void exitWhenThreadsFail() {
+        // Netty's threads catch and log their errors. OutOfMemoryMonitor sees only the JDK's loggers.
+        InternalLoggerFactory.setDefaultFactory(JdkLoggerFactory.INSTANCE);
         Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
             // With a full heap, any of these steps may fail.
             boolean exits = true;
@@ -137,6 +144,17 @@ public final class NodeProcess {
                 throw e;
             }
         };
+    }
+
+    /** As {@link #reportFailures}, for a task whose next run makes up for one that a job's exhausted heap has cut short. */
+    public static Runnable retryAfterOutOfMemory(Runnable task) {
+        return reportFailures(() -> {
+            try {
+                task.run();
+            } catch (OutOfMemoryError e) {
+                // Logging it would need memory too.
+            }
+        });
     }
 
     public static void exitForRestart(String reason) {

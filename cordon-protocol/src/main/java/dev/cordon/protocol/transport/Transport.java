@@ -24,6 +24,8 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.group.ChannelGroup;
+import io.grpc.netty.shaded.io.netty.channel.group.DefaultChannelGroup;
 import io.grpc.netty.shaded.io.netty.channel.nio.NioEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.socket.SocketChannel;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -32,6 +34,8 @@ import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslProvider;
+import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
+import io.grpc.netty.shaded.io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -79,6 +83,8 @@ public final class Transport implements AutoCloseable {
     private final Map<Role, SslContext> clientContexts = new ConcurrentHashMap<>();
     private final Map<String, ReconnectingChannel> channels = new ConcurrentHashMap<>();
     private final List<Server> servers = new CopyOnWriteArrayList<>();
+    private final List<NioServerSocketChannel> serverSockets = new CopyOnWriteArrayList<>();
+    private final ChannelGroup acceptedSockets = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
     private final CoordinatorCaller coordinator;
     private final Incarnation incarnation;
 
@@ -151,7 +157,8 @@ public final class Transport implements AutoCloseable {
         Server server = builder.build().start();
         servers.add(server);
         var unused = eventLoops.scheduleWithFixedDelay(
-                () -> executor.execute(openCalls::endRevokedCalls),
+                NodeProcess.retryAfterOutOfMemory(
+                        () -> executor.execute(NodeProcess.retryAfterOutOfMemory(openCalls::endRevokedCalls))),
                 REVOCATION_CHECK_SECONDS,
                 REVOCATION_CHECK_SECONDS,
                 SECONDS);
@@ -217,13 +224,33 @@ public final class Transport implements AutoCloseable {
         eventLoops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     }
 
-    private static NioServerSocketChannel createServerSocket(Consumer<SocketChannel> onAccept) {
+    /** For a process that never closes this transport or its servers: the part that has stopped for good, or null. */
+    @Nullable
+    String findFailure() {
+        for (EventExecutor eventLoop : eventLoops) {
+            if (eventLoop.isShuttingDown()) {
+                return "A network thread has ended";
+            }
+        }
+        return serverSockets.stream().allMatch(NioServerSocketChannel::isOpen) ? null : "A server socket is closed";
+    }
+
+    /** Makes later calls on the shared channels, and to the servers, use new connections. Open calls go on. */
+    void replaceConnections() {
+        channels.values().forEach(channel -> channel.delegate.enterIdle());
+        // gRPC's handler turns the close into an HTTP/2 GOAWAY.
+        var unused = acceptedSockets.close();
+    }
+
+    private NioServerSocketChannel createServerSocket(Consumer<SocketChannel> onAccept) {
         NioServerSocketChannel listener = new NioServerSocketChannel();
+        serverSockets.add(listener);
         listener.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext context, Object socket) {
                 onAccept.accept((SocketChannel) socket);
                 context.fireChannelRead(socket);
+                acceptedSockets.add((SocketChannel) socket);
             }
         });
         return listener;

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class HeapGuard {
     private static final Set<JobExecution> RUNNING = ConcurrentHashMap.newKeySet();
     private static final List<Runnable> EVICTIONS = new CopyOnWriteArrayList<>();
     private static final ReferenceQueue<byte[]> CLEARED = new ReferenceQueue<>();
+    private static final AtomicLong SHORTAGE_COUNT = new AtomicLong();
 
     /** Null when this JVM has no guard, or no other task could be harmed. */
     private static volatile @Nullable SoftReference<byte[]> reserve;
@@ -44,6 +46,11 @@ public final class HeapGuard {
     private static @Nullable SoftReference<byte[]> handledReserve;
 
     private HeapGuard() {}
+
+    /** How often the heap was exhausted, or a full collection left little of it free. */
+    public static long getShortageCount() {
+        return SHORTAGE_COUNT.get();
+    }
 
     /** Call once in a process. Without {@code voidsResults}, job code may catch its own {@link OutOfMemoryError}. */
     public static void start(boolean voidsResults) {
@@ -100,6 +107,7 @@ public final class HeapGuard {
                 CLEARED.remove((failureCount == 0 ? POLL_INTERVAL : RETRY_INTERVAL).toMillis());
                 // Reading the reference also keeps the collector from clearing it as unused.
                 if (reserve instanceof SoftReference<byte[]> current && current.get() == null) {
+                    SHORTAGE_COUNT.incrementAndGet();
                     abortExecutions(current);
                     EVICTIONS.forEach(Runnable::run);
                     waitForAbortedExecutions();
@@ -133,6 +141,7 @@ public final class HeapGuard {
             suspect.abortForHeap(true);
         }
         if (liveBytes > EVICTION_SHARE * HEAP_BYTES) {
+            SHORTAGE_COUNT.incrementAndGet();
             EVICTIONS.forEach(Runnable::run);
         }
     }

@@ -13,6 +13,7 @@ import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.ingest.IngestServiceGrpc;
 import dev.cordon.protocol.ingest.SearchBlocksRequest;
 import dev.cordon.protocol.ingest.WithdrawOutdatedBlocksResponse;
+import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.DictionaryPaths;
@@ -76,7 +77,10 @@ final class BlockWithdrawal {
         catalog = context.getStorage().catalog();
         context.addStartAction(() -> {
             var unused = leader.scheduleWithFixedDelay(
-                    this::searchIfLeading, POLL_INTERVAL.toMillis(), POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+                    NodeProcess.retryAfterOutOfMemory(this::searchIfLeading),
+                    POLL_INTERVAL.toMillis(),
+                    POLL_INTERVAL.toMillis(),
+                    TimeUnit.MILLISECONDS);
         });
         context.addStopAction(leader::shutdownNow);
     }

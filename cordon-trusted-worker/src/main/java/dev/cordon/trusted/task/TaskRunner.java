@@ -11,6 +11,7 @@ import dev.cordon.protocol.task.WorkerHello;
 import dev.cordon.protocol.transport.GuardedService;
 import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.protocol.transport.Transport;
+import dev.cordon.runtime.hadoop.HeapGuard;
 import dev.cordon.trusted.WorkerContext;
 import dev.cordon.trusted.input.ClusterFiles;
 import dev.cordon.trusted.job.StoredClusterFiles;
@@ -133,6 +134,7 @@ public final class TaskRunner implements AutoCloseable {
         WorkerHello hello = WorkerHello.newBuilder()
                 .setProtocolVersion(ProtocolVersion.CURRENT)
                 .setIncarnation(incarnation)
+                .setHeapShortageCount(HeapGuard.getShortageCount())
                 .setThreadCount(services.transport().getConfig().threadCount())
                 .addAllStores(host.jobs.listIntactStores())
                 .addAllFaultyWorkerIds(faultyWorkerIds)

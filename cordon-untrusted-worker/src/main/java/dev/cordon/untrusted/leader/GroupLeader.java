@@ -21,6 +21,7 @@ import dev.cordon.protocol.link.LinkLimits;
 import dev.cordon.protocol.link.MemberEpochBytes;
 import dev.cordon.protocol.link.ResultFrame;
 import dev.cordon.protocol.link.WorkerGroup;
+import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.protocol.transport.StreamSender;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.protocol.untrusted.UntrustedCode;
@@ -96,7 +97,11 @@ final class GroupLeader implements EpochFence.Session {
 
     void start() {
         LOGGER.info("Leading group {} in epoch {}", group.number(), epoch);
-        thread.scheduleWithFixedDelay(() -> runEvent(this::tick), 0, TICK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        thread.scheduleWithFixedDelay(
+                NodeProcess.reportFailures(() -> runEvent(this::tick)),
+                0,
+                TICK_INTERVAL.toMillis(),
+                TimeUnit.MILLISECONDS);
     }
 
     @Override
