@@ -32,6 +32,9 @@ public final class LibraryAccess {
     private static final Set<String> COPY_NAMES =
             split("copyOf copyOfRange clone toArray collect toList of ofEntries split copyBytes toByteArray parse");
 
+    private static final Set<String> CONSUMABLE_TYPES = LibraryRules.prefix(
+            "java/util/", "Iterator ListIterator Enumeration Spliterator PrimitiveIterator$OfInt");
+
     private LibraryAccess() {}
 
     /** Whether the result depends on the operands alone, and the call changes none of them. */
@@ -54,6 +57,11 @@ public final class LibraryAccess {
         return LibraryMethods.findEntry(owner, name, descriptor) instanceof LibraryMethods.Entry entry
                 ? entry.writtenParameters().contains(index)
                 : !isImmutable(Type.getArgumentTypes(descriptor)[index]);
+    }
+
+    /** Whether library code changes an object of this type by reading its elements. */
+    public static boolean isConsumable(Type type) {
+        return CONSUMABLE_TYPES.contains(type.getInternalName()) || LibraryRules.isStream(type.getInternalName());
     }
 
     /** Whether a library object that keeps one of these never changes it. */

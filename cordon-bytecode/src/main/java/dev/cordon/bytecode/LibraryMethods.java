@@ -49,6 +49,10 @@ public final class LibraryMethods {
         return OBJECT_METHODS.contains(signature) ? new Entry(Access.READ, Set.of()) : null;
     }
 
+    public static boolean isListedClass(String owner) {
+        return SECTIONS_BY_OWNER.containsKey(owner);
+    }
+
     public static List<Section> listSections() {
         return SECTIONS;
     }

@@ -38,10 +38,21 @@ public final class Reachability {
             ClassHierarchy hierarchy, Collection<String> classNames, Predicate<JobMethod> isSkipped) {
         Reachability search = new Reachability(hierarchy, isSkipped);
         classNames.forEach(name -> search.addMember(name, "<init>", "()V"));
+        return search.collectUses();
+    }
+
+    /** As {@link #listUses}, for the static initializers that the first use of {@code className} may run. */
+    public static List<MemberUse> listInitializerUses(ClassHierarchy hierarchy, String className, Predicate<JobMethod> isSkipped) {
+        Reachability search = new Reachability(hierarchy, isSkipped);
+        search.addMember(className, "<clinit>", "()V");
+        return search.collectUses();
+    }
+
+    private List<MemberUse> collectUses() {
         List<MemberUse> uses = new ArrayList<>();
-        for (JobMethod method = search.pending.poll(); method != null; method = search.pending.poll()) {
+        for (JobMethod method = pending.poll(); method != null; method = pending.poll()) {
             for (MemberUse use : MemberUse.listUses(method)) {
-                String owner = search.addMember(use.owner(), use.name(), use.descriptor());
+                String owner = addMember(use.owner(), use.name(), use.descriptor());
                 uses.add(new MemberUse(method, use.instruction(), owner, use.name(), use.descriptor()));
             }
         }

@@ -17,6 +17,7 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import dev.cordon.bytecode.LibraryAccess;
 import org.objectweb.asm.tree.MethodNode;
 
 /** The job code that library code may call: lambdas, and methods that override a library method. */
@@ -24,6 +25,10 @@ final class Callbacks {
     private static final String WRITE_DESCRIPTOR = "(Ljava/io/DataOutput;)V";
 
     private static final Type CLASS = Type.getType(Class.class);
+
+    /** No listed constructor without parameters, and no method that overwrites or clears, calls these. */
+    private static final Set<String> OBSERVER_NAMES =
+            LibraryRules.split("toString hashCode equals compareTo clone write get toStrings toArray");
 
     private record ActiveLambda(Site site, HeapObject lambda) {}
 
@@ -49,11 +54,18 @@ final class Callbacks {
         if (call.name().equals("write")) {
             callWrite(site, reached);
         }
+        ValueSet operands = ValueSet.copyOf(call.arguments().stream()
+                .flatMap(operand -> operand.getObjects().stream())
+                .toList());
         ValueSet results = ValueSet.EMPTY;
         for (HeapObject object : reached) {
             ValueSet result = ValueSet.EMPTY;
             if (object.lambda != null) {
-                result = callLambda(site, object, object.lambda, arguments);
+                // A matcher passes itself to the function that computes a replacement.
+                boolean passesReceiver = call.owner().equals("java/util/regex/Matcher");
+                result = callLambda(
+                        site, object, object.lambda, passesReceiver ? arguments.union(operands) : arguments);
+                adoptResult(site, object, ((Type) object.lambda.bsmArgs[0]).getReturnType(), result);
             } else if (object.type != null && isJobCode(object)) {
                 for (JobMethod method : overridesByType.computeIfAbsent(object.type, this::findOverrides)) {
                     if (!mayCall(call, method.node().name)) {
@@ -61,9 +73,13 @@ final class Callbacks {
                     }
                     List<ValueSet> values = new ArrayList<>(List.of(ValueSet.of(object)));
                     for (Type type : Type.getArgumentTypes(method.node().desc)) {
-                        values.add(analysis.types.filter(arguments, type));
+                        // An inherited method may pass its own operands on, as addAll does with its collection.
+                        boolean takesElement = type.getInternalName().equals(ClassHierarchy.OBJECT);
+                        values.add(analysis.types.filter(takesElement ? arguments : arguments.union(operands), type));
                     }
-                    result = result.union(analysis.invoke(site, method, values, true));
+                    ValueSet returned = analysis.invoke(site, method, values, true);
+                    adoptResult(site, object, Type.getReturnType(method.node().desc), returned);
+                    result = result.union(returned);
                 }
             }
             if (call.name().equals("collect")
@@ -75,8 +91,36 @@ final class Callbacks {
         return ValueSet.copyOf(results.getObjects()).union(ValueSet.copyOf(FrameworkCalls.getHandles(results)));
     }
 
-    /** Collections print their elements only on request. */
+    /**
+     * Makes {@code callee} a view of what it returns to library code, which may then read all of that, and change it
+     * wherever it may change the callee. It consumes an iterator or a stream in any case.
+     */
+    private void adoptResult(Site site, HeapObject callee, Type returnType, ValueSet result) {
+        if (LibraryRules.isImmutable(returnType)) {
+            return;
+        }
+        analysis.library.linkView(callee, result.getObjects());
+        if (LibraryAccess.isConsumable(returnType) || callee.traits.contains(HeapObject.Trait.RETURNS_STREAM)) {
+            analysis.library.consumeObjects(site, result.getObjects());
+        }
+    }
+
+    /** Whether the receiver may be a job object with an override on which its library superclass's methods build. */
+    boolean mayCallOverrides(Call call) {
+        return call.arguments().getFirst().getObjects().stream()
+                .filter(this::isJobCode)
+                .flatMap(object -> overridesByType.computeIfAbsent(object.getExactType(), this::findOverrides).stream())
+                .anyMatch(method -> !OBSERVER_NAMES.contains(method.node().name));
+    }
+
+    /** Collections print their elements only on request, and only formats clone their operands. */
     private static boolean mayCall(Call call, String callbackName) {
+        if (callbackName.equals("clone")) {
+            return call.owner().startsWith("java/text/");
+        }
+        if (callbackName.equals("close")) {
+            return call.name().startsWith("close") || call.owner().startsWith("org/apache/commons/csv/");
+        }
         boolean isCollection =
                 LibraryRules.isCollection(call.owner()) || call.owner().equals("java/util/Map$Entry");
         return !isCollection
@@ -159,15 +203,13 @@ final class Callbacks {
         Set<JobMethod> overrides = new LinkedHashSet<>();
         Set<String> superclasses = analysis.hierarchy.getSupertypes(analysis.hierarchy.getLibrarySuperclass(type));
         for (String supertype : analysis.hierarchy.getSupertypes(type)) {
-            boolean isCalled =
-                    supertype.startsWith("java/") ? !supertype.endsWith("Closeable") : superclasses.contains(supertype);
+            boolean isCalled = supertype.startsWith("java/") || superclasses.contains(supertype);
             ClassNode library = isCalled ? analysis.hierarchy.findClass(supertype) : null;
             for (MethodNode declared : library == null ? List.<MethodNode>of() : library.methods) {
                 String name = declared.name;
                 if ((declared.access & Opcodes.ACC_PRIVATE) == 0
                         && !name.startsWith("<")
-                        && !name.equals("readFields")
-                        && !name.equals("clone")) {
+                        && !name.equals("readFields")) {
                     JobMethod override = analysis.hierarchy.findOverride(type, name, declared.desc);
                     if (override != null) {
                         overrides.add(override);

@@ -28,6 +28,9 @@ final class Findings {
     /** The calls of {@code String.intern}, whose result's identity depends on earlier calls. */
     final Set<Site> internSites = new LinkedHashSet<>();
 
+    /** The objects that a record may compare with {@code ==}. */
+    final Set<HeapObject> identityOperands = new HashSet<>();
+
     /** The calls by which setup reads files. */
     final Map<Site, Effect> fileSites = new LinkedHashMap<>();
     /** State between records that is held outside the analyzed heap. */

@@ -34,6 +34,10 @@ final class HeapObject implements Referent {
         /** A date format whose pattern may hold a two-digit year, which parsing completes from the clock. */
         PARSES_SHORT_YEAR,
         CONSUMED_BY_ITERATION,
+        /** The function of a {@code flatMap}, which consumes each of its results. */
+        RETURNS_STREAM,
+        /** A view of the members of a JsonNode, which counts as immutable. */
+        VIEWS_JSON_NODE,
         STARTS_EMPTY,
         /** The initial value of a ThreadLocal. */
         THREAD_CONFINED,

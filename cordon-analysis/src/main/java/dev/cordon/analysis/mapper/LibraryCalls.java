@@ -80,11 +80,12 @@ final class LibraryCalls {
                     .forEach(object -> analysis.recordChange(object.traits.add(Trait.SUMMARY)));
             return call.arguments().getFirst();
         }
-        // The constructor of an exception calls fillInStackTrace.
+        // The constructor of an exception calls fillInStackTrace, and others call setters.
         if (call.name().equals("<init>")
                 && call.descriptor().equals("()V")
                 && !isContainer(call.owner())
-                && !isThrowable(call.owner())) {
+                && !isThrowable(call.owner())
+                && (isStatelessSuperclass(call.owner()) || !callbacks.mayCallOverrides(call))) {
             hazards.checkClock(site, call);
             return ValueSet.EMPTY;
         }
@@ -106,12 +107,17 @@ final class LibraryCalls {
         Set<HeapObject> reached = readDeeply(site, operands);
         ValueSet elements = collectElements(call, reached);
         hazards.check(site, call, reached);
-        consumeParsers(site, operands);
+        consumeOperands(site, call, reached);
         ValueOrigins.recordComparison(analysis.findings, site, call);
 
         Type returnType = Type.getReturnType(call.descriptor());
         ValueSet created = createResult(site, call, returnType);
         hazards.checkClock(site, call);
+        if (call.name().endsWith("ntrySet")) {
+            // The set also stands for its entries, which remain views of the map in any copy of the set.
+            elements = elements.union(created);
+        }
+        ValueSet results = ValueSet.EMPTY;
         if (callbacks.hasJobCode(reached)) {
             // Library code may also pass containers of its own making to job code.
             HeapObject container = analysis.allocate(site, "container", null);
@@ -123,7 +129,7 @@ final class LibraryCalls {
             // Library code also calls the job code that a callback returned, such as a collector's functions.
             Set<HeapObject> called = new LinkedHashSet<>(reached);
             called.addAll(container.getLocation(HeapObject.CONTENT).values.getObjects());
-            ValueSet results = callbacks.apply(site, call, called, elements.union(ValueSet.of(container)));
+            results = callbacks.apply(site, call, called, elements.union(ValueSet.of(container)));
             analysis.store(container.getLocation(HeapObject.CONTENT), results);
             elements = elements.union(results).union(container.getLocation(HeapObject.CONTENT).values);
         }
@@ -136,11 +142,11 @@ final class LibraryCalls {
         if (ValueOrigins.holdsInputFields(call)) {
             created.getObjects().forEach(result -> analysis.recordChange(result.traits.add(Trait.INPUT_FIELDS)));
             if (call.name().equals("get") && call.arguments().size() == 2) {
-                return getResult(call, returnType, created, elements)
+                return getResult(call, returnType, created, elements, results)
                         .union(ValueOrigins.selectFields(call.arguments().get(1)));
             }
         }
-        return getResult(call, returnType, created, elements);
+        return getResult(call, returnType, created, elements, results);
     }
 
     private static boolean readsSeparator(Call call) {
@@ -195,12 +201,41 @@ final class LibraryCalls {
         return analysis.hierarchy.isSubtype(type, "java/lang/Throwable");
     }
 
-    /** A CSVParser is an Iterable that each iteration consumes, whatever type the call declares for it. */
-    private void consumeParsers(Site site, List<ValueSet> operands) {
-        operands.stream()
-                .flatMap(operand -> operand.getObjects().stream())
-                .filter(object -> object.traits.contains(Trait.CONSUMED_BY_ITERATION) || CSV_PARSER.equals(object.type))
-                .forEach(parser -> analysis.write(site, parser.getLocation(HeapObject.CONTENT)));
+    /** Advances each iterator, stream, parser or reader that the call may read from. */
+    private void consumeOperands(Site site, Call call, Set<HeapObject> reached) {
+        Type[] types = Type.getArgumentTypes(call.descriptor());
+        for (int index = 0; index < types.length; index++) {
+            if (LibraryAccess.isConsumable(types[index])) {
+                consumeObjects(site, call.getParameters().get(index).getObjects());
+            }
+        }
+        // A CSVParser is an Iterable that each iteration consumes, whatever type the call declares for it.
+        consumeObjects(
+                site,
+                call.arguments().stream()
+                        .flatMap(operand -> operand.getObjects().stream())
+                        .filter(object ->
+                                object.traits.contains(Trait.CONSUMED_BY_ITERATION) || CSV_PARSER.equals(object.type))
+                        .toList());
+        // Commons CSV prints a value that is a reader or an input stream by reading it.
+        if (call.owner().endsWith("/CSVPrinter") || call.describe().endsWith(".CSVFormat.format")) {
+            consumeObjects(
+                    site,
+                    reached.stream()
+                            .filter(object -> analysis.hierarchy.isSubtype(object.getExactType(), "java/io/Closeable"))
+                            .toList());
+        }
+    }
+
+    /** Changes the state of {@code objects}, but not of what they are views of. */
+    void consumeObjects(Site site, List<HeapObject> objects) {
+        objects.stream()
+                .filter(this::hasContent)
+                .forEach(object -> analysis.write(site, object.getLocation(HeapObject.CONTENT)));
+    }
+
+    static boolean isStatelessSuperclass(String type) {
+        return STATELESS_SUPERCLASSES.contains(type);
     }
 
     private static boolean isContainer(String owner) {
@@ -213,7 +248,7 @@ final class LibraryCalls {
                 && call.arguments().size() == 2;
     }
 
-    private static Access getAccess(Call call) {
+    private Access getAccess(Call call) {
         if (isArrayFill(call)) {
             return Access.OVERWRITE;
         }
@@ -224,7 +259,11 @@ final class LibraryCalls {
                 && call.arguments().get(1).referents().equals(Set.of(new Referent.Constant(0)))) {
             return Access.CLEAR;
         }
-        return LibraryAccess.getAccess(call.owner(), call.name(), call.descriptor());
+        Access access = LibraryAccess.getAccess(call.owner(), call.name(), call.descriptor());
+        // An inherited method such as AbstractList.clear works through the overrides, which need not reset anything.
+        return (access == Access.OVERWRITE || access == Access.CLEAR) && callbacks.mayCallOverrides(call)
+                ? Access.WRITE
+                : access;
     }
 
     /** Applies {@code toString}, {@code hashCode} or {@code equals} to the operands. */
@@ -293,7 +332,7 @@ final class LibraryCalls {
             return false;
         }
         String name = type.getInternalName();
-        return !LibraryRules.isCollection(name) && !name.equals("java/lang/Iterable");
+        return !LibraryRules.isCollection(name) && !name.equals("java/lang/Iterable") && !LibraryAccess.isConsumable(type);
     }
 
     private void applyAccess(Site site, Call call, Access access, List<HeapObject> receivers, ValueSet elements) {
@@ -311,7 +350,12 @@ final class LibraryCalls {
             switch (access) {
                 case READ -> {}
                 case ADVANCE -> analysis.write(site, content);
-                case WRITE -> linkArrays(call, receiver);
+                case WRITE -> {
+                    linkArrays(call, receiver);
+                    if (LibraryHazards.setsZoneOffset(call)) {
+                        analysis.write(site, receiver.getLocation(HeapObject.OPTIONS));
+                    }
+                }
                 case OVERWRITE, CLEAR, DRAIN -> {
                     overwrite(site, call, receiver, elements);
                 }
@@ -404,12 +448,14 @@ final class LibraryCalls {
         return ValueSet.of(result);
     }
 
-    private ValueSet getResult(Call call, Type returnType, ValueSet created, ValueSet elements) {
+    private ValueSet getResult(Call call, Type returnType, ValueSet created, ValueSet elements, ValueSet callbackResults) {
         if (LibraryRules.isImmutable(returnType) || LibraryRules.isLogging(call.owner())) {
             return ValueOrigins.derive(call);
         }
-        // A stream that a call returns is new, or is an operand.
-        ValueSet candidates = LibraryRules.isStream(returnType.getInternalName()) ? ValueSet.EMPTY : elements;
+        // A stream that a call returns is new, or is an operand. An iterator may also come from a job's collection.
+        ValueSet candidates = LibraryRules.isStream(returnType.getInternalName())
+                ? ValueSet.EMPTY
+                : LibraryAccess.isConsumable(returnType) ? callbackResults : elements;
         for (HeapObject object : created.getObjects()) {
             if (object.type != null) {
                 if (object.type.endsWith("/Matcher")) {
@@ -516,7 +562,7 @@ final class LibraryCalls {
         }
     }
 
-    private void linkView(HeapObject view, Collection<HeapObject> backing) {
+    void linkView(HeapObject view, Collection<HeapObject> backing) {
         for (HeapObject object : backing) {
             if (object != view) {
                 analysis.recordChange(view.backing.add(object));

@@ -17,6 +17,9 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+import java.util.Calendar;
+import org.objectweb.asm.Handle;
+import dev.cordon.bytecode.LibraryMethods;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /** Allowed library calls that expose identity hashes, the clock or earlier records for some operands. */
@@ -35,6 +38,8 @@ final class LibraryHazards {
         }
         checkIdentity(site, call, reached);
         checkOrder(site, call, reached);
+        checkReceivers(site, call);
+        checkFunctions(site, call, reached);
         if (call.owner().equals("java/util/stream/StreamSupport")
                 && !call.arguments().getLast().referents().equals(Set.of(new Referent.Constant(0)))) {
             analysis.findings.rejectOperation(site, "a parallel stream");
@@ -53,6 +58,62 @@ final class LibraryHazards {
         if (LibraryRules.isDateFormat(call.owner()) && call.hasReceiver()) {
             checkDateFormat(site, call);
         }
+    }
+
+    private void checkReceivers(Site site, Call call) {
+        if (!call.hasReceiver() || call.name().equals("<init>")) {
+            return;
+        }
+        List<HeapObject> receivers = call.arguments().getFirst().getObjects();
+        // The entry of a supertype does not hold for a subtype that leaves the method out.
+        for (HeapObject receiver : receivers) {
+            String type = analysis.hierarchy.getLibrarySuperclass(receiver.getExactType());
+            if (!type.equals(call.owner())
+                    && analysis.hierarchy.isSubtype(type, call.owner())
+                    && LibraryMethods.isListedClass(type)
+                    && !LibraryRules.isAllowed(type, call.name(), call.descriptor())) {
+                analysis.findings.rejectOperation(site, type.replace('/', '.') + "." + call.name());
+            }
+        }
+        if (call.name().matches("remove.*|retainAll|clear|setValue")
+                && LibraryCalls.withBacking(receivers).stream()
+                        .anyMatch(object -> object.traits.contains(Trait.VIEWS_JSON_NODE))) {
+            analysis.findings.rejectOperation(site, "a change of a JsonNode");
+        }
+    }
+
+    /** Rejects the functions whose later calls, or whose results, the analysis would not follow. */
+    private void checkFunctions(Site site, Call call, Set<HeapObject> reached) {
+        Callbacks callbacks = analysis.library.callbacks;
+        boolean isFollowed = true;
+        if (call.owner().startsWith("java/util/stream/") && call.name().startsWith("flatMap")) {
+            List<HeapObject> functions = call.getParameters().getFirst().getObjects();
+            addTrait(functions, Trait.RETURNS_STREAM);
+            isFollowed = functions.stream().allMatch(callbacks::isJobCode);
+        } else if (call.name().equals("groupingBy") && call.getParameters().size() == 3) {
+            // The collector also changes the values that the supplied map already has.
+            isFollowed = call.getParameters().get(1).getObjects().stream()
+                    .allMatch(supplier -> supplier.lambda != null
+                            && supplier.lambda.bsmArgs[1] instanceof Handle target
+                            && target.getName().equals("<init>")
+                            && LibraryRules.isCollection(target.getOwner()));
+        } else if (call.owner().startsWith("java/time/format/")
+                && Type.getReturnType(call.descriptor()).getInternalName().startsWith("java/time/format/")) {
+            // A formatter counts as immutable, so it must keep no job object.
+            isFollowed = !callbacks.hasJobCode(reached);
+        }
+        if (!isFollowed) {
+            analysis.findings.rejectOperation(site, call.describe() + " with such an argument");
+        }
+    }
+
+    /** Setting a calendar to the time that it already has keeps an offset that was set by its field. */
+    static boolean setsZoneOffset(Call call) {
+        return LibraryRules.isCalendar(call.owner())
+                && (call.name() + call.descriptor()).equals("set(II)V")
+                && !call.getParameters().getFirst().referents().stream()
+                        .allMatch(field ->
+                                field instanceof Referent.Constant(Integer index) && index < Calendar.ZONE_OFFSET);
     }
 
     private void checkDateFormat(Site site, Call call) {
@@ -173,7 +234,8 @@ final class LibraryHazards {
         if (!call.getParameters().isEmpty() && LibraryRules.isCollection(call.owner()) && hasIdentityKeys(call)) {
             addTrait(receivers.stream().filter(this::isHashCollection).toList(), Trait.UNORDERED);
         }
-        if (LibraryRules.isOrderIndependent(call.name())) {
+        // The values of a map lose the first equal one.
+        if (LibraryRules.isOrderIndependent(call.name()) && !call.describe().equals("java.util.Collection.remove")) {
             return;
         }
         boolean copies = COPYING_NAMES.contains(call.name());
@@ -212,6 +274,9 @@ final class LibraryHazards {
 
     /** A collector may hash any of the stream's {@code elements}. */
     void markResult(Call call, HeapObject result, ValueSet elements) {
+        if (call.owner().endsWith("/JsonNode")) {
+            addTrait(List.of(result), Trait.VIEWS_JSON_NODE);
+        }
         // A factory's pattern depends on the locale, and a copy has that of its original.
         if (call.name().equals("clone")
                 ? call.arguments().getFirst().getObjects().stream()

@@ -164,13 +164,17 @@ final class LosslessFields implements Opcodes {
     private List<String> listTypeNames(FieldInsnNode field) {
         Type type = Type.getType(field.desc);
         String name = type.getInternalName();
-        List<String> names = new ArrayList<>(List.of(type.getClassName()));
-        if (type.getSort() == Type.OBJECT && hierarchy.isSubtype(name, "java/lang/Enum")) {
-            names.add(ENUM);
-        } else if (LibraryRules.isLeaf(name) || (hierarchy.isJobClass(name) && !hierarchy.mayBeSubclassed(name))) {
-            names.add(WRITABLE);
+        if (type.getSort() != Type.OBJECT) {
+            return List.of(type.getClassName());
+        } else if (hierarchy.isSubtype(name, "java/lang/Enum")) {
+            return List.of(ENUM);
+        } else if (hierarchy.mayBeSubclassed(name)) {
+            // The copy would have another class.
+            return List.of();
         }
-        return names;
+        return LibraryRules.isLeaf(name) || hierarchy.isJobClass(name)
+                ? List.of(type.getClassName(), WRITABLE)
+                : List.of(type.getClassName());
     }
 
     /** Removes the fields that {@code use}, or the code that it calls, may change. */

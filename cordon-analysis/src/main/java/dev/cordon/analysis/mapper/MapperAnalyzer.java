@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import org.objectweb.asm.Opcodes;
 
 /** Analyzes the classes of one {@link JobCode}, without running them, and keeps the results. Thread-safe. */
@@ -35,6 +36,7 @@ public final class MapperAnalyzer {
     private final Map<Map.Entry<Subject, DatePatterns>, MapperAnalysis> analyses = new HashMap<>();
     private final Map<Subject, MapperAnalysis> reducerAnalyses = new HashMap<>();
     private final Map<Subject, MapperAnalysis> partitionerAnalyses = new HashMap<>();
+    private final Map<Subject, Optional<String>> unserializedStates = new HashMap<>();
     private final Map<Subject, MapperAnalysis> deserializationAnalyses = new HashMap<>();
     private final Map<Subject, MapperAnalysis> comparatorAnalyses = new HashMap<>();
     private final Map<String, Boolean> sideEffects = new HashMap<>();
@@ -108,6 +110,18 @@ public final class MapperAnalyzer {
                 partitioner,
                 _ -> new SubjectAnalyzer(hierarchy, partitioner, DatePatterns.UNKNOWN)
                         .analyze(EntryPoints::callPartitioner));
+    }
+
+    /** Describes something that {@code getPartition} may read, and that a deserialized key or value may not preserve. */
+    public synchronized Optional<String> findUnserializedState(Subject partitioner) {
+        return unserializedStates.computeIfAbsent(partitioner, _ -> {
+            SubjectAnalyzer analyzer = new SubjectAnalyzer(hierarchy, partitioner, DatePatterns.UNKNOWN);
+            Set<JobMethod> methods = analyzer.analyze(EntryPoints::callPartitioner).laterMethods();
+            return UnserializedFields.findPartitionedField(
+                            hierarchy, methods, partitioner.keyClassName(), partitioner.valueClassName())
+                    .map(field -> "the field " + field)
+                    .or(() -> DeserializedState.findDifference(analyzer));
+        });
     }
 
     /**

@@ -147,6 +147,12 @@ final class MethodInterpreter extends Interpreter<ValueSet> implements Opcodes {
             analysis.findings.comparesValueIdentity = true;
             invocation.getSite(instruction).comparesValueIdentity = true;
         }
+        // The test for the same object in equals is only a shortcut.
+        if ((opcode == IF_ACMPEQ || opcode == IF_ACMPNE)
+                && invocation.root.phase() == Phase.RECORD
+                && !invocation.method.node().name.equals("equals")) {
+            analysis.findings.identityOperands.addAll(left.union(right).getObjects());
+        }
         if (opcode >= IALOAD && opcode <= SALOAD) {
             ValueSet elements = analysis.library.readElement(invocation.getSite(instruction), left, right);
             if (opcode == AALOAD) {
@@ -157,7 +163,7 @@ final class MethodInterpreter extends Interpreter<ValueSet> implements Opcodes {
     }
 
     private static boolean mayBeValue(ValueSet values) {
-        return values.referents().stream().anyMatch(referent -> !(referent instanceof HeapObject));
+        return values.referents().stream().anyMatch(referent -> !(referent instanceof HeapObject || ValueOrigins.isClass(referent)));
     }
 
     @Override

@@ -16,7 +16,7 @@ import org.objectweb.asm.tree.FieldNode;
  * Finds a field of a map output class that the partitioner may read, but that a deserialized copy may lack, or hold
  * with another value.
  */
-public final class UnserializedFields {
+final class UnserializedFields {
     private static final Pattern CLASS_IN_SIGNATURE = Pattern.compile("L([^;<]+)");
 
     private final ClassHierarchy hierarchy;
@@ -36,7 +36,7 @@ public final class UnserializedFields {
      *
      * @param partitioningMethods the methods that {@code getPartition} reaches
      */
-    public static Optional<String> findPartitionedField(
+    static Optional<String> findPartitionedField(
             ClassHierarchy hierarchy, Collection<JobMethod> partitioningMethods, String keyClass, String valueClass) {
         UnserializedFields search = new UnserializedFields(hierarchy);
         search.addType(keyClass.replace('.', '/'));

@@ -35,6 +35,12 @@ import org.apache.hadoop.io.Writable;
 import org.apache.hadoop.io.WritableUtils;
 import org.apache.hadoop.mapred.Reporter;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
+import java.time.ZonedDateTime;
+import java.time.DateTimeException;
+import java.util.LinkedHashMap;
+import org.apache.hadoop.io.ArrayWritable;
+import org.apache.hadoop.io.BytesWritable;
+import org.apache.hadoop.io.MapWritable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,6 +123,8 @@ public record SetupState(String structureDigest, List<FieldValue> values) {
         private static final Pattern STATELESS_SUPERCLASS =
                 Pattern.compile("java\\.lang\\.(Object|Record|Enum|ThreadLocal)");
 
+        private static final ZonedDateTime SAMPLE_TIME = ZonedDateTime.parse("2001-05-04T03:02:01.120-04:00[America/New_York]");
+
         final List<FieldValue> values = new ArrayList<>();
         private final Predicate<String> includesField;
         private final Predicate<String> isOmitted;
@@ -162,12 +170,44 @@ public record SetupState(String structureDigest, List<FieldValue> values) {
                             format.getZone(),
                             format.getChronology(),
                             format.getResolverStyle(),
-                            format.getDecimalStyle().toString());
-                case Matcher matcher -> Arrays.asList(matcher.toString(), matcher.pattern(), matcher.replaceAll("$0"));
-                case Writable writable -> Arrays.asList(getName(type), WritableUtils.toByteArray(writable));
+                            format.getDecimalStyle().toString(),
+                            formatSample(format));
+                case Matcher matcher -> describeMatcher(matcher);
+                case Writable writable -> Arrays.asList(getName(type), describeWritable(writable));
                 case ThreadLocal<?> local -> Arrays.asList(getName(type), takeValue(local));
                 case Optional<?> optional -> Arrays.asList(getName(type), optional.orElse(null));
                 default -> isHandle(type) ? getName(type) : object;
+            };
+        }
+
+        private static List<Object> describeMatcher(Matcher matcher) {
+            List<Object> parts = new ArrayList<>(List.of(
+                    matcher.toString(), matcher.pattern(), matcher.hasAnchoringBounds(), matcher.hasTransparentBounds()));
+            for (int group = 0; matcher.hasMatch() && group <= matcher.groupCount(); group++) {
+                parts.addAll(List.of(matcher.start(group), matcher.end(group)));
+            }
+            // This resets the matcher.
+            parts.add(matcher.replaceAll("$0"));
+            return parts;
+        }
+
+        /** A formatter's {@code toString} omits the digits of an instant, and whether a zone's name is generic. */
+        private static String formatSample(DateTimeFormatter format) throws NotSerializableException {
+            try {
+                return format.format(SAMPLE_TIME);
+            } catch (DateTimeException e) {
+                throw new NotSerializableException("a DateTimeFormatter that cannot print every time");
+            }
+        }
+
+        /** The serialized form of a container would omit what the job's Writables in it do not write. */
+        private static Object describeWritable(Writable writable) throws NotSerializableException {
+            return switch (writable) {
+                case ArrayWritable array -> Arrays.asList(array.getValueClass(), array.get());
+                case BytesWritable bytes -> Arrays.asList(bytes.getBytes(), bytes.getLength());
+                case MapWritable map -> Arrays.asList(WritableUtils.toByteArray(map), new LinkedHashMap<>(map));
+                case Writable _ when LibraryRules.isLeaf(getName(writable.getClass())) -> WritableUtils.toByteArray(writable);
+                default -> throw new NotSerializableException(writable.getClass().getName());
             };
         }
 

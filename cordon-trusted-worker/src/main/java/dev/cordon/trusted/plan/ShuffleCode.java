@@ -2,7 +2,6 @@ package dev.cordon.trusted.plan;
 
 import dev.cordon.analysis.mapper.MapperAnalysis;
 import dev.cordon.analysis.mapper.MapperAnalyzer;
-import dev.cordon.analysis.mapper.UnserializedFields;
 import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.bytecode.JobField;
 import dev.cordon.bytecode.JobMethod;
@@ -43,12 +42,12 @@ record ShuffleCode(JobWiring wiring, MapperAnalyzer analyzer) {
                 && KEY_PARTITIONERS.matcher(partitioner).matches()) {
             return Optional.empty();
         }
-        MapperAnalysis analysis = analyzer.analyzePartitioner(wiring.createSubject(partitioner));
-        return UnserializedFields.findPartitionedField(
-                        hierarchy, analysis.laterMethods(), wiring.getKeyClass(), wiring.getValueClass())
+        MapperAnalyzer.Subject subject = wiring.createSubject(partitioner);
+        MapperAnalysis analysis = analyzer.analyzePartitioner(subject);
+        return analyzer.findUnserializedState(subject)
                 .flatMap(
-                        field -> Reasons.create(
-                                "the partition may depend on the field " + field
+                        state -> Reasons.create(
+                                "the partition may depend on " + state
                                         + ", which is not known to be serialized unchanged",
                                 "pass the field directly to DataOutput in write, before any condition, or do not read it in getPartition or hashCode"))
                 .or(() -> analysis.reasons().stream().findFirst());

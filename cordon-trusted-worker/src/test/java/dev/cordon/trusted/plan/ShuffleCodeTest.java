@@ -51,13 +51,66 @@ class ShuffleCodeTest {
             """)
     void partitionsCopiesOnlyByFieldsThatAreSerializedUnchanged(
             boolean isLossless, String type, String write, String read) throws IOException {
-        JobPlan plan = createJob(KEY_SOURCE.formatted(type, write, read, "return 0;"), "")
-                .set(MRJobConfig.MAP_OUTPUT_KEY_CLASS, "M0$Key")
-                .plan();
+        assertPartitionsCopies(isLossless, KEY_SOURCE.formatted(type, write, read, "return 0;"));
+    }
 
-        assertThat(plan.getSliceKind())
-                .as("%s", plan.getExplanation())
-                .isEqualTo(isLossless ? SliceKind.SLICE_KIND_BLOCK : SliceKind.SLICE_KIND_SPLIT);
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | Text a, b; public Key() { this(new Text(), new Text()); } Key(Text x, Text y) { a = x; b = y; } | Objects.hash(a, b)
+            true  | Part a = new Part(), b = new Part(); | Objects.hash(a, b)
+            false | Text a = new Text(), b = a; | a.hashCode()
+            false | Part a = new Part(), b = a; | a.hashCode()
+            false | static final Text EMPTY = new Text(); Text a = EMPTY, b = new Text(); | a.hashCode()
+            false | static final Text NONE = new Text(); Text a = new Text(), b = new Text(); | a == NONE ? 0 : 1
+            false | Part a = new Part(), b = new Part(); | a.name == "ER" ? 0 : 1
+            false | Text a = new Text(), b = new Text(); static class Tag extends Text { public int hashCode() { return 0; } } | a.hashCode()
+            """)
+    void partitionsCopiesOnlyByMembersThatKeepTheirState(boolean isLossless, String members, String hash)
+            throws IOException {
+        assertPartitionsCopies(isLossless, """
+                public static class Part implements Writable {
+                    String name;
+                    public void write(DataOutput out) throws IOException { out.writeUTF(name); }
+                    public void readFields(DataInput in) throws IOException { name = in.readUTF(); }
+                    public int hashCode() { return name.hashCode(); }
+                    public boolean equals(Object other) {
+                        return this == other || (getClass() == other.getClass() && name.equals(((Part) other).name));
+                    }
+                }
+                public static class Key implements WritableComparable<Key> {
+                    %s
+                    public void write(DataOutput out) throws IOException { a.write(out); b.write(out); }
+                    public void readFields(DataInput in) throws IOException { a.readFields(in); b.readFields(in); }
+                    public int compareTo(Key key) { return 0; }
+                    public int hashCode() { return %s; }
+                }
+                """.formatted(members, hash));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            false | IntWritable | super.write(out); | set(Math.min(in.readInt(), 9));
+            false | DoubleWritable | out.writeFloat((float) get()); | set(in.readFloat());
+            false | LongWritable | out.writeLong(get() / 1000); | set(in.readLong());
+            false | Text | super.write(out); | super.readFields(in); set(toString().trim());
+            false | ArrayList<String> implements WritableComparable<Object> | out.writeUTF(get(0)); | clear(); add(in.readUTF());
+            """)
+    void partitionsCopiesOnlyByInheritedStateThatIsSerializedUnchanged(
+            boolean isLossless, String supertypes, String write, String read) throws IOException {
+        String comparison = supertypes.contains("Comparable") ? "public int compareTo(Object key) { return 0; }" : "";
+        assertPartitionsCopies(isLossless, """
+                public static class Key extends %s {
+                    int tag;
+                    public void write(DataOutput out) throws IOException { %s }
+                    public void readFields(DataInput in) throws IOException { %s }
+                    %s
+                }
+                """.formatted(supertypes, write, read, comparison));
+    }
+
+    @Test
+    void partitionsCopiesOfASubclassThatInheritsItsSerialization() throws IOException {
+        assertPartitionsCopies(true, "public static class Key extends IntWritable {}");
     }
 
     @ParameterizedTest
@@ -148,6 +201,16 @@ class ShuffleCodeTest {
                 .plan();
 
         assertThat(plan.getSortsInMapTask()).as("%s", plan.getExplanation()).isTrue();
+    }
+
+    private void assertPartitionsCopies(boolean isLossless, String members) throws IOException {
+        JobPlan plan = createJob(members, "")
+                .set(MRJobConfig.MAP_OUTPUT_KEY_CLASS, "M0$Key")
+                .plan();
+
+        assertThat(plan.getSliceKind())
+                .as("%s", plan.getExplanation())
+                .isEqualTo(isLossless ? SliceKind.SLICE_KIND_BLOCK : SliceKind.SLICE_KIND_SPLIT);
     }
 
     private SourceJob createJob(String members, String mapBody) throws IOException {

@@ -20,6 +20,12 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import java.util.Formatter;
+import java.io.Writer;
+import java.util.Locale;
+import java.util.IllegalFormatException;
+import java.math.BigDecimal;
+import java.util.stream.Collectors;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Dispatches a call: to bytecode that is executed in line, or to a model of the library. */
@@ -59,6 +65,10 @@ final class Calls {
     /** Their methods call no method that a subclass overrides, apart from those that {@code isExecuted} follows. */
     private static final Set<String> PLAIN_SUPERCLASSES =
             Set.of("java/lang/Object", "java/lang/Record", "java/lang/Enum");
+
+    /** Only the conversion to a character depends on the value, and it refuses a negative one. */
+    private static final Map<Type, Object> FORMAT_SAMPLES = Stream.<Object>of(-1, -1L, -1f, -1d, BigDecimal.ONE)
+            .collect(Collectors.toUnmodifiableMap(sample -> Type.getType(sample.getClass()), sample -> sample));
 
     private final ReducePath path;
     private final Memory memory;
@@ -109,6 +119,12 @@ final class Calls {
     Term invoke(Call call) {
         if (isLogging(call)) {
             requirePurePrinting(call);
+            if (call.name().equals("printf") && !hasValidFormat(call)) {
+                path.check(Terms.ofOpaque(
+                        "printf",
+                        Terms.OBJECT,
+                        call.getParameters().stream().map(memory::readObject).toList()));
+            }
             return Terms.ofOpaque(List.of(call.name(), path.frames.getLast().getLocation()), call.getResultType());
         }
         if (call.isStatic()) {
@@ -274,9 +290,31 @@ final class Calls {
                         && call.getReceiver().getKind() == Term.Kind.CALL);
         // A logger may call a supplier of the message.
         return logs
+                && !path.exploration.getReachableCode().mayObserveLog()
                 && call.arguments().stream()
                         .noneMatch(argument -> argument.getDetail() instanceof HeapObject object
                                 && object.identity() instanceof Lambda);
+    }
+
+    /** Whether the format of a {@code printf} is a constant that accepts any arguments of the given classes. */
+    private boolean hasValidFormat(Call call) {
+        Term format = call.arguments().get(call.arguments().size() - 2);
+        Term array = call.arguments().getLast();
+        Term length = memory.read(Memory.getLength(array));
+        if (!format.isConstant() || !(format.getDetail() instanceof String text) || !length.isConstant()) {
+            return false;
+        }
+        Object[] samples = new Object[(int) length.getDetail()];
+        Arrays.setAll(
+                samples,
+                index -> FORMAT_SAMPLES.getOrDefault(
+                        memory.read(new Cell.Element(array, Terms.ofConstant(index), Terms.OBJECT)).getType(), ""));
+        try (Formatter formatter = new Formatter(Writer.nullWriter(), Locale.ROOT)) {
+            formatter.format(text, samples);
+            return true;
+        } catch (IllegalFormatException _) {
+            return false;
+        }
     }
 
     /** Whether a logger prints its arguments depends on its level, so printing them must change no state. */
@@ -351,6 +389,9 @@ final class Calls {
     boolean mayHoldJobObject(Term term) {
         return memory.findReachable(List.of(term)).stream()
                 .anyMatch(part -> hasCallbacks(part)
+                        // The elements of a collection are not all cells.
+                        || (ModeledMethods.isCollection(part.getType().getInternalName())
+                                && !HeapObject.hasOrigin(part, HeapObject.Origin.ITERATION))
                         || (part != Terms.NULL
                                 && part.getKind() != Term.Kind.OBJECT
                                 && part.getType().getSort() == Type.OBJECT

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
+import dev.cordon.bytecode.LibraryRules;
 import org.objectweb.asm.Type;
 
 /**
@@ -157,12 +158,19 @@ public final class CollectionCalls {
                 : result;
     }
 
-    /** Whether the receiver may be of a job class that overrides the method, or a format that parsing changes. */
+    /** Whether the call may run job code, or change state that its model omits and that other code can see. */
     private boolean mayHaveHiddenEffects(Call call) {
-        boolean isExact = call.getReceiver().getKind() == Term.Kind.OBJECT;
-        return (!isExact && path.exploration.getReachableCode().instantiatesSubtype(call.owner()))
-                || (call.name().equals("parse")
-                        && path.exploration.getReachableCode().mayParseTimeZones());
+        ReachableCode code = path.exploration.getReachableCode();
+        Term.Kind kind = call.getReceiver().getKind();
+        if (kind != Term.Kind.OBJECT && code.instantiatesSubtype(call.owner())) {
+            return true;
+        }
+        if (ModeledMethods.isCollection(call.owner())) {
+            return (kind != Term.Kind.OBJECT && kind != Term.Kind.STATE && code.mayObserveLookups())
+                    || (call.name().equals("toString") && path.calls.mayHoldJobObject(call.getReceiver()));
+        }
+        return (call.name().equals("parse") && code.mayParseTimeZones())
+                || (LibraryRules.isDateFormat(call.owner()) && code.mayObserveFormats());
     }
 
     private Term compareDates(Call call) {

@@ -62,6 +62,7 @@ public final class Exploration {
     private final Map<JobMethod, MethodCode> methodCodes = new HashMap<>();
     private String rootClass = "";
     private @Nullable ReachableCode reachableCode;
+    private @Nullable ClassInitializers initializers;
     private int instructionCount;
 
     public Exploration(ClassHierarchy classes, String keyClass, String valueClass, Specialization specialization) {
@@ -95,20 +96,20 @@ public final class Exploration {
 
     ReachableCode getReachableCode() {
         if (reachableCode == null) {
-            reachableCode =
-                    new ReachableCode(classes, List.of(rootClass, key.getType().getInternalName(), valueClass));
+            reachableCode = new ReachableCode(classes, listRootClasses());
         }
         return reachableCode;
     }
 
-    /** Whether the first use of {@code className} in the loop may run a static initializer of the job. */
-    boolean mayRunInitializer(String className) {
-        return classes.getSupertypes(className).stream()
-                .anyMatch(type -> classes.isJobClass(type)
-                        && classes.findDeclaredMethod(type, "<clinit>", "()V") != null
-                        && !classes.isSubtype(rootClass, type)
-                        && !classes.isSubtype(key.getType().getInternalName(), type)
-                        && !classes.isSubtype(valueClass, type));
+    ClassInitializers getInitializers() {
+        if (initializers == null) {
+            initializers = new ClassInitializers(classes, listRootClasses());
+        }
+        return initializers;
+    }
+
+    private List<String> listRootClasses() {
+        return List.of(rootClass, key.getType().getInternalName(), valueClass);
     }
 
     public List<Location> listReadSites() {

@@ -12,6 +12,9 @@ import java.util.regex.Pattern;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /** What the job code that a task can reach shows about objects that were created before the analyzed call. */
@@ -20,8 +23,16 @@ final class ReachableCode {
             + "|java/lang/invoke/MethodHandles\\$Lookup\\.\\w*(Setter|VarHandle)"
             + "|(java/util/concurrent/atomic/AtomicReferenceFieldUpdater|sun/misc/Unsafe|.*/reflect/FieldUtils)\\..*");
 
+    private static final Set<String> LOG_REDIRECTIONS = LibraryRules.split("setOut setErr addAppender addHandler setFilter");
+    private static final String COLLECTION = "java/util/Collection";
+    private static final String MAP = "java/util/Map";
+
     private final boolean mayWriteFieldsReflectively;
     private final boolean mayParseTimeZones;
+    private final boolean mayObserveFormats;
+    private final boolean mayObserveLookups;
+    private final boolean mayObserveLog;
+    private final Supplier<Boolean> mayReadStatus;
     /** With all their supertypes. */
     private final Set<String> instantiatedTypes = new HashSet<>();
 
@@ -46,6 +57,18 @@ final class ReachableCode {
                 .filter(use -> LibraryRules.isDateFormat(use.owner()))
                 .filter(use -> use.name().matches("<init>|apply\\w*Pattern|get\\w*Instance"))
                 .anyMatch(use -> !hasPatternWithoutZone(use));
+        mayObserveFormats = instantiatesSubtype("java/util/TimeZone")
+                || uses.stream().anyMatch(use -> LibraryRules.isDateFormat(use.owner()) && !isListed(use));
+        mayObserveLookups = instantiatesSubtype(COLLECTION)
+                || instantiatesSubtype(MAP)
+                || uses.stream().anyMatch(use -> createsUnknownCollection(classes, use));
+        mayObserveLog = uses.stream().anyMatch(use -> LOG_REDIRECTIONS.contains(use.name()));
+        // An output format or a committer also has the task's context.
+        mayReadStatus = Suppliers.memoize(() -> classes.listClassesWith("getStatus").stream()
+                .flatMap(node -> node.methods.stream().map(method -> new JobMethod(node.name, method)))
+                .flatMap(method -> MemberUse.listUses(method).stream())
+                .anyMatch(use -> use.name().equals("getStatus")
+                        && classes.isSubtype(use.owner(), "org/apache/hadoop/mapreduce/TaskAttemptContext")));
     }
 
     /** Whether a reference of the type {@code libraryClass} may refer to a lambda, a job object or an atomic number. */
@@ -61,6 +84,46 @@ final class ReachableCode {
     /** Whether a date format may have a zone in its pattern. Parsing then changes the zone of the format. */
     boolean mayParseTimeZones() {
         return mayParseTimeZones;
+    }
+
+    /** Whether the code may see the calendar of a date format, which each parse and each format changes. */
+    boolean mayObserveFormats() {
+        return mayObserveFormats;
+    }
+
+    /** Whether reading a collection of unknown class may change it, or run job code. */
+    boolean mayObserveLookups() {
+        return mayObserveLookups;
+    }
+
+    /** Whether the code may receive what it logs or prints. */
+    boolean mayObserveLog() {
+        return mayObserveLog;
+    }
+
+    boolean mayReadStatus() {
+        return mayReadStatus.get();
+    }
+
+    private static boolean isListed(MemberUse use) {
+        return use.isCall()
+                && LibraryRules.getEffect(use.owner(), use.name(), use.descriptor()) != LibraryRules.Effect.UNKNOWN;
+    }
+
+    /** Whether {@code use} may give a collection of an unlisted class, or a sorted one with the job's comparator. */
+    private static boolean createsUnknownCollection(ClassHierarchy classes, MemberUse use) {
+        if (!use.isCall() || classes.isAnalyzed(use.owner()) || LibraryCalls.isContext(use.owner())) {
+            return false;
+        }
+        String type = use.name().equals("<init>") ? use.owner() : Type.getReturnType(use.descriptor()).getInternalName();
+        if (type.startsWith("java/util/Tree") && use.descriptor().equals("(Ljava/util/Comparator;)V")) {
+            return switch (use.instruction().getPrevious()) {
+                case MethodInsnNode factory -> !CollectionCalls.isLibraryComparator(factory.owner, factory.name, factory.desc);
+                case FieldInsnNode field -> !field.owner.equals("java/lang/String");
+                case null, default -> true;
+            };
+        }
+        return !isListed(use) && (classes.isSubtype(type, COLLECTION) || classes.isSubtype(type, MAP));
     }
 
     private static boolean hasPatternWithoutZone(MemberUse use) {

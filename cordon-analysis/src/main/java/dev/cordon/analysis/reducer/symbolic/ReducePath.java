@@ -213,7 +213,24 @@ final class ReducePath {
     }
 
     void recordClassUse(String className) {
-        if (loop != null && exploration.mayRunInitializer(className)) {
+        ClassInitializers initializers = exploration.getInitializers();
+        if (!initializers.mayRunInitializer(className)) {
+            return;
+        }
+        String initializer = "may run the static initializer of " + className.replace('/', '.');
+        if (!initializers.isSelfContained(className)) {
+            if (memory.phase == Phase.IN_LOOP
+                    || (memory.phase == Phase.BEFORE_LOOP
+                            ? !memory.listExistingObjects().isEmpty()
+                            : memory.dependsOnState(memory.listExistingObjects()))) {
+                throw UnprovenException.forUnsupported(initializer + ", which uses state outside its class");
+            }
+            forgetImplications();
+        }
+        if (listHandlerTypes().stream().anyMatch(type -> !exploration.classes.isSubtype(type, "java/lang/Exception"))) {
+            throw UnprovenException.forUnsupported(initializer + ", and catch its failure");
+        }
+        if (loop != null) {
             checks.add(LoopSummary.CLASS_INITIALIZATION);
         }
     }
