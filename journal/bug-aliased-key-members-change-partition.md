@@ -1,11 +1,13 @@
 # aliased-key-members-change-partition
 
-**Open.** Found by an independent tester, a model, who read the fixes. No fix has been tried yet. `OpenBugTest` runs its script, and expects it to fail.
-
-- **Kind** wrong answer
-- **Promise** P2, X1, X5
-- **Trigger** A key's two `Text` members start as the same object (`Text b = a`), and the mapper replaces both; three reducers. Contrived. No fault.
-- **Expected** The reference's part files.
-- **Got** Keys are in other part files.
-- **Cause** `LosslessFields` accepts the pair `a.write` / `a.readFields` without knowing that a later `b.readFields` changes the same object. The copy is partitioned.
-- **Same mistake elsewhere** Observed: a `hashCode` that tests `field == "ER"` on a `writeUTF` field; the copy loses the identity.
+- **Found by:** an independent tester, a model, who read the earlier fixes.
+- **Showed as:** With three reducers, keys whose two `Text` members start as one object (`Text b = a`) were in other part
+  files than the reference's. So were keys whose `hashCode` tests `field == "ER"`.
+- **Cause:** `LosslessFields` pairs statements by field name. It saw neither that `b.readFields` overwrites `a` in a copy,
+  nor that a copy has other identities, or a member of another class.
+- **Fix:** `DeserializedState` uses the points-to analysis: each location that the partitioner reads must be written by at
+  most one site of `readFields`, and belong to that copy alone. Any `==` on a value, or on a member outside `equals`, counts
+  too. A field whose class the job extends is not paired. Such jobs partition the mapper's own objects.
+- **Test:** `ShuffleCodeTest.partitionsCopiesOnlyByMembersThatKeepTheirState`. Without the fix five of its six refusals
+  failed; the static member was already refused.
+- **Cost:** With several reducers, a key with a `Text` member maps inside if any class of the jar extends `Text`.

@@ -1,11 +1,14 @@
 # combiner-ignores-class-initializer
 
-**Open.** Found by an independent tester, a model, who read the fixes. No fix has been tried yet. `OpenBugTest` runs its script, and expects it to fail.
-
-- **Kind** wrong answer
-- **Promise** P2, X1, X4
-- **Trigger** A rare value makes the reducer's loop initialize a class, whose initializer changes a static field of another class that the loop adds. Contrived. No fault.
-- **Expected** `ER 1615`.
-- **Got** `ER 3`.
-- **Cause** Probably: the reducer analysis treats a static read as free of effects, so the field counts as constant within the loop, and repeats are moved before the initialization. Not traced in the source.
-- **Same mistake elsewhere** Three mappers with the same trigger were right.
+- **Found by:** an independent tester, a model, who read the earlier fixes.
+- **Showed as:** A rare value made the loop initialize a class, whose initializer changes a static field that the loop adds.
+  The sum was 3 instead of 1615.
+- **Cause:** The paths do not execute static initializers, so the field counted as constant within the loop. An initializer
+  could also read an accumulator, change a field that was assigned before the loop, or fail into a handler.
+- **Fix:** `ClassInitializers` accepts an initializer only if all that it reaches uses its own class's fields, constants and
+  listed library methods. There is no combiner if the loop may trigger any other, or if a handler may catch an initializer's
+  failure.
+- **Test:** InitializerChangesAddend, InitializerReadsAccumulator, InitializerChangesFactorBeforeLoop and
+  CatchesFailedInitializer in `reducers.txt`. Each got a combiner without the fix. InitializesClassInLoop now expects no
+  combiner.
+- **Cost:** A loop that uses a class with an initializer, such as an enum, within `catch (Throwable e)` gets ordered values.

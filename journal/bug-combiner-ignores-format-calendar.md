@@ -1,11 +1,11 @@
 # combiner-ignores-format-calendar
 
-**Open.** Found by an independent tester, a model, who read the fixes. No fix has been tried yet. `OpenBugTest` runs its script, and expects it to fail.
-
-- **Kind** wrong answer
-- **Promise** P2, X1, X4
-- **Trigger** A reducer parses each value with a `SimpleDateFormat` field, and reads `getCalendar()` after the loop. No fault.
-- **Expected** The last value's date: `ER 1796256000000 1`.
-- **Got** Another value's date: `ER 1797638400000 1`.
-- **Cause** `ModeledMethods` lists `parse` and `format` as READS_OR_THROWS, but both write the format's calendar, and the code after the loop is not restricted.
-- **Same mistake elsewhere** Observed: `format(Date)`. By reading: a calendar given to `setCalendar` in `setup`.
+- **Found by:** an independent tester, a model, who read the earlier fixes.
+- **Showed as:** A reducer that parses each value with a `SimpleDateFormat`, and reads `getCalendar()` after its loop,
+  printed another value's date than the last.
+- **Cause:** `parse` and `format` are modeled as reads, but write the format's calendar, and the code outside the loop was
+  not restricted.
+- **Fix:** They have that model only if every use of a date format that the reducer's classes reach is in
+  `library-methods.txt`, and the job has no `TimeZone` of its own.
+- **Test:** ReadsCalendarOfFormat and SharesCalendarWithFormat in `reducers.txt`. Both got a combiner without the fix.
+- **Cost:** A reducer that formats dates in its loop, and calls any unlisted method of a format, gets ordered values.

@@ -1,11 +1,13 @@
 # inherited-collection-method-hides-state
 
-**Open.** Found by an independent tester, a model, who read the fixes. No fix has been tried yet. `OpenBugTest` runs its script, and expects it to fail.
-
-- **Kind** wrong answer
-- **Promise** P2, X1, X5
-- **Trigger** A mapper's field is a job class that extends `AbstractSet` and returns its inner set's iterator. Rare rows call the inherited `remove`. No fault.
-- **Expected** The size falls from 4 to 2 within a split.
-- **Got** `4 70000`: every row sees the initial set.
-- **Cause** The library calls the job's `iterator()`, then `remove()` on the result. `Callbacks.apply` does not count that result as written, and `LibraryCalls.writeContent` writes only the wrapper, not the inner set that the mapper reads.
-- **Same mistake elsewhere** Observed: inherited `removeIf` and `clear`; `AbstractMap.remove` through `entrySet()`. Same root as to-array-generator-hides-state.
+- **Found by:** an independent tester, a model, who read the earlier fixes.
+- **Showed as:** A mapper's own subclass of `AbstractSet`, on which rare rows call the inherited `remove`, kept its initial
+  size in every row.
+- **Cause:** The library changes the set through the iterator that the job's `iterator()` returns, and that result did not
+  count as written. An inherited `clear` called no override at all, and counted as a reset.
+- **Fix:** A job object is a view of what its overrides return (see to-array-generator-hides-state), and they get the call's
+  operands. With such overrides, `clear` and `set` are ordinary writes. Library constructors without parameters call
+  overrides too, as do `closeStream` and the formats' calls of `clone`.
+- **Test:** `mappers.txt`, "Inherited library methods that work through the job's overrides". Seven of its nine stateful
+  cases were judged independent without the fix.
+- **Cost:** None among the benchmark's, the clinic's and the report sets' mappers.

@@ -1,11 +1,12 @@
 # matcher-bounds-reuse-stale-blocks
 
-**Open.** Found by an independent tester, a model, who read the fixes. No fix has been tried yet. `OpenBugTest` runs its script, and expects it to fail.
-
-- **Kind** wrong answer
-- **Promise** P2, U2, U3
-- **Trigger** `setup` derives a reused `Matcher`'s `useAnchoringBounds` from a date setting; the job runs for two dates. Contrived. No fault.
-- **Expected** In run 2: `true false 42558`, `true true 27418`.
-- **Got** Most blocks have run 1's `false`.
-- **Cause** `SetupState.replaceObject` describes a `Matcher` by `toString`, pattern and text, without the options that the allowlist permits.
-- **Same mistake elsewhere** By reading: `useTransparentBounds`; `DateTimeFormatter.toString` omits the digits of `appendInstant(int)`.
+- **Found by:** an independent tester, a model, who read the earlier fixes.
+- **Showed as:** `setup` derived a `Matcher`'s `useAnchoringBounds` from the date. The run for a second date reused the first
+  one's blocks.
+- **Cause:** `SetupState` described a matcher and a `DateTimeFormatter` by `toString`, and any Writable by its bytes. Each
+  omits state that listed methods show.
+- **Fix:** A matcher's description has its options and the positions of its groups, and a formatter's has a formatted sample.
+  The Writables that hold others are described by their elements. Any other Writable, and a formatter that cannot print the
+  sample, makes the state undescribable.
+- **Test:** `SetupStateTest`. All seven cases failed without the fix.
+- **Cost:** None known.

@@ -273,6 +273,15 @@ public class StateJobs {
         }
     }
 
+    /** Its prefix adds to the counter of output records. */
+    public static class OutputCounter extends Budget {
+        @Override
+        void process(String[] fields, Context context) throws IOException, InterruptedException {
+            context.getCounter("org.apache.hadoop.mapreduce.TaskCounter", "MAP_OUTPUT_RECORDS").increment(2);
+            super.process(fields, context);
+        }
+    }
+
     /** The replayed part throws, and the mapper catches that. */
     public static class Overflow extends Table<String, Integer> {
         @Override

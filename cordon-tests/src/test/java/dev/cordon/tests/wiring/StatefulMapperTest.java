@@ -55,6 +55,7 @@ class StatefulMapperTest {
             new Case("Distinct 0"),
             new Case("Alias 1"),
             new Case("Budget 1"),
+            new Case("OutputCounter 1"),
             new Case("Outputs 0"),
             new Case("Outputs 2"),
             new Case("FileTest 1"),
