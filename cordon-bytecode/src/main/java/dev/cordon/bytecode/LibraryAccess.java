@@ -32,8 +32,8 @@ public final class LibraryAccess {
     private static final Set<String> COPY_NAMES =
             split("copyOf copyOfRange clone toArray collect toList of ofEntries split copyBytes toByteArray parse");
 
-    private static final Set<String> CONSUMABLE_TYPES = LibraryRules.prefix(
-            "java/util/", "Iterator ListIterator Enumeration Spliterator PrimitiveIterator$OfInt");
+    private static final Set<String> CONSUMABLE_TYPES =
+            LibraryRules.prefix("java/util/", "Iterator ListIterator Enumeration Spliterator PrimitiveIterator$OfInt");
 
     private LibraryAccess() {}
 

@@ -42,7 +42,8 @@ public final class Reachability {
     }
 
     /** As {@link #listUses}, for the static initializers that the first use of {@code className} may run. */
-    public static List<MemberUse> listInitializerUses(ClassHierarchy hierarchy, String className, Predicate<JobMethod> isSkipped) {
+    public static List<MemberUse> listInitializerUses(
+            ClassHierarchy hierarchy, String className, Predicate<JobMethod> isSkipped) {
         Reachability search = new Reachability(hierarchy, isSkipped);
         search.addMember(className, "<clinit>", "()V");
         return search.collectUses();

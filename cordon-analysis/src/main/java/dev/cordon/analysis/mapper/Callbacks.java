@@ -3,6 +3,7 @@ package dev.cordon.analysis.mapper;
 import dev.cordon.analysis.mapper.PointsToAnalysis.Call;
 import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.bytecode.JobMethod;
+import dev.cordon.bytecode.LibraryAccess;
 import dev.cordon.bytecode.LibraryRules;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,7 +18,6 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
-import dev.cordon.bytecode.LibraryAccess;
 import org.objectweb.asm.tree.MethodNode;
 
 /** The job code that library code may call: lambdas, and methods that override a library method. */
@@ -63,8 +63,8 @@ final class Callbacks {
             if (object.lambda != null) {
                 // A matcher passes itself to the function that computes a replacement.
                 boolean passesReceiver = call.owner().equals("java/util/regex/Matcher");
-                result = callLambda(
-                        site, object, object.lambda, passesReceiver ? arguments.union(operands) : arguments);
+                result =
+                        callLambda(site, object, object.lambda, passesReceiver ? arguments.union(operands) : arguments);
                 adoptResult(site, object, ((Type) object.lambda.bsmArgs[0]).getReturnType(), result);
             } else if (object.type != null && isJobCode(object)) {
                 for (JobMethod method : overridesByType.computeIfAbsent(object.type, this::findOverrides)) {

@@ -72,7 +72,8 @@ final class DeserializedState {
         Invocation invocation = site.invocation;
         return invocation.caller != null
                 && location.object != null
-                && ((invocation.method.node().name.equals("<init>") && invocation.arguments[0].contains(location.object))
+                && ((invocation.method.node().name.equals("<init>")
+                                && invocation.arguments[0].contains(location.object))
                         || isInConstructor(invocation.caller, location));
     }
 }

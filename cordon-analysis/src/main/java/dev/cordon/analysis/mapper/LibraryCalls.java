@@ -332,7 +332,9 @@ final class LibraryCalls {
             return false;
         }
         String name = type.getInternalName();
-        return !LibraryRules.isCollection(name) && !name.equals("java/lang/Iterable") && !LibraryAccess.isConsumable(type);
+        return !LibraryRules.isCollection(name)
+                && !name.equals("java/lang/Iterable")
+                && !LibraryAccess.isConsumable(type);
     }
 
     private void applyAccess(Site site, Call call, Access access, List<HeapObject> receivers, ValueSet elements) {
@@ -448,7 +450,8 @@ final class LibraryCalls {
         return ValueSet.of(result);
     }
 
-    private ValueSet getResult(Call call, Type returnType, ValueSet created, ValueSet elements, ValueSet callbackResults) {
+    private ValueSet getResult(
+            Call call, Type returnType, ValueSet created, ValueSet elements, ValueSet callbackResults) {
         if (LibraryRules.isImmutable(returnType) || LibraryRules.isLogging(call.owner())) {
             return ValueOrigins.derive(call);
         }

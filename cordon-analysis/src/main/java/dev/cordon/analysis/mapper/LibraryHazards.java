@@ -4,22 +4,22 @@ import dev.cordon.analysis.mapper.HeapObject.Trait;
 import dev.cordon.analysis.mapper.PointsToAnalysis.Call;
 import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.bytecode.JobMethod;
+import dev.cordon.bytecode.LibraryMethods;
 import dev.cordon.bytecode.LibraryRules;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Calendar;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
-import java.util.Calendar;
-import org.objectweb.asm.Handle;
-import dev.cordon.bytecode.LibraryMethods;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /** Allowed library calls that expose identity hashes, the clock or earlier records for some operands. */

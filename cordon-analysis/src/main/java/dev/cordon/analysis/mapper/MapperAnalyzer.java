@@ -11,11 +11,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import org.objectweb.asm.Opcodes;
 
 /** Analyzes the classes of one {@link JobCode}, without running them, and keeps the results. Thread-safe. */
@@ -116,7 +116,8 @@ public final class MapperAnalyzer {
     public synchronized Optional<String> findUnserializedState(Subject partitioner) {
         return unserializedStates.computeIfAbsent(partitioner, _ -> {
             SubjectAnalyzer analyzer = new SubjectAnalyzer(hierarchy, partitioner, DatePatterns.UNKNOWN);
-            Set<JobMethod> methods = analyzer.analyze(EntryPoints::callPartitioner).laterMethods();
+            Set<JobMethod> methods =
+                    analyzer.analyze(EntryPoints::callPartitioner).laterMethods();
             return UnserializedFields.findPartitionedField(
                             hierarchy, methods, partitioner.keyClassName(), partitioner.valueClassName())
                     .map(field -> "the field " + field)

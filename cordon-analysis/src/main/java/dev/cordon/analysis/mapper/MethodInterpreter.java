@@ -163,7 +163,8 @@ final class MethodInterpreter extends Interpreter<ValueSet> implements Opcodes {
     }
 
     private static boolean mayBeValue(ValueSet values) {
-        return values.referents().stream().anyMatch(referent -> !(referent instanceof HeapObject || ValueOrigins.isClass(referent)));
+        return values.referents().stream()
+                .anyMatch(referent -> !(referent instanceof HeapObject || ValueOrigins.isClass(referent)));
     }
 
     @Override

@@ -17,6 +17,8 @@ import java.lang.reflect.Modifier;
 import java.nio.charset.Charset;
 import java.security.MessageDigest;
 import java.text.SimpleDateFormat;
+import java.time.DateTimeException;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +26,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -31,16 +34,13 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.io.ArrayWritable;
+import org.apache.hadoop.io.BytesWritable;
+import org.apache.hadoop.io.MapWritable;
 import org.apache.hadoop.io.Writable;
 import org.apache.hadoop.io.WritableUtils;
 import org.apache.hadoop.mapred.Reporter;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
-import java.time.ZonedDateTime;
-import java.time.DateTimeException;
-import java.util.LinkedHashMap;
-import org.apache.hadoop.io.ArrayWritable;
-import org.apache.hadoop.io.BytesWritable;
-import org.apache.hadoop.io.MapWritable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,7 +123,8 @@ public record SetupState(String structureDigest, List<FieldValue> values) {
         private static final Pattern STATELESS_SUPERCLASS =
                 Pattern.compile("java\\.lang\\.(Object|Record|Enum|ThreadLocal)");
 
-        private static final ZonedDateTime SAMPLE_TIME = ZonedDateTime.parse("2001-05-04T03:02:01.120-04:00[America/New_York]");
+        private static final ZonedDateTime SAMPLE_TIME =
+                ZonedDateTime.parse("2001-05-04T03:02:01.120-04:00[America/New_York]");
 
         final List<FieldValue> values = new ArrayList<>();
         private final Predicate<String> includesField;
@@ -182,7 +183,10 @@ public record SetupState(String structureDigest, List<FieldValue> values) {
 
         private static List<Object> describeMatcher(Matcher matcher) {
             List<Object> parts = new ArrayList<>(List.of(
-                    matcher.toString(), matcher.pattern(), matcher.hasAnchoringBounds(), matcher.hasTransparentBounds()));
+                    matcher.toString(),
+                    matcher.pattern(),
+                    matcher.hasAnchoringBounds(),
+                    matcher.hasTransparentBounds()));
             for (int group = 0; matcher.hasMatch() && group <= matcher.groupCount(); group++) {
                 parts.addAll(List.of(matcher.start(group), matcher.end(group)));
             }
@@ -206,8 +210,10 @@ public record SetupState(String structureDigest, List<FieldValue> values) {
                 case ArrayWritable array -> Arrays.asList(array.getValueClass(), array.get());
                 case BytesWritable bytes -> Arrays.asList(bytes.getBytes(), bytes.getLength());
                 case MapWritable map -> Arrays.asList(WritableUtils.toByteArray(map), new LinkedHashMap<>(map));
-                case Writable _ when LibraryRules.isLeaf(getName(writable.getClass())) -> WritableUtils.toByteArray(writable);
-                default -> throw new NotSerializableException(writable.getClass().getName());
+                case Writable _
+                when LibraryRules.isLeaf(getName(writable.getClass())) -> WritableUtils.toByteArray(writable);
+                default ->
+                    throw new NotSerializableException(writable.getClass().getName());
             };
         }
 

@@ -69,7 +69,7 @@ final class ReplayCheck extends MapperContext {
             ReplayCheck check = new ReplayCheck(configuration, new TaskCounters(), replay.createFrame());
             check.replayTrace(trace);
             actual.addAll(check.counters);
-            actual.getCounter(TaskCounter.MAP_OUTPUT_RECORDS).setValue(check.output.getSize());
+            actual.getCounter(TaskCounter.MAP_OUTPUT_RECORDS).increment(check.output.getSize() - trace.getSize());
             if (!own.counters().hasSameValues(actual)
                     || !job.getOutputShuffle()
                             .matches(0, new Shuffle.Emissions(check.output), new EmissionBatch(), expected)) {

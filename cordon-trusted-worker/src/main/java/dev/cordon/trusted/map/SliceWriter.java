@@ -19,6 +19,7 @@ import dev.cordon.trusted.store.MergeLog;
 import dev.cordon.trusted.store.Store;
 import java.io.IOException;
 import java.util.Objects;
+import org.apache.hadoop.mapreduce.TaskCounter;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one slice of a map task into its store, and decides its outcome once. Thread-safe. */
@@ -80,6 +81,8 @@ final class SliceWriter {
             EmissionBatch trace = partial == null ? remainder : OrderedShuffle.mergeParts(partial, remainder);
             openBuffer(replay.getTraceShuffle())
                     .addBatch(slice.getSliceIndex(), ReplayStage.packTrace(trace, location, summary));
+            // The trace is no output of the job.
+            summary.counters().getCounter(TaskCounter.MAP_OUTPUT_RECORDS).increment(-trace.getSize());
         } else if (printed != null) {
             EmissionBatch lines = printed.assignSplits(partial, remainder, location, summary);
             openBuffer(printed.getShuffle()).addBatch(slice.getSliceIndex(), lines);

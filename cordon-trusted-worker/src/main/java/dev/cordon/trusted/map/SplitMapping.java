@@ -107,8 +107,6 @@ public final class SplitMapping extends Task {
             if (cached != null && !isReused) {
                 cached.saveResult(counters, cpuNanos);
             }
-            // The prefix's output records are those of its trace.
-            traces.getCounters().getCounter(TaskCounter.MAP_OUTPUT_RECORDS).setValue(0);
             CounterValues.addAll(counters, traces.getCounters());
             // The task's number orders the files that several tasks write under one name.
             int taskIndex = getSplit(writer.getJob().loadResources()).getTaskIndex();

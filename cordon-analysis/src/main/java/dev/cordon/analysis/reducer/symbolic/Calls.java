@@ -5,13 +5,19 @@ import dev.cordon.analysis.reducer.symbolic.Memory.Phase;
 import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.bytecode.JobMethod;
 import dev.cordon.bytecode.LibraryRules;
+import java.io.Writer;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Formatter;
+import java.util.IllegalFormatException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
@@ -20,12 +26,6 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
-import java.util.Formatter;
-import java.io.Writer;
-import java.util.Locale;
-import java.util.IllegalFormatException;
-import java.math.BigDecimal;
-import java.util.stream.Collectors;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Dispatches a call: to bytecode that is executed in line, or to a model of the library. */
@@ -308,7 +308,9 @@ final class Calls {
         Arrays.setAll(
                 samples,
                 index -> FORMAT_SAMPLES.getOrDefault(
-                        memory.read(new Cell.Element(array, Terms.ofConstant(index), Terms.OBJECT)).getType(), ""));
+                        memory.read(new Cell.Element(array, Terms.ofConstant(index), Terms.OBJECT))
+                                .getType(),
+                        ""));
         try (Formatter formatter = new Formatter(Writer.nullWriter(), Locale.ROOT)) {
             formatter.format(text, samples);
             return true;

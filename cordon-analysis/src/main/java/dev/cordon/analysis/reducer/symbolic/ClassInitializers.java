@@ -45,7 +45,8 @@ final class ClassInitializers {
 
     /** An instance of a class does not initialize its interfaces. */
     private boolean isInitialized(String type) {
-        return !classes.isInterface(type) && initializedClasses.stream().anyMatch(name -> classes.isSubtype(name, type));
+        return !classes.isInterface(type)
+                && initializedClasses.stream().anyMatch(name -> classes.isSubtype(name, type));
     }
 
     /** An initializer has no context, so only the methods of the objects that it creates call one. */
@@ -61,7 +62,8 @@ final class ClassInitializers {
         return (opcode != Opcodes.GETSTATIC && opcode != Opcodes.PUTSTATIC)
                 || !classes.isAnalyzed(use.owner())
                 || use.owner().equals(className)
-                || (use.owner().equals(use.method().owner()) && use.method().node().name.equals("<clinit>"))
+                || (use.owner().equals(use.method().owner())
+                        && use.method().node().name.equals("<clinit>"))
                 || (classes.findField(use.owner(), use.name()) instanceof JobField field && classes.isConstant(field));
     }
 }

@@ -4,6 +4,7 @@ import dev.cordon.analysis.reducer.symbolic.HeapObject.Origin;
 import dev.cordon.analysis.reducer.symbolic.Memory.Phase;
 import dev.cordon.analysis.reducer.symbolic.ModeledMethods.Effect;
 import dev.cordon.bytecode.JobMethod;
+import dev.cordon.bytecode.LibraryRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -11,7 +12,6 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
-import dev.cordon.bytecode.LibraryRules;
 import org.objectweb.asm.Type;
 
 /**

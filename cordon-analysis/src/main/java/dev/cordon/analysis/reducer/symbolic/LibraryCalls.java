@@ -79,7 +79,8 @@ public final class LibraryCalls {
     Term invokeContext(Call call) {
         String name = call.name();
         if (name.equals("progress")
-                || (name.equals("setStatus") && !path.exploration.getReachableCode().mayReadStatus())) {
+                || (name.equals("setStatus")
+                        && !path.exploration.getReachableCode().mayReadStatus())) {
             return Terms.NULL;
         }
         List<Term> inputs =

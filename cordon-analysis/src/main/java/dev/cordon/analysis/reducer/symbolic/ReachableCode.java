@@ -1,5 +1,6 @@
 package dev.cordon.analysis.reducer.symbolic;
 
+import com.google.common.base.Suppliers;
 import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.bytecode.JobMethod;
 import dev.cordon.bytecode.LibraryRules;
@@ -8,13 +9,12 @@ import dev.cordon.bytecode.Reachability;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
-import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /** What the job code that a task can reach shows about objects that were created before the analyzed call. */
@@ -23,7 +23,8 @@ final class ReachableCode {
             + "|java/lang/invoke/MethodHandles\\$Lookup\\.\\w*(Setter|VarHandle)"
             + "|(java/util/concurrent/atomic/AtomicReferenceFieldUpdater|sun/misc/Unsafe|.*/reflect/FieldUtils)\\..*");
 
-    private static final Set<String> LOG_REDIRECTIONS = LibraryRules.split("setOut setErr addAppender addHandler setFilter");
+    private static final Set<String> LOG_REDIRECTIONS =
+            LibraryRules.split("setOut setErr addAppender addHandler setFilter");
     private static final String COLLECTION = "java/util/Collection";
     private static final String MAP = "java/util/Map";
 
@@ -115,10 +116,13 @@ final class ReachableCode {
         if (!use.isCall() || classes.isAnalyzed(use.owner()) || LibraryCalls.isContext(use.owner())) {
             return false;
         }
-        String type = use.name().equals("<init>") ? use.owner() : Type.getReturnType(use.descriptor()).getInternalName();
+        String type = use.name().equals("<init>")
+                ? use.owner()
+                : Type.getReturnType(use.descriptor()).getInternalName();
         if (type.startsWith("java/util/Tree") && use.descriptor().equals("(Ljava/util/Comparator;)V")) {
             return switch (use.instruction().getPrevious()) {
-                case MethodInsnNode factory -> !CollectionCalls.isLibraryComparator(factory.owner, factory.name, factory.desc);
+                case MethodInsnNode factory ->
+                    !CollectionCalls.isLibraryComparator(factory.owner, factory.name, factory.desc);
                 case FieldInsnNode field -> !field.owner.equals("java/lang/String");
                 case null, default -> true;
             };
