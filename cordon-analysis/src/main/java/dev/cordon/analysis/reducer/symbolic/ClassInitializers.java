@@ -31,8 +31,29 @@ final class ClassInitializers {
                         && !isInitialized(type));
     }
 
+    /** Ends the analysis if running those initializers at the current point of {@code path} may invalidate its model. */
+    void requireNoInterference(String className, ReducePath path) {
+        String action = "may run the static initializer of " + className.replace('/', '.');
+        if (path.listHandlerTypes().stream().anyMatch(type -> !classes.isSubtype(type, "java/lang/Exception"))) {
+            throw UnprovenException.forUnsupported(action + ", and catch its failure");
+        }
+        if (isSelfContained(className)) {
+            return;
+        }
+        List<Term> sharedObjects = path.memory.listExistingObjects();
+        boolean mayInterfere = switch (path.memory.phase) {
+            case BEFORE_LOOP -> !sharedObjects.isEmpty();
+            case IN_LOOP -> true;
+            case AFTER_LOOP -> path.memory.dependsOnState(sharedObjects);
+        };
+        if (mayInterfere) {
+            throw UnprovenException.forUnsupported(action + ", which uses state outside its class");
+        }
+        path.forgetImplications();
+    }
+
     /** Whether those initializers share no variable with other code, so that only their failure depends on when they run. */
-    boolean isSelfContained(String className) {
+    private boolean isSelfContained(String className) {
         return selfContainedClasses.computeIfAbsent(
                 className,
                 _ -> Reachability.listInitializerUses(

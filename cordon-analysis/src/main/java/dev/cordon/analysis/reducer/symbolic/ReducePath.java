@@ -213,25 +213,11 @@ final class ReducePath {
     }
 
     void recordClassUse(String className) {
-        ClassInitializers initializers = exploration.getInitializers();
-        if (!initializers.mayRunInitializer(className)) {
-            return;
-        }
-        String initializer = "may run the static initializer of " + className.replace('/', '.');
-        if (!initializers.isSelfContained(className)) {
-            if (memory.phase == Phase.IN_LOOP
-                    || (memory.phase == Phase.BEFORE_LOOP
-                            ? !memory.listExistingObjects().isEmpty()
-                            : memory.dependsOnState(memory.listExistingObjects()))) {
-                throw UnprovenException.forUnsupported(initializer + ", which uses state outside its class");
+        if (exploration.getInitializers().mayRunInitializer(className)) {
+            exploration.getInitializers().requireNoInterference(className, this);
+            if (loop != null) {
+                checks.add(LoopSummary.CLASS_INITIALIZATION);
             }
-            forgetImplications();
-        }
-        if (listHandlerTypes().stream().anyMatch(type -> !exploration.classes.isSubtype(type, "java/lang/Exception"))) {
-            throw UnprovenException.forUnsupported(initializer + ", and catch its failure");
-        }
-        if (loop != null) {
-            checks.add(LoopSummary.CLASS_INITIALIZATION);
         }
     }
 
@@ -282,7 +268,7 @@ final class ReducePath {
     }
 
     /** Lists the exception classes that are caught without leaving the loop over the values, innermost first. */
-    private List<String> listHandlerTypes() {
+    List<String> listHandlerTypes() {
         List<String> types = new ArrayList<>();
         LoopRecording current = memory.phase == Phase.IN_LOOP ? loop : null;
         for (int depth = frames.size() - 1; depth >= (current == null ? 0 : current.depth); depth--) {
