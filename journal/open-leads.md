@@ -35,7 +35,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 ## Availability and lesser promises
 
 - A kill or timeout calls neither `abortJob` nor `abortTask`. `addDeprecation` and `setLoginUser` are shared between drivers.
-- A driver that waits in an executor keeps the process-state lock. A subprocess whose parent has exited survives `job kill`.
+- A subprocess whose parent has exited survives `job kill`.
 - A refused trusted worker shows as `UP`. File tasks and fetches of map output have no deadline.
 - Nothing is collected if leaders change more often than every 5 minutes. `EntryTable` is memory-mapped.
 - A purge misses a job's undeclared reads, unless the job succeeded in a batch. An unwritable export target exits with 3.

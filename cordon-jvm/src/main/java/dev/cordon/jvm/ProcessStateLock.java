@@ -1,33 +1,42 @@
 package dev.cordon.jvm;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One driver's hold on the {@link ProcessState} of a JVM that runs several. Drivers share the lock until one replaces
- * some of the state. That driver holds it exclusively from then on, and the original state is restored whenever it
- * releases the lock: while all of its threads sleep or wait for a job, and at its end.
+ * some of the state. That driver holds it exclusively from then on. A driver that needs the lock suspends the holds of
+ * {@linkplain DriverThreads idle} drivers, which restores the original state. Each thread of a suspended driver
+ * {@linkplain #ensureHeld resumes} the hold before it runs more of the driver's code.
  */
 public final class ProcessStateLock implements ProcessStateGuard.Listener, AutoCloseable {
     private static final int ALL_PERMITS = Integer.MAX_VALUE;
 
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(5);
     private static final Semaphore PERMITS = new Semaphore(ALL_PERMITS);
+    private static final Set<ProcessStateLock> HOLDERS = ConcurrentHashMap.newKeySet();
 
-    /** Null while the lock is shared. */
+    private final DriverThreads threads;
+
+    /** False also while another driver examines the threads, so that none passes {@link #ensureHeld} meanwhile. */
+    private volatile boolean mayRun;
+
+    /** Null unless the lock is held exclusively. */
     private @Nullable ProcessState original;
 
     /** The driver's state while its exclusive hold is suspended. */
     private @Nullable ProcessState suspendedState;
 
-    private final Set<Thread> waitingThreads = new HashSet<>();
+    private int requiredPermitCount = 1;
     private int heldPermitCount;
-    private boolean closed;
+    private long nextIdleCheckNanos = System.nanoTime();
 
     /** A scope whose end cannot fail. */
     public interface Scope extends AutoCloseable {
@@ -35,21 +44,22 @@ public final class ProcessStateLock implements ProcessStateGuard.Listener, AutoC
         void close();
     }
 
-    /** Waits for a shared hold. */
-    public ProcessStateLock() {
-        acquirePermits(1);
+    /** {@code isDriverClass} tests a binary class name. Those classes must call {@link #ensureHeld}. */
+    public ProcessStateLock(Predicate<String> isDriverClass) {
+        threads = new DriverThreads(isDriverClass);
     }
 
-    /** Lets other drivers run until the scope ends, unless the current driver has another thread that could run meanwhile. */
+    /** Counts the current thread as idle until the scope ends. */
     public static Scope releaseWhileWaiting() {
-        return ProcessStateGuard.findListener() instanceof ProcessStateLock lock ? lock.startWait() : () -> {};
-    }
-
-    /** Replaces {@code Thread.sleep} in a driver's classes. */
-    public static void sleep(long millis) throws InterruptedException {
-        try (var _ = releaseWhileWaiting()) {
-            Thread.sleep(millis);
+        if (!(ProcessStateGuard.findListener() instanceof ProcessStateLock lock)) {
+            return () -> {};
         }
+        Thread thread = Thread.currentThread();
+        lock.threads.setWaiting(thread, true);
+        return () -> {
+            lock.threads.setWaiting(thread, false);
+            lock.ensureHeld();
+        };
     }
 
     /** Gives a task on the current driver's thread the original state, and discards its changes when the scope ends. */
@@ -66,54 +76,100 @@ public final class ProcessStateLock implements ProcessStateGuard.Listener, AutoC
         };
     }
 
-    @Override
-    public synchronized void beforeOperation(String operation, ProcessStateGuard.Effect effect) {
-        if (effect == ProcessStateGuard.Effect.REPLACES_STATE && original == null) {
-            if (closed) {
-                throw new IllegalStateException("A thread called " + operation + " after its driver had ended");
+    /** Waits until the process has this driver's state. It has no effect on a thread of another driver or of the engine. */
+    public void ensureHeld() {
+        Thread thread = Thread.currentThread();
+        if (ProcessStateGuard.findListener() != this) {
+            if (!(thread instanceof ForkJoinWorkerThread)) {
+                return;
             }
-            releasePermits();
-            acquirePermits(ALL_PERMITS);
-            original = ProcessState.capture();
+            // The common pool's threads inherit no listener.
+            ProcessStateGuard.replaceListener(this);
+        }
+        threads.addThread(thread);
+        if (!mayRun) {
+            acquirePermits();
+        }
+    }
+
+    @Override
+    public void beforeOperation(String operation, ProcessStateGuard.Effect effect) {
+        if (effect == ProcessStateGuard.Effect.REPLACES_STATE) {
+            requireExclusiveHold(operation);
+            acquirePermits();
         }
     }
 
     @Override
     public synchronized void close() {
-        restoreOriginal();
-        original = null;
-        closed = true;
-        releasePermits();
+        suspendHold();
+        requiredPermitCount = 0;
     }
 
-    private synchronized Scope startWait() {
-        Thread current = Thread.currentThread();
-        waitingThreads.add(current);
-        Thread[] threads = new Thread[current.getThreadGroup().activeCount() + 1];
-        int threadCount = current.getThreadGroup().enumerate(threads);
-        if (heldPermitCount > 0
-                && !current.isDaemon()
-                && Arrays.stream(threads, 0, threadCount)
-                        .allMatch(thread -> thread.isDaemon() || waitingThreads.contains(thread))) {
-            suspendedState = restoreOriginal();
-            original = null;
-            releasePermits();
+    private synchronized void requireExclusiveHold(String operation) {
+        if (requiredPermitCount == 0) {
+            throw new IllegalStateException("A thread called " + operation + " after its driver had ended");
         }
-        return () -> endWait(current);
+        if (requiredPermitCount != ALL_PERMITS) {
+            suspendHold();
+            requiredPermitCount = ALL_PERMITS;
+        }
     }
 
-    private synchronized void endWait(Thread thread) {
-        waitingThreads.remove(thread);
-        if (!closed && heldPermitCount == 0 && !thread.isDaemon()) {
-            acquirePermits(suspendedState == null ? 1 : ALL_PERMITS);
-            if (suspendedState != null) {
-                original = ProcessState.capture();
-                suspendedState.restore();
+    private void acquirePermits() {
+        // A thread that queued behind a waiting exclusive holder would also wait for every shared one.
+        while (!tryAcquirePermits()) {
+            HOLDERS.stream().filter(holder -> holder != this).forEach(ProcessStateLock::suspendIfIdle);
+            if (!tryAcquirePermits()) {
+                // Unlike a sleep, a join lets the common pool replace this thread, which the holder may need.
+                new CompletableFuture<Boolean>()
+                        .completeOnTimeout(true, RETRY_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)
+                        .join();
             }
         }
     }
 
-    /** Returns the state that it replaced, or null while the lock is shared. */
+    private synchronized boolean tryAcquirePermits() {
+        if (heldPermitCount != requiredPermitCount) {
+            if (!PERMITS.tryAcquire(requiredPermitCount)) {
+                return false;
+            }
+            heldPermitCount = requiredPermitCount;
+            HOLDERS.add(this);
+            if (heldPermitCount == ALL_PERMITS) {
+                original = ProcessState.capture();
+                if (suspendedState != null) {
+                    suspendedState.restore();
+                }
+            }
+        }
+        mayRun = true;
+        return true;
+    }
+
+    private synchronized void suspendIfIdle() {
+        if (heldPermitCount > 0 && System.nanoTime() - nextIdleCheckNanos >= 0) {
+            mayRun = false;
+            if (threads.areIdle()) {
+                suspendHold();
+            } else {
+                nextIdleCheckNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
+            }
+        }
+    }
+
+    private synchronized void suspendHold() {
+        mayRun = false;
+        if (original != null) {
+            suspendedState = restoreOriginal();
+            original = null;
+        }
+        HOLDERS.remove(this);
+        PERMITS.release(heldPermitCount);
+        heldPermitCount = 0;
+    }
+
+    /** Returns the state that it replaced, or null unless the lock is held exclusively. */
     private synchronized @Nullable ProcessState restoreOriginal() {
         if (original == null) {
             return null;
@@ -121,18 +177,5 @@ public final class ProcessStateLock implements ProcessStateGuard.Listener, AutoC
         ProcessState replaced = ProcessState.capture();
         original.restore();
         return replaced;
-    }
-
-    private void acquirePermits(int count) {
-        // A thread that queued behind a waiting exclusive holder would also wait for every shared one.
-        while (!PERMITS.tryAcquire(count)) {
-            Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
-        }
-        heldPermitCount = count;
-    }
-
-    private void releasePermits() {
-        PERMITS.release(heldPermitCount);
-        heldPermitCount = 0;
     }
 }

@@ -64,7 +64,7 @@ public final class StageProcess {
     public static void main(String[] arguments) throws IOException {
         File directory = new File(arguments[2]);
         Path result = directory.toPath().resolve(RESULT_FILE);
-        ProcessStateGuard.replaceListener(new ProcessStateLock());
+        ProcessStateGuard.replaceListener(new ProcessStateLock(_ -> false));
         try {
             List<URL> classPath = new ArrayList<>();
             for (int index = 3; index < arguments.length; index++) {

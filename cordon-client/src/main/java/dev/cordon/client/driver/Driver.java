@@ -34,7 +34,7 @@ public record Driver(String name, JobJar jar, String className, List<String> arg
     /** Returns when the driver has called {@code System.exit}, has thrown, or has no non-daemon thread left. */
     public DriverResult run(DriverEnvironment environment) throws InterruptedException {
         try (DriverClassLoader loader = new DriverClassLoader(jar, environment);
-                ProcessStateLock stateLock = new ProcessStateLock()) {
+                ProcessStateLock stateLock = loader.getStateLock()) {
             Thread.Builder builder = Thread.ofPlatform().group(new ThreadGroup(name));
             Thread main = builder.name(name).unstarted(() -> {
                 ProcessStateGuard.replaceListener(stateLock);

@@ -3,6 +3,7 @@ package dev.cordon.client.driver;
 import dev.cordon.api.ZstdCodec;
 import dev.cordon.jvm.DefaultResources;
 import dev.cordon.jvm.HadoopClassPath;
+import dev.cordon.jvm.ProcessStateLock;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -10,8 +11,11 @@ import java.security.CodeSigner;
 import java.security.CodeSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The classes and Hadoop configuration of one driver. The jar's classes hide those of Hadoop's libraries. */
@@ -27,10 +31,16 @@ public final class DriverClassLoader extends URLClassLoader implements DefaultRe
 
     private final CompletableFuture<Integer> exitStatus = new CompletableFuture<>();
 
+    private final Set<String> rewrittenClassNames = ConcurrentHashMap.newKeySet();
+    private final ProcessStateLock stateLock = new ProcessStateLock(rewrittenClassNames::contains);
+
     DriverClassLoader(JobJar jar, DriverEnvironment environment) throws IOException {
         super(jar.getClassPath(), HadoopClassPath.LOADER);
         this.jar = jar;
         this.environment = environment;
+        String checkName = StateLockCheck.class.getName();
+        byte[] check = Objects.requireNonNull(HadoopClassPath.readClassFile(checkName.replace('.', '/')));
+        defineClass(checkName, check, 0, check.length);
         resources = new HadoopResources(environment.getSiteSettings());
         BundledServices.loadSharedCodecs();
         Map<String, String> settings = BundledServices.createSettings(this, ZstdCodec.class.getName());
@@ -50,6 +60,10 @@ public final class DriverClassLoader extends URLClassLoader implements DefaultRe
 
     public DriverEnvironment getEnvironment() {
         return environment;
+    }
+
+    public ProcessStateLock getStateLock() {
+        return stateLock;
     }
 
     /** The first completion decides the driver's outcome. */
@@ -87,6 +101,7 @@ public final class DriverClassLoader extends URLClassLoader implements DefaultRe
         if (isDefinedPerLoader(internalName)
                 && HadoopClassPath.readClassFile(internalName) instanceof byte[] classFile) {
             byte[] bytecode = ExitRewriter.rewrite(classFile);
+            rewrittenClassNames.add(name);
             return defineClass(name, bytecode, 0, bytecode.length);
         }
         if (!jar.containsClass(name)) {
@@ -94,6 +109,7 @@ public final class DriverClassLoader extends URLClassLoader implements DefaultRe
         }
         try {
             byte[] bytecode = jar.readRewrittenClass(name);
+            rewrittenClassNames.add(name);
             return defineClass(
                     name,
                     bytecode,

@@ -1,14 +1,13 @@
 package dev.cordon.client.driver;
 
 import dev.cordon.jvm.DefaultResources;
-import dev.cordon.jvm.ProcessStateLock;
 import dev.cordon.jvm.ProcessStateRewriter;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
-/** Redirects calls and method references that would end the JVM to {@link DriverExit}, and sleeps to the lock that they release. */
+/** Redirects calls and method references that would end the JVM to {@link DriverExit}. */
 final class ExitRewriter extends MethodVisitor {
     private static final String TARGET = Type.getInternalName(DriverExit.class);
 
@@ -19,8 +18,8 @@ final class ExitRewriter extends MethodVisitor {
     static byte[] rewrite(byte[] bytecode) {
         return ProcessStateRewriter.rewriteClass(
                 bytecode,
-                next -> new AccessRewriter(new HandlerBypass(
-                        new ExitRewriter(DefaultResources.redirectCalls(PoolThreads.insertCalls(next))))));
+                next -> new StateLockRewriter(new AccessRewriter(new HandlerBypass(
+                        new ExitRewriter(DefaultResources.redirectCalls(PoolThreads.insertCalls(next)))))));
     }
 
     @Override
@@ -34,8 +33,6 @@ final class ExitRewriter extends MethodVisitor {
                 super.visitInsn(Opcodes.POP);
             }
             super.visitMethodInsn(Opcodes.INVOKESTATIC, TARGET, "exit", "(I)V", false);
-        } else if ((owner + "." + name + descriptor).equals("java/lang/Thread.sleep(J)V")) {
-            super.visitMethodInsn(opcode, Type.getInternalName(ProcessStateLock.class), name, descriptor, false);
         } else {
             super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
         }

@@ -23,17 +23,22 @@ class BatchTest {
     private Path jar;
 
     @BeforeEach
-    void writeJar(@TempDir Path directory) throws IOException {
-        jar = directory.resolve("jobs.jar");
+    void writeDrivers(@TempDir Path directory) throws IOException {
+        jar = writeJar(directory, List.of(ExitingDriver.class, PlainDriver.class, CatchingDriver.class));
+    }
+
+    static Path writeJar(Path directory, List<Class<?>> drivers) throws IOException {
+        Path jar = directory.resolve("jobs.jar");
         try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar))) {
-            for (Class<?> driver : List.of(ExitingDriver.class, PlainDriver.class, CatchingDriver.class)) {
+            for (Class<?> driver : drivers) {
                 String entryName = driver.getName().replace('.', '/') + ".class";
-                try (InputStream bytecode = getClass().getClassLoader().getResourceAsStream(entryName)) {
+                try (InputStream bytecode = driver.getClassLoader().getResourceAsStream(entryName)) {
                     output.putNextEntry(new JarEntry(entryName));
                     bytecode.transferTo(output);
                 }
             }
         }
+        return jar;
     }
 
     @Test

@@ -1,0 +1,105 @@
+package dev.cordon.client.batch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cordon.client.driver.DriverResult;
+import dev.cordon.client.driver.DriverRunner;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.TimeZone;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two drivers set different zones and wait for each other, so each must yield the process's state while it runs. */
+@Timeout(120)
+class DriverStateTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"pool", "daemon", "virtual", "delayed", "executor", "set-on-pool"})
+    void everyThreadSeesItsOwnDriversZone(String threadKind, @TempDir Path directory) throws Exception {
+        Path jar = BatchTest.writeJar(directory, List.of(ZoneDriver.class));
+        TimeZone original = TimeZone.getDefault();
+        List<Manifest.Entry> entries = ZoneDriver.ZONES.stream()
+                .map(zone -> new Manifest.Entry(
+                        zone,
+                        jar,
+                        ZoneDriver.class.getName(),
+                        List.of(threadKind, zone, directory.toString()),
+                        List.of(),
+                        0))
+                .toList();
+        try (Batch batch = new Batch(new Manifest(entries))) {
+            assertThat(batch.run(DriverRunner.REFERENCE, 2).values()).containsOnly(DriverResult.SUCCESS);
+        }
+        assertThat(TimeZone.getDefault()).isEqualTo(original);
+    }
+
+    public static final class ZoneDriver {
+        static final List<String> ZONES = List.of("Japan", "Cuba");
+        private static final int ROUND_COUNT = 5;
+
+        public static void main(String[] arguments) throws Exception {
+            String kind = arguments[0];
+            String zone = arguments[1];
+            Runnable setZone = () -> TimeZone.setDefault(TimeZone.getTimeZone(zone));
+            sleepUntilDone(CompletableFuture.runAsync(
+                    setZone, kind.equals("set-on-pool") ? ForkJoinPool.commonPool() : Runnable::run));
+            for (int round = 0; round < ROUND_COUNT; round++) {
+                Path barrier = Path.of(arguments[2], "round" + round);
+                Runnable task = () -> checkZone(zone, barrier);
+                if (kind.equals("executor")) {
+                    try (ExecutorService executor = Executors.newFixedThreadPool(2)) {
+                        executor.submit(task).get();
+                    }
+                } else {
+                    sleepUntilDone(CompletableFuture.runAsync(task, createExecutor(kind)));
+                }
+            }
+        }
+
+        private static Executor createExecutor(String kind) {
+            return switch (kind) {
+                case "daemon" -> Thread.ofPlatform().daemon()::start;
+                case "virtual" -> Thread::startVirtualThread;
+                case "delayed" -> CompletableFuture.delayedExecutor(30, TimeUnit.MILLISECONDS);
+                default -> ForkJoinPool.commonPool();
+            };
+        }
+
+        private static void sleepUntilDone(CompletableFuture<Void> task) throws InterruptedException {
+            while (!task.isDone()) {
+                Thread.sleep(50);
+            }
+            task.join();
+        }
+
+        private static void checkZone(String zone, Path barrier) {
+            try {
+                Files.createDirectories(barrier.resolve(zone));
+                for (long endNanos = System.nanoTime() + 30_000_000; System.nanoTime() < endNanos; ) {
+                    String actual = TimeZone.getDefault().getID();
+                    if (!actual.equals(zone)) {
+                        throw new IllegalStateException("the zone is " + actual + ", expected " + zone);
+                    }
+                }
+                while (!ZONES.stream().allMatch(name -> Files.exists(barrier.resolve(name)))) {
+                    Thread.sleep(50);
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            } catch (InterruptedException e) {
+                throw new IllegalStateException(e);
+            }
+        }
+    }
+}
