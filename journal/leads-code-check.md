@@ -7,6 +7,7 @@
 | Kept class names with short labeled values | Real. They are checked like constants. |
 | A filter that the check cannot follow and the first 24 rows do not reach | Real: 35 of 46 mappers of `SentTextsTest` sent their operand on bfbe6e28. See below. |
 | Upgrades of a bundled opencsv or Gson reuse stale blocks | Real, and so for a logging library. The key hashes them. |
+| Joined values under 10 characters | Not changed. They stand off any word boundary, which the threat model lists as a limit, and ordinary words consist of two names by chance. |
 | Found meanwhile: an operand that only a replay compares | Real. The prefix still read the setting, so the whole mapper's comparisons count. |
 
 ## Unresolved columns
@@ -17,8 +18,8 @@
 | Keep a mapper inside if a probed row needs a sensitive column | Misses every filter that the probe does not reach. |
 | **A flow analysis lists the operands, and only a probe clears one** | `InputFlow` finds where constants and settings meet the record. `CoverageProbes` shows which of those comparisons ran. |
 
-The probe is evidence, not a proof. It clears a comparison that has run on a public field, although another row could bring a
-sensitive field to the same instruction with the same constant. Small and round numbers are no operands.
+The probe is evidence, not a proof. `bug-probe-clears-shared-comparison.md` and `bug-short-filter-operand-leaves.md` say
+what was closed later, and what remains.
 
 ## Work that no longer leaves or reuses
 
@@ -41,6 +42,9 @@ The four jobs:
 `SyndromicSurveillance`, `CostOfIllness`, `ProviderProductivityReport` and `UnderpaymentReport`. At this size no field of those is
 withheld. At a larger one, a facility's ID [has matched a diagnosis code](lookup-tables.md), which kept seven jobs inside and would again.
 That size was not run, so neither is it known how many constants then equal a ZIP code.
+
+After the last fixes of filters, `explain` of the clinic night (20,000 encounters, 29 allowed words) lets 158 jobs leave. Just
+before them it let 121 leave; see `bug-header-constant-keeps-mappers-inside.md`. None of those 121 now stays inside.
 
 ## Tests
 

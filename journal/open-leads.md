@@ -5,8 +5,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## Possible leaks
 
-- `FilterSearch` clears a comparison that a probe ran on a public field, which is evidence and no proof. A family of
-  settings that is read with a sensitive suffix sends its names. Joined values under 10 characters are not found.
+- `FilterSearch` still has no proof for a column that data selects without a branch; see `bug-probe-clears-shared-comparison.md`.
 - A second header with no known name is found only if it moves a column's shape. The header rules were tuned on the
   random tables that also tested them.
 - Not tried against the fixes: Parquet, labels under kills and pauses, `relabel` racing `--hold`.
@@ -28,7 +27,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## Labels and tasks, from the last reviews
 
-- A prefix of digits that a mapper compares through `charAt` can still leave as a constant.
 - A read-only JDBC `execute` or HTTP POST counts as an external write, so a lost worker fails the job.
 - `LocalFileRewriter` misses relative paths given to `StreamResult`, `FileHandler` and `ImageIO`.
 

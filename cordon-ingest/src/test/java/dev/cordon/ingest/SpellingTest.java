@@ -13,6 +13,7 @@ import dev.cordon.protocol.ingest.RecordLabels;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.Charset;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -107,6 +108,17 @@ class SpellingTest {
             Jos? Quill | met José Quill
             José Muñoz | met Jos? Mu?oz
             Muñoz | met MU??OZ
+            1957-03-14Z | born 1957-03-14
+            1958-03-14-05:00 | born 1958-03-14
+            1958-03-14+05:30 | born 1958-03-14
+            <![CDATA[Drevany]]> | met Drevany
+            .83719234E+08 | chart 83719234
+            Müller | M<U+00FC>ller
+            Müller | M<fc>ller
+            Müller | M<c3><bc>ller
+            Müller | M\\XFC\\ller
+            Müller | M\\XC3BC\\ller
+            Zelda Quill | Zelda\\.br\\Quill
             """)
     void findsAValueOfAnotherRecord(String value, String note) throws IOException {
         assertThat(isWithheld(formatRow("P-1", value, "", "", ""), formatRow("P-2", "", "", "", note)))
@@ -267,5 +279,45 @@ class SpellingTest {
     void withholdsAPublicFieldThatIsALiteralOfAValue() throws IOException {
         assertThat(isWithheld(formatRow("P-1", "Vornquist", "", "", ""), formatRow("P-2", "", "", "b'Vornquist'", "")))
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"x-MacRoman", "IBM437", "IBM850"})
+    void findsAValueInTextThatWasReadInAnotherCodePage(String charsetName) throws IOException {
+        for (String value : List.of("Müller", "MARTÍNOZ", "Łukasz", "Nguyễn", "O’Zrien", "Жуковар")) {
+            String misdecoded = new String(value.getBytes(UTF_8), charsetName);
+
+            assertThat(isWithheld(formatRow("P-1", value, "", "", ""), formatRow("P-2", "", "", "", misdecoded)))
+                    .as(misdecoded)
+                    .isTrue();
+            assertThat(isWithheld(formatRow("P-1", misdecoded, "", "", ""), formatRow("P-2", "", "", "", value)))
+                    .as(misdecoded)
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void findsATextOfWindows1252ThatAParquetFileHoldsAsBinary() throws IOException {
+        String file = "name,note\n" + HexFormat.of().formatHex("Jürgen Müller".getBytes(ISO_8859_1))
+                + ",fine\nAl,met Jürgen Müller\n";
+
+        assertThat(Blocks.sanitize("{format: parquet, columns: {note: scan}}", file))
+                .containsExactly("#|fine", "#|#");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1944-03-14T04:00:00Z | born 1944-03-14
+            1944-03-14T05:00:00.000+00:00 | born 1944-03-14
+            1944-03-31T23:00:00Z | born 1944-04-01
+            1944-03-13 18:30:00 UTC | born 1944-03-14
+            4a6f73e9 | met José
+            """)
+    void withholdsWhatAValueMayStandForFromItsSubjectOnly(String value, String note) throws IOException {
+        String person = "P-1," + value + ",,,\n";
+
+        assertThat(isWithheld("," + value + ",,," + note + "\n")).isTrue();
+        assertThat(isWithheld(person, formatRow("P-1", "", "", "", note))).isTrue();
+        assertThat(isWithheld(person, formatRow("P-2", "", "", "", note))).isFalse();
     }
 }

@@ -39,6 +39,8 @@ enum CallKind {
     static CallKind classify(String owner, String name, String descriptor) {
         boolean isNumeric = owner.matches("java/(math/.*|lang/(Integer|Long|Double|Float|Short|Math))");
         if (LibraryRules.isLogging(owner)
+                // The job's own comparison follows this call.
+                || (owner + "." + name).equals("dev/cordon/runtime/date/DateRecorder.recordComparison")
                 || owner.matches(".*(Exception|Error|Throwable)")
                 || (owner.startsWith("org/apache/hadoop/mapred") && OUTPUT_NAMES.contains(name))) {
             return OUTPUT;

@@ -1,5 +1,6 @@
 package dev.cordon.analysis.filter;
 
+import com.google.common.collect.Sets;
 import dev.cordon.analysis.filter.Origin.Allocation;
 import dev.cordon.analysis.filter.Origin.Constant;
 import dev.cordon.analysis.filter.Origin.Marker;
@@ -10,6 +11,7 @@ import dev.cordon.bytecode.JobMethod;
 import dev.cordon.bytecode.LibraryRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
@@ -56,7 +59,8 @@ public final class InputFlow implements Opcodes {
      * A constant or a setting that meets a part of the record that may be sensitive.
      *
      * @param isNumeric whether they are compared as numbers
-     * @param isOrdering whether only their order is tested, and the part is not known to be sensitive
+     * @param isOrdering whether only their order is tested
+     * @param isSensitive whether the part may come from a column that is known to be sensitive
      * @param isProbed whether a run has shown the field that this operand meets here
      */
     public record Operand(
@@ -65,6 +69,7 @@ public final class InputFlow implements Opcodes {
             AbstractInsnNode instruction,
             boolean isNumeric,
             boolean isOrdering,
+            boolean isSensitive,
             boolean isProbed) {}
 
     /** {@code testedOrigins} are the constants and settings that are parsed or compared with anything. */
@@ -134,8 +139,14 @@ public final class InputFlow implements Opcodes {
                 && Type.getArgumentCount(method.node().desc) >= 3) {
             addOrigins(new Slot(method, 2), Set.of(Marker.LINE));
         }
-        for (Operation operation : Operation.listOperations(method)) {
+        boolean hasRun = Arrays.stream(method.node().instructions.toArray())
+                .anyMatch(instruction -> instruction.getOpcode() >= 0 && isProbed.test(instruction));
+        for (Operation operation : Operation.listOperations(method, load -> hasRun && !isProbed.test(load))) {
             operations.add(operation);
+            if (Operation.isLoad(operation.instruction())
+                    && hashedValues.contains(operation.operands().getFirst())) {
+                hashedValues.add(Set.of(operation.instruction()));
+            }
             if (operation.instruction() instanceof MethodInsnNode call
                     && (call.owner + "." + call.name).equals("java/lang/String.hashCode")
                     && isProbed.test(call)) {
@@ -158,11 +169,11 @@ public final class InputFlow implements Opcodes {
                 if (opcode == PUTFIELD || opcode == PUTSTATIC) {
                     addOrigins(name, values.getLast());
                 }
-                yield name.startsWith("null.") ? Set.of(Marker.COMPUTED) : getOrigins(name);
+                yield name.startsWith("null.") ? Set.of(Marker.COMPUTED) : markUnprobed(field, getOrigins(name));
             }
             case LdcInsnNode ldc when ldc.cst instanceof Type type -> getOrigins(type.getInternalName());
             case LdcInsnNode ldc -> markUnprobed(ldc, Set.of(new Constant(ldc.cst)));
-            case IntInsnNode push when opcode != NEWARRAY -> Set.of(new Constant(push.operand));
+            case IntInsnNode push when opcode != NEWARRAY -> markUnprobed(push, Set.of(new Constant(push.operand)));
             case TypeInsnNode type
             when opcode == NEW && hierarchy.isSubtype(type.desc, "java/lang/Enum") -> {
                 hierarchy.getSupertypes(type.desc).forEach(name -> addOrigins(name, Set.of(new Allocation(type))));
@@ -173,18 +184,34 @@ public final class InputFlow implements Opcodes {
             default -> applyInstruction(operation, values);
         };
         addOrigins(instruction, result);
+        // An operand from another branch may select another column.
+        if (!selectInput(result).isEmpty()
+                && (isUnprobed(instruction)
+                        || operation.operands().stream().flatMap(Set::stream).anyMatch(this::isUnprobed))) {
+            addOrigins(instruction, Set.of(Marker.UNPROBED));
+        }
+    }
+
+    private boolean isUnprobed(AbstractInsnNode instruction) {
+        return !isProbed.test(instruction) && !hashedValues.contains(Set.of(instruction));
     }
 
     private Set<Origin> applyInstruction(Operation operation, List<Set<Origin>> values) {
         int opcode = operation.instruction().getOpcode();
         if (opcode >= ICONST_M1 && opcode <= ICONST_5) {
-            return Set.of(new Constant(opcode - ICONST_0));
+            return markUnprobed(operation.instruction(), Set.of(new Constant(opcode - ICONST_0)));
         }
         if (opcode == NEW || opcode == NEWARRAY || opcode == ANEWARRAY || opcode == MULTIANEWARRAY) {
             return Set.of(new Allocation(operation.instruction()));
         }
+        if (Operation.isLoad(operation.instruction())) {
+            return isUnprobed(operation.instruction()) ? markAll(values.getFirst()) : values.getFirst();
+        }
         if (opcode == CHECKCAST) {
-            return removeObjects(flatten(values.getFirst()));
+            Set<Origin> text = removeObjects(flatten(values.getFirst()));
+            text.removeIf(
+                    origin -> origin == Marker.UNPROBED && !values.getFirst().contains(origin));
+            return text;
         }
         if (opcode >= IALOAD && opcode <= SALOAD) {
             return readElement(values.getFirst(), values.getLast());
@@ -224,6 +251,8 @@ public final class InputFlow implements Opcodes {
                 elements.add(origin);
             }
         }
+        // A parser's rare branches fill the same positions as its usual ones.
+        elements.remove(Marker.UNPROBED);
         if (elements.remove(Marker.FIELDS)) {
             elements.addAll(selectColumn(index));
         }
@@ -233,17 +262,15 @@ public final class InputFlow implements Opcodes {
     private Set<Origin> selectColumn(Set<Origin> selectors) {
         Set<Origin> column = new HashSet<>(Set.of(Marker.COMPUTED));
         for (Origin selector : selectors) {
-            switch (unwrap(selector)) {
-                case Constant(Object value) -> column.addAll(schema.classifyColumn(value.toString()));
+            Set<Marker> markers = switch (unwrap(selector)) {
+                case Constant(Object value) -> schema.classifyColumn(value.toString());
+                // The default value is another selector.
                 case Setting(String name, boolean _)
-                when name != null -> {
-                    // The default value is another selector.
-                    if (schema.findSetting(name) instanceof String value) {
-                        column.addAll(schema.classifyColumn(value));
-                    }
-                }
-                default -> column.add(Marker.UNRESOLVED);
-            }
+                when name != null ->
+                    schema.findSetting(name) instanceof String value ? schema.classifyColumn(value) : Set.of();
+                default -> Set.of(Marker.UNRESOLVED);
+            };
+            column.addAll(selector instanceof Unprobed ? markAll(Set.copyOf(markers)) : markers);
         }
         return column;
     }
@@ -311,8 +338,14 @@ public final class InputFlow implements Opcodes {
         if (name.matches("parse.*|equals|startsWith|compareTo")) {
             flattened.forEach(value -> value.forEach(origin -> testedOrigins.add(unwrap(origin))));
         }
-        Set<Origin> returned = callBack(operation, values, values);
         CallKind kind = CallKind.classify(owner, name, method.getDesc());
+        // Numbers and dates call no code of the job.
+        Set<Origin> returned = kind == CallKind.ORDERING ? Set.of() : callBack(operation, values, values);
+        if (name.equals("ordinal")
+                && values.size() == 1
+                && values.getFirst().stream().anyMatch(Unprobed.class::isInstance)) {
+            return Set.of(new Unprobed(Marker.COMPUTED));
+        }
         if (kind == CallKind.OUTPUT || values.isEmpty() || name.matches("length|size|getClass|ordinal|ofPattern")) {
             return returnsObject(method) ? Set.of(new Allocation(operation.instruction())) : Set.of(Marker.COMPUTED);
         }
@@ -363,6 +396,8 @@ public final class InputFlow implements Opcodes {
                                         || namesOwnEntry(flattened.getFirst(), arguments.getFirst())))) {
                     addOperands(operation, flattened.subList(0, 2), kind, false);
                 }
+                // As for an array's element.
+                sources.replaceAll(source -> Sets.difference(source, Set.of(Marker.UNPROBED)));
                 arguments.stream().skip(1).forEach(sources::add);
             }
             default -> {
@@ -436,7 +471,7 @@ public final class InputFlow implements Opcodes {
                                                 : separator.toString()))
                 && (values.size() != 3
                         || values.getLast().stream()
-                                .allMatch(origin -> origin instanceof Constant(Integer limit) && limit <= 0));
+                                .allMatch(origin -> unwrap(origin) instanceof Constant(Integer limit) && limit <= 0));
     }
 
     private Set<Origin> readSetting(Operation operation, Handle method, List<Set<Origin>> values) {
@@ -451,7 +486,7 @@ public final class InputFlow implements Opcodes {
             result.add(new Setting(null, isNumber));
         }
         // Such a read tests whether the field is among the names of a family of settings.
-        if (method.getName().equals("getBoolean") || values.size() == 2) {
+        if (!selectInput(names).isEmpty()) {
             Set<Origin> families = new HashSet<>();
             for (Origin origin : names) {
                 if (unwrap(origin) instanceof Constant(String recipe)) {
@@ -563,10 +598,12 @@ public final class InputFlow implements Opcodes {
             }
             for (Origin origin : values.get(index)) {
                 if (!(unwrap(origin) instanceof Marker || unwrap(origin) instanceof Allocation)) {
-                    boolean isShown = isHashed
-                            || (isProbed.test(instruction)
-                                    && !(origin instanceof Unprobed)
-                                    && kind != CallKind.REPLACEMENT);
+                    boolean isShown = others.stream().noneMatch(value -> value.contains(Marker.UNPROBED))
+                            && (isHashed
+                                    || (isProbed.test(instruction)
+                                            && !(origin instanceof Unprobed)
+                                            && kind != CallKind.REPLACEMENT));
+                    boolean isSensitive = others.stream().anyMatch(value -> value.contains(Marker.SENSITIVE));
                     operands.put(
                             List.of(instruction, unwrap(origin), isShown),
                             new Operand(
@@ -574,8 +611,8 @@ public final class InputFlow implements Opcodes {
                                     operation.method(),
                                     instruction,
                                     isNumeric,
-                                    kind == CallKind.ORDERING
-                                            && others.stream().noneMatch(value -> value.contains(Marker.SENSITIVE)),
+                                    kind == CallKind.ORDERING,
+                                    isSensitive,
                                     isShown));
                 }
             }
@@ -605,10 +642,12 @@ public final class InputFlow implements Opcodes {
     }
 
     private static Set<Origin> selectInput(Set<Origin> value) {
-        if (value.contains(Marker.SENSITIVE)) {
-            return Set.of(Marker.UNRESOLVED, Marker.SENSITIVE);
+        if (!value.contains(Marker.LINE) && !value.contains(Marker.UNRESOLVED)) {
+            return Set.of();
         }
-        return value.contains(Marker.LINE) || value.contains(Marker.UNRESOLVED) ? Set.of(Marker.UNRESOLVED) : Set.of();
+        return Stream.of(Marker.UNRESOLVED, Marker.SENSITIVE, Marker.UNPROBED)
+                .filter(marker -> marker == Marker.UNRESOLVED || value.contains(marker))
+                .collect(Collectors.toSet());
     }
 
     private Set<Origin> markUnprobed(AbstractInsnNode instruction, Set<Origin> value) {
@@ -616,10 +655,16 @@ public final class InputFlow implements Opcodes {
     }
 
     private static Set<Origin> inheritMark(Origin container, Set<Origin> content) {
-        return container instanceof Unprobed ? markAll(content) : content;
+        return container instanceof Unprobed ? wrapOrigins(content) : content;
     }
 
     private static Set<Origin> markAll(Set<Origin> value) {
+        return selectInput(value).isEmpty()
+                ? wrapOrigins(value)
+                : Sets.union(wrapOrigins(value), Set.of(Marker.UNPROBED));
+    }
+
+    private static Set<Origin> wrapOrigins(Set<Origin> value) {
         return value.stream()
                 .map(origin -> origin instanceof Marker || origin instanceof Unprobed ? origin : new Unprobed(origin))
                 .collect(Collectors.toSet());

@@ -6,6 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.LabelNode;
@@ -28,22 +30,33 @@ record Operation(JobMethod method, AbstractInsnNode instruction, List<Set<Abstra
         }
     }
 
-    /** Lists the instructions of {@code method}, less those that only move a value, or cast it to another type than String. */
-    static List<Operation> listOperations(JobMethod method) throws AnalyzerException {
-        Collector collector = new Collector(method);
+    /**
+     * Lists the instructions of {@code method}, less those that only move a value, or cast it to another type than String.
+     *
+     * @param isListedLoad accepts the reads of local variables that are listed nevertheless
+     */
+    static List<Operation> listOperations(JobMethod method, Predicate<AbstractInsnNode> isListedLoad)
+            throws AnalyzerException {
+        Collector collector = new Collector(method, isListedLoad);
         new Analyzer<>(collector).analyze(method.owner(), method.node());
         return new ArrayList<>(collector.operations.values());
     }
 
+    static boolean isLoad(AbstractInsnNode instruction) {
+        return instruction.getOpcode() >= Opcodes.ILOAD && instruction.getOpcode() <= Opcodes.ALOAD;
+    }
+
     private static final class Collector extends SourceInterpreter {
         private final JobMethod method;
+        private final Predicate<AbstractInsnNode> isListedLoad;
         /** The last visit of an instruction has all of its sources. */
         private final Map<AbstractInsnNode, Operation> operations = new LinkedHashMap<>();
 
         private int parameterCount;
 
-        Collector(JobMethod method) {
+        Collector(JobMethod method, Predicate<AbstractInsnNode> isListedLoad) {
             super(ASM9);
+            this.isListedLoad = isListedLoad;
             this.method = method;
         }
 
@@ -59,7 +72,11 @@ record Operation(JobMethod method, AbstractInsnNode instruction, List<Set<Abstra
 
         @Override
         public SourceValue copyOperation(AbstractInsnNode instruction, SourceValue value) {
-            return value;
+            if (!isLoad(instruction) || !isListedLoad.test(instruction)) {
+                return value;
+            }
+            addOperation(instruction, List.of(value));
+            return super.copyOperation(instruction, value);
         }
 
         @Override

@@ -14,6 +14,8 @@ public sealed interface Origin {
         UNRESOLVED,
         /** Beside {@link #UNRESOLVED}: the part may be a column that is known to be sensitive. */
         SENSITIVE,
+        /** Beside a part of the record: it has passed an instruction that the probe did not run. */
+        UNPROBED,
         /** The value may differ from each constant and setting among its origins. */
         COMPUTED
     }

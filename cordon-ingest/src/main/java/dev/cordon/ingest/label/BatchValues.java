@@ -93,6 +93,11 @@ final class BatchValues {
         if (!text.isOwnValue(0, tokenCount)) {
             return false;
         }
+        // A column of appointments would otherwise label every date, and one of hexadecimal IDs every short word.
+        if (text.isUncertain()
+                && text.getLength() - text.countDigits(0, tokenCount) < NormalizedText.DISTINCTIVE_LENGTH) {
+            return false;
+        }
         if (column.common()) {
             addShortValue(0, tokenCount);
             return false;

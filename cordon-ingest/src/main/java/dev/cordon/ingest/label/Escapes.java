@@ -9,6 +9,7 @@ import java.math.BigDecimal;
 import java.nio.charset.Charset;
 import java.text.Normalizer;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -41,11 +42,18 @@ final class Escapes {
     private static final Pattern SOFT_LINE_BREAK =
             Pattern.compile("=[ \\t]*+(?:\\r\\n?|\\n|$)|\\?=\\s*+=\\?[\\w-]++\\?[qQ]\\?");
     private static final Pattern SPREADSHEET = Pattern.compile("_x(\\p{XDigit}{4})_");
+
+    /** R's {@code <U+00FC>} and {@code <fc>}, and HL7's bytes, delimiters and formatting. */
+    private static final Pattern ENCLOSED = Pattern.compile("<U\\+(?<code>\\p{XDigit}{4,8})>"
+            + "|(?<bytes>(?:<[89a-fA-F]\\p{XDigit}>){1,200}|(?:\\\\X(?:\\p{XDigit}{2}){1,50}\\\\){1,50})"
+            + "|\\\\(?:[EFHNRST]|\\.[a-z]{2})\\\\");
+
     private static final Pattern ENTITY = Pattern.compile("&([A-Za-z][A-Za-z0-9]{1,31});");
 
     /** HTML and XML tags and comments, BBCode, and a terminal's color codes. */
-    private static final Pattern MARKUP = Pattern.compile("</?[A-Za-z][\\w:.-]*+(?:[\\s/][^<>]*+)?>|<!--[^<>]*+>"
-            + "|\\[/?(?:[bius]|color|size|font|url)(?:=[^\\[\\]]*+)?]|\\e\\[[\\d;]*+m");
+    private static final Pattern MARKUP =
+            Pattern.compile("</?[A-Za-z][\\w:.-]*+(?:[\\s/][^<>]*+)?>|<!--[^<>]*+>|<!\\[CDATA\\["
+                    + "|\\[/?(?:[bius]|color|size|font|url)(?:=[^\\[\\]]*+)?]|\\e\\[[\\d;]*+m");
 
     /** A character with its substitute, or any other control word. */
     private static final Pattern RTF =
@@ -72,12 +80,15 @@ final class Escapes {
             + "(?:\\[?[buN]|[A-Za-z][\\w.]*+\\(b?)['\"]++(?<quoted>.*?[^'\"])['\"]++[)\\]]?"
             + "|(?:Some|Optional|np\\.\\w++)[(\\[](?<bare>.+)[)\\]])\"?\\s*+");
 
+    private static final List<CodePage> OTHER_CODE_PAGES =
+            Stream.of("x-MacRoman", "IBM437", "IBM850").map(CodePage::new).toList();
+
     private static final Pattern WORD = Pattern.compile("[\\p{L}?\\uFFFD]++");
     private static final Pattern LOST_OR_ACCENTED = Pattern.compile("([?\\uFFFD]++)|[^a-z?\\uFFFD]++");
     private static final CharMatcher ASCII_LETTER = CharMatcher.inRange('a', 'z');
 
     private static final Pattern FLOATING_POINT = Pattern.compile(
-            "(?<![\\w.])(?:\\d\\.\\d{1,30}[eE]\\+?\\d{1,2}|\\d[eE]\\+\\d{2}|\\d{5,30}\\.0+)(?![\\w.]*\\w)");
+            "(?<![\\w.])(?:\\d?\\.\\d{1,30}[eE]\\+?\\d{1,2}|\\d[eE]\\+\\d{2}|\\d{5,30}\\.0+)(?![\\w.]*\\w)");
     private static final Pattern WHOLE_NUMBER =
             Pattern.compile("\\s*\"?([-+]?\\d+(?:,\\d{3}){0,9})(?:\\.0+|,00?)\"?\\s*");
 
@@ -88,6 +99,10 @@ final class Escapes {
             + "(?:0?0(?:[:.]?00){1,2}|(?:(?<=(?:上午|午前|오전)\\h?)|(?=[\\d:.,]++\\h?A\\.?\\h?M))12(?:[:.]00){1,2})(?:[.,:]0+)?"
             + "|(?<compact>[12]\\d{3}[01]\\d[0-3]\\d)0000(?:00(?:\\.0+)?)?)"
             + "(?:\\h*[-+\\[(\"\\p{L}].{0,60})?\\s*");
+
+    /** A date of XML Schema. */
+    private static final Pattern ZONED_DATE =
+            Pattern.compile("\\s*\"?(\\d{4}-\\d\\d-\\d\\d)(?:Z|[-+]\\d\\d:\\d\\d)\"?\\s*");
 
     /** A letter that was replaced or has lost a byte, an encoded word in Base64, and bytes of another code page. */
     private static final Pattern UNDECODABLE = Pattern.compile("(?<=\\p{L})\\uFFFD|(?<!â€)\\uFFFD\\p{L}"
@@ -122,6 +137,12 @@ final class Escapes {
         if (text.contains("=")) {
             decodings.add(replaceMatches(
                     QUOTED_PRINTABLE, SOFT_LINE_BREAK.matcher(text).replaceAll(""), Escapes::decodeEscapedBytes));
+        }
+        if (text.contains("<") || text.contains("\\")) {
+            decodings.add(replaceMatches(ENCLOSED, text, Escapes::decodeEnclosed));
+        }
+        if (!CharMatcher.ascii().matchesAllOf(text)) {
+            OTHER_CODE_PAGES.forEach(codePage -> decodings.add(codePage.restoreUtf8(text)));
         }
         if (text.contains("<") || text.contains("[")) {
             decodings.add(MARKUP.matcher(text).replaceAll(" "));
@@ -240,7 +261,7 @@ final class Escapes {
         return decodeBytes(output.toByteArray());
     }
 
-    private static String decodeBytes(byte[] bytes) {
+    static String decodeBytes(byte[] bytes) {
         if (Utf8.isWellFormed(bytes)) {
             return new String(bytes, UTF_8);
         }
@@ -300,6 +321,14 @@ final class Escapes {
         return text.contains("_x") ? replaceMatches(SPREADSHEET, text, match -> decodeCodePoint(match.group(1))) : text;
     }
 
+    private static String decodeEnclosed(MatchResult match) {
+        if (match.group("bytes") instanceof String bytes) {
+            return decodeBytes(
+                    HexFormat.of().parseHex(CharMatcher.anyOf("<>\\X").removeFrom(bytes)));
+        }
+        return match.group("code") instanceof String code ? decodeCodePoint(code) : " ";
+    }
+
     private static String decodeLiteral(String text) {
         Matcher literal = LITERAL.matcher(text);
         return literal.matches() ? Objects.requireNonNullElse(literal.group("quoted"), literal.group("bare")) : text;
@@ -310,6 +339,10 @@ final class Escapes {
         Matcher midnight = MIDNIGHT.matcher(text);
         if (midnight.matches()) {
             return Objects.requireNonNullElse(midnight.group("date"), midnight.group("compact"));
+        }
+        Matcher zoned = ZONED_DATE.matcher(text);
+        if (zoned.matches()) {
+            return zoned.group(1);
         }
         Matcher number = WHOLE_NUMBER.matcher(text);
         if (isValue && number.matches()) {

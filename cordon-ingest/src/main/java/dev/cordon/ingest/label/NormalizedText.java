@@ -113,6 +113,11 @@ final class NormalizedText {
         return mayHaveEscapes;
     }
 
+    /** Whether the current spelling is one of the {@link PossibleValues}. */
+    boolean isUncertain() {
+        return spellings != null && spellings.isUncertain(getSpelling());
+    }
+
     boolean isDecoded() {
         return spellings != null;
     }
@@ -211,8 +216,20 @@ final class NormalizedText {
         length = size;
         tokenCount = tokens;
         starts[tokens] = size;
-        mayHaveEscapes = escapeBits != 0 || mayBeWidened() || mayBeLiteral(text, offset, end);
+        mayHaveEscapes = escapeBits != 0 || mayBeWidened() || mayBeLiteral(text, offset, end) || mayBeHexadecimalText();
         return (allBits & HIGH_BITS) == 0;
+    }
+
+    private boolean mayBeHexadecimalText() {
+        boolean hasAccent = false;
+        for (int index = 0; index < length && !splitsCamelCase; index += 2) {
+            if (bytes[index] >= 'c' && bytes[index] <= 'f') {
+                hasAccent = true;
+            } else if (bytes[index] < '2' || bytes[index] > '7') {
+                return false;
+            }
+        }
+        return hasAccent;
     }
 
     /** Whether the text ends with a quote or a bracket, as {@code b'Name'} does. */
@@ -228,6 +245,10 @@ final class NormalizedText {
     /** Whether the text may be a whole number with a fraction of zeros, or a date with a time of zeros. */
     private boolean mayBeWidened() {
         if (tokenCount == 2 && isNumber(0) && isZero(1) && (starts[1] >= 5 || !splitsCamelCase)) {
+            return true;
+        }
+        // As in the value 1961-03-15Z.
+        if (!splitsCamelCase && (tokenCount == 4 || tokenCount == 5) && starts[1] == 4 && starts[3] == 8) {
             return true;
         }
         // As in the value 9,046.00.

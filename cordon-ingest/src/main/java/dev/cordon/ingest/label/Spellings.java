@@ -15,6 +15,9 @@ final class Spellings {
     /** The results of {@link Escapes#maskLetters}, which are not decoded further. */
     private final Set<String> masked = new HashSet<>();
 
+    /** The results of {@link PossibleValues}, which are not decoded further either. */
+    private final Set<String> uncertain = new HashSet<>();
+
     private final Queue<String> pending = new ArrayDeque<>();
     private final boolean isValue;
     private long totalLength;
@@ -27,7 +30,7 @@ final class Spellings {
     }
 
     void addDecodings(String spelling) {
-        if (masked.contains(spelling)) {
+        if (masked.contains(spelling) || isUncertain(spelling)) {
             return;
         }
         Escapes.maskLetters(spelling, isValue).filter(masked::add).ifPresent(pending::add);
@@ -44,6 +47,13 @@ final class Spellings {
                 totalLength += decoded.length();
             }
         }
+        if (isValue) {
+            PossibleValues.listValues(spelling).stream().filter(uncertain::add).forEach(pending::add);
+        }
+    }
+
+    boolean isUncertain(String spelling) {
+        return uncertain.contains(spelling) && !known.contains(spelling);
     }
 
     /** Returns null when no spelling remains. */

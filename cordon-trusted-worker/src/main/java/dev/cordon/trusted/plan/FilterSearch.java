@@ -1,5 +1,7 @@
 package dev.cordon.trusted.plan;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.filter.CoverageProbes;
@@ -55,6 +57,10 @@ final class FilterSearch implements InputFlow.Schema {
 
     private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}]+");
     private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
+    private static final Splitter NAME_SEPARATOR =
+            Splitter.on(CharMatcher.anyOf(" ,;|\t")).omitEmptyStrings();
+    private static final Pattern COLUMN_NAME = Pattern.compile("[A-Za-z]{2}\\w*");
+    private static final int MIN_HEADER_NAMES = 4;
     /** A shorter word is the start of too many others. */
     private static final int MIN_PREFIX_LENGTH = 4;
 
@@ -236,16 +242,13 @@ final class FilterSearch implements InputFlow.Schema {
             boolean isNumeric = operand.isNumeric()
                     || operand.origin() instanceof Origin.Constant(Number _)
                     || (operand.origin() instanceof Origin.Setting setting && setting.isNumber());
+            boolean isRange = operand.isOrdering() && !operand.isSensitive();
             for (String text : listTexts(operand.origin())) {
-                boolean isUnproven =
-                        needsSensitiveField || searchedTexts.contains(text) || !(isProbed || operand.isOrdering());
+                boolean isUnproven = needsSensitiveField || searchedTexts.contains(text) || !(isProbed || isRange);
                 // Two texts are also compared as numbers: by their characters, bytes or hash codes.
-                boolean isText = !isNumeric
-                        || (!(operand.origin() instanceof Origin.Constant(Number _))
-                                && !operand.isOrdering()
-                                && text.chars().anyMatch(Character::isLetter));
+                boolean isText = !isNumeric || (!(operand.origin() instanceof Origin.Constant(Number _)) && !isRange);
                 if ((comparedTexts.contains(text) || (isUnproven && !visibleTexts.contains(text)))
-                        && ((isNumeric && mayBeCode(text)) || (isText && maySpellValue(text)))) {
+                        && ((isNumeric && mayBeCode(text, operand)) || (isText && maySpellValue(text)))) {
                     operands.merge(
                             text,
                             describeOperand(operand),
@@ -308,24 +311,37 @@ final class FilterSearch implements InputFlow.Schema {
     }
 
     /** Small and round numbers, and the codes of punctuation, are in most programs. */
-    private boolean mayBeCode(String text) {
+    private boolean mayBeCode(String text, InputFlow.Operand operand) {
         if (!NUMBER.matcher(text.trim()).matches()) {
-            return text.contains(",") && listWords(text).stream().anyMatch(this::mayBeCode);
+            return text.contains(",") && listWords(text).stream().anyMatch(word -> mayBeCode(word, operand));
         }
         BigDecimal number = new BigDecimal(text.trim()).abs().stripTrailingZeros();
-        return needsSensitiveField
+        boolean boundsCharacterClass = operand.isOrdering() && "09AZaz".indexOf(number.intValue()) >= 0;
+        return needsSensitiveField || (operand.isSensitive() && !boundsCharacterClass)
                 ? number.intValue() >= 128 || Character.isLetterOrDigit(number.intValue()) || number.precision() > 2
-                : number.precision() > 3;
+                : number.precision() > 3
+                        || (!operand.isOrdering() && number.intValue() >= 128 && number.intValue() < 1_000);
     }
 
     /** False for the names of columns, punctuation, a short number, and what only marks a missing or Boolean value. */
     private boolean maySpellValue(String text) {
         List<String> words = listWords(text);
         return !words.stream().allMatch(word -> columnWords.contains(word) || CodeCheck.isLiteral(word))
+                && !isHeaderOfJoinedTable(text)
                 && !String.join("", words).matches("\\d{1,2}")
                 && tables.stream()
                         .noneMatch(table -> IntStream.range(0, table.getColumnsCount())
                                 .anyMatch(index -> FilterCheck.isIncidental(text, table, index)));
+    }
+
+    /** Whether {@code text} lists names, among them a key of the mapper's tables such as patient_id. */
+    private boolean isHeaderOfJoinedTable(String text) {
+        List<String> names = NAME_SEPARATOR.splitToList(text);
+        return names.size() >= MIN_HEADER_NAMES
+                && names.stream().allMatch(COLUMN_NAME.asMatchPredicate())
+                && tables.stream()
+                        .flatMap(table -> table.getColumnsList().stream())
+                        .anyMatch(column -> column.getName().contains("_") && names.contains(column.getName()));
     }
 
     private static List<String> listWords(String text) {

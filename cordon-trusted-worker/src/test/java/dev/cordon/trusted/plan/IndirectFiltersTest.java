@@ -2,12 +2,17 @@ package dev.cordon.trusted.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cordon.analysis.closure.CodeConstants;
 import dev.cordon.protocol.task.JobPlan;
+import dev.cordon.protocol.untrusted.UntrustedCode;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A filter's operand stays inside if a collection or a numeric comparison makes the test. */
@@ -20,7 +25,7 @@ class IndirectFiltersTest {
     private static final String VISITS = "diagnosis,ward,contact\n"
             + "OPRQ7.1,ICU,555-867-5309\nOPRZ2.4,ER,48213977\nOPRZ2.4,ER,219-09-9999\n".repeat(30);
     private static final String MEMBERS = """
-            enum Column { DIAGNOSIS }
+            enum Column { DIAGNOSIS, WARD }
 
             static Map<String, String> indexCodes(String field) {
                 Map<String, String> codesByFamily = new HashMap<>();
@@ -30,6 +35,9 @@ class IndirectFiltersTest {
                 return codesByFamily;
             }
 
+            static boolean isListed(String field) {
+                return field.matches("OPRQ7.*");
+            }
             static boolean hasPrefix(String field, String prefix) {
                 for (int index = 0; index < prefix.length(); index++) {
                     if (field.charAt(index) != prefix.charAt(index)) {
@@ -82,6 +90,85 @@ class IndirectFiltersTest {
         JobPlan plan = planFilter("ICU", "skips = fields[1].equals(\"%s\");".formatted(identifier));
 
         assertThat(SourceJob.readSentText(plan)).doesNotContain(identifier);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"296", "042", "250.0", "219-09", "4800"})
+    void prefixWithoutLettersStaysInside(String prefix) throws Exception {
+        JobPlan plan = planFilter("BURN", "skips = hasPrefix(fields[0], \"%s\");".formatted(prefix));
+
+        assertThat(listSentConstants(plan)).doesNotContain(prefix);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            fields[0].charAt(0) == 'Q' && fields[0].charAt(1) == '7' | 81
+            fields[0].toCharArray()[3] == 'Q' | 81
+            fields[0].getBytes()[4] == '7' | 55
+            Integer.parseInt(fields[2].substring(0, 3)) == 219 | 219
+            Integer.parseInt(fields[2]) / 100000 == 482 | 482
+            Integer.parseInt(fields[2].substring(0, 3)) >= 290 | 290
+            """)
+    void shortCodeThatIsComparedWithASensitiveColumnStaysInside(String filter, String code) throws Exception {
+        assertThat(listSentConstants(planFilter("BURN", "skips = %s;".formatted(filter))))
+                .doesNotContain(code);
+    }
+
+    /** The first rows make the comparison with a public field, and no row has the ward BURN. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "isListed(fields[1]) || (fields[1].equals(\"BURN\") && isListed(fields[0]))",
+                "isListed(fields[1]) || (fields[1].equals(\"BURN\") && isListed(fields[Column.DIAGNOSIS.ordinal()]))",
+                "isListed(fields[1]) || (fields[1].equals(\"BURN\") && isListed(diagnosis))",
+                "isListed(fields[1]) || (fields[1].equals(\"BURN\") && isListed(line.toString()))",
+                "isListed(fields[1].equals(\"BURN\") ? fields[0] : fields[1])",
+                "isListed(fields[1].equals(\"BURN\") ? diagnosis : fields[1])",
+                "isListed(fields[fields[1].equals(\"BURN\") ? 0 : 1])",
+                "isListed(fields[(fields[1].equals(\"BURN\") ? Column.DIAGNOSIS : Column.WARD).ordinal()])"
+            })
+    void probeClearsNoComparisonThatAnotherPathGivesASensitiveField(String filter) throws Exception {
+        String body =
+                "String diagnosis = fields[Column.DIAGNOSIS.ordinal()]; if (!(%s)) { count(context, fields[1]); }";
+        JobPlan plan = job.addMapper("/visits", MEMBERS, body.formatted(filter)).plan();
+
+        assertThat(SourceJob.readSentText(plan)).doesNotContain("OPRQ7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "settings.getInt(\"weight.\" + fields[0].substring(0, 5), 0) > 0",
+                "settings.get(\"weight.\" + fields[0].substring(0, 5), \"\").isEmpty()",
+                "settings.getTrimmed(\"weight.\" + fields[Column.DIAGNOSIS.ordinal()], \"\").isEmpty()"
+            })
+    void familyOfSettingsThatASensitiveFieldNamesStaysInside(String filter) throws Exception {
+        job.set("weight.OPRQ7", "3");
+
+        assertThat(SourceJob.readSentText(planFilter("BURN", "skips = %s;".formatted(filter))))
+                .doesNotContain("OPRQ7");
+    }
+
+    @Test
+    void headerOfAnotherTableIsNoOperand() throws Exception {
+        String members = MEMBERS + """
+                static final List<String> CLAIM_COLUMNS = List.of("patient_id payer denial_code amount".split(" "));
+                """;
+        String body = """
+                if (CLAIM_COLUMNS.size() != fields.length || indexCodes(line.toString()).get(CLAIM_COLUMNS.get(1)) != null) {
+                    count(context, fields[1]);
+                }
+                """;
+        JobPlan plan = job.addFile("/stays", "{format: csv, columns: {ward: public}}", "patient_id,ward\nP7001,ER\n")
+                .addMapper("/stays", members, body)
+                .plan();
+
+        assertThat(job.mapOutside(plan, 0)).isEqualTo(new SourceJob.Outcome(0, Map.of("ER", 1L)));
+    }
+
+    private static Set<String> listSentConstants(JobPlan plan) throws Exception {
+        return CodeConstants.listConstants(
+                UntrustedCode.parseFrom(plan.getUntrustedCode().getCode()).getClassesList());
     }
 
     private JobPlan planFilter(String ward, String filter) throws Exception {

@@ -3,7 +3,10 @@ package dev.cordon.trusted.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cordon.protocol.task.JobPlan;
+import dev.cordon.protocol.untrusted.UntrustedCode;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -246,5 +249,49 @@ class SentTextsTest {
         return job.set("label", value)
                 .addMapper("/visits", "", "context.write(new Text(settings.get(\"label\")), new Text());")
                 .plan();
+    }
+
+    /** The names of unset settings and the prefixes of computed ones are sent too. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "settings.get(\"cohort.%s\")",
+                "settings.get(\"io.%s\")",
+                "settings.get(\"cohort.%s.\" + fields[1])",
+                "settings.get(\"weight.\" + fields[1])"
+            })
+    void sentCodeIsEqualForTwoLabeledNamesOfASetting(String read, @TempDir Path directory) throws Exception {
+        List<UntrustedCode> sentCodes = new ArrayList<>();
+        for (String surname : List.of("Quillfeather", "Wyxoz")) {
+            String body = "if (!fields[1].equals(\"BURN\") || %s == null) { %s }"
+                    .formatted(read.formatted(surname), COUNT_WARDS);
+            sentCodes.add(SourceJob.parseSentCode(new SourceJob(directory)
+                    .addFile("/visits", POLICY, VISITS)
+                    .set("weight." + surname, "2")
+                    .addMapper("/visits", "", body)
+                    .plan()));
+        }
+
+        assertThat(sentCodes.getFirst()).isEqualTo(sentCodes.getLast());
+    }
+
+    @Test
+    void sentCodeIsEqualForTwoInputsWhoseSensitiveFieldsNameSettings(@TempDir Path directory) throws Exception {
+        List<UntrustedCode> sentCodes = new ArrayList<>();
+        for (String surname : List.of("Quillfeather", "Ab")) {
+            String body = """
+                    if (settings.get("io.limit") == null && (!fields[1].equals("ICU") || settings.get("weight." + fields[2]) == null)) {
+                        count(context, fields[1]);
+                    }
+                    """;
+            sentCodes.add(SourceJob.parseSentCode(new SourceJob(directory)
+                    .addFile("/visits", POLICY, VISITS.replace("Quillfeather", surname))
+                    .addMapper("/visits", "", body)
+                    .plan()));
+        }
+
+        assertThat(sentCodes.getFirst().getUnsetSettingNamesList()).containsExactly("io.limit");
+        assertThat(sentCodes.getFirst().getSettingPrefixesList()).containsExactly("weight.");
+        assertThat(sentCodes.getFirst()).isEqualTo(sentCodes.getLast());
     }
 }
