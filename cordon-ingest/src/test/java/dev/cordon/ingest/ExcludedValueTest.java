@@ -10,6 +10,7 @@ import dev.cordon.ingest.label.LaterLabels;
 import dev.cordon.ingest.table.Schema;
 import dev.cordon.ingest.testing.MemoryIngest;
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -129,5 +130,29 @@ class ExcludedValueTest {
         String file = "{\"patient\":\"\",\"name\":{\"Marigold\":true},\"note\":\"met Marigold\"}\n";
 
         assertThat(sanitize(JSON_POLICY, file)).singleElement().asString().doesNotContain("Marigold");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            csv | "50,""Quillfeather, Tobiah"",83719230,ER"
+            csv | "50,""Quillfeather, Tobiah"",83719230,ER";;
+            csv | "50,Quillfeather Tobiah,83719230,ER",,,
+            csv | 50,Quillfeather, Tobiah,83719230,ER, west
+            jsonl | "{\\"id\\":50,\\"name\\":\\"Quillfeather, Tobiah\\",\\"mrn\\":83719230,\\"ward\\":\\"North\\"}"
+            jsonl | {'id': 50, 'name': 'Quillfeather, Tobiah', 'mrn': 83719230, 'ward': 'North', 'alias': None}
+            """)
+    void valuesOfAWrappedRecordAreLabeled(String format, String line) throws IOException {
+        String rows = format.equals("csv")
+                ? "id,name,mrn,ward\n" + "10,Oswin Pellinore,70001210,ER\n".repeat(30)
+                : "{\"id\":10,\"name\":\"Oswin Pellinore\",\"mrn\":70001210,\"ward\":\"ER\"}\n";
+
+        Dictionary dictionary = MemoryIngest.ingest(
+                        "{format: " + format + ", columns: {id: public, ward: public}}",
+                        (rows + line + "\n").getBytes(UTF_8))
+                .dictionary();
+
+        assertThat(List.of("Quillfeather, Tobiah", "83719230", "North", "None"))
+                .filteredOn(text -> !dictionary.findValuesInConstant(text).isEmpty())
+                .containsExactly("Quillfeather, Tobiah", "83719230");
     }
 }

@@ -320,4 +320,30 @@ class SpellingTest {
         assertThat(isWithheld(person, formatRow("P-1", "", "", "", note))).isTrue();
         assertThat(isWithheld(person, formatRow("P-2", "", "", "", note))).isFalse();
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
+            # The value, a note, and whether the note is withheld for the value's subject and for another.
+            {Q87.41,Z21.77} ! for Q87.41 ! true ! true
+            ["Q87.41", "Z21.77"] ! for Z21.77 ! true ! true
+            ['Vornquist', "O'Zrien"] ! met O'Zrien ! true ! true
+            {"name": "Vornquist, Al", "use": "home"} ! met Vornquist, Al ! true ! true
+            {"Q87.41": "primary", "Z21.77": "other"} ! for Q87.41 ! true ! true
+            Q87.41;Z21.77 ! for Q87.41 ! true ! true
+            Q87.41, Z21.77 ! for Z21.77 ! true ! true
+            48213977|48213978 ! chart 48213978 ! true ! true
+            Zelda Quill; Tobiah Pell ! met Tobiah Pell ! true ! true
+            asthma; sleep apnea ! has sleep apnea ! true ! false
+            {"name": "Vornquist", "active": true} ! the true name ! false ! false
+            18 Mill Rd, Apt 4, Salem ! in Salem ! false ! false
+            1,234,567.50 ! bed 234 ! false ! false
+            """)
+    void labelsTheItemsOfAList(String value, String note, boolean expectedInSubject, boolean expectedElsewhere)
+            throws IOException {
+        String person = formatRow("P-1", value, "", "", "");
+
+        assertThat(isWithheld(formatRow("", value, "", "", note))).isEqualTo(expectedInSubject);
+        assertThat(isWithheld(person, formatRow("P-1", "", "", "", note))).isEqualTo(expectedInSubject);
+        assertThat(isWithheld(person, formatRow("P-2", "", "", "", note))).isEqualTo(expectedElsewhere);
+    }
 }

@@ -1,5 +1,11 @@
 package dev.cordon.analysis.filter;
 
+import static dev.cordon.analysis.filter.Origins.derive;
+import static dev.cordon.analysis.filter.Origins.inheritMark;
+import static dev.cordon.analysis.filter.Origins.markAll;
+import static dev.cordon.analysis.filter.Origins.selectInput;
+import static dev.cordon.analysis.filter.Origins.unwrap;
+
 import com.google.common.collect.Sets;
 import dev.cordon.analysis.filter.Origin.Allocation;
 import dev.cordon.analysis.filter.Origin.Constant;
@@ -22,7 +28,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
@@ -227,7 +232,7 @@ public final class InputFlow implements Opcodes {
         } else if (opcode >= I2L && opcode <= I2S) {
             return values.getFirst();
         } else if (opcode >= IADD && opcode <= IINC) {
-            return derive(values.stream().map(InputFlow::selectInput).toList());
+            return derive(values.stream().map(Origins::selectInput).toList());
         }
         return Set.of(Marker.COMPUTED);
     }
@@ -425,8 +430,8 @@ public final class InputFlow implements Opcodes {
 
     /** Whether the code itself has stored {@code key} in {@code map}, and no key that is a part of the record. */
     private boolean namesOwnEntry(Set<Origin> map, Set<Origin> key) {
-        Set<Origin> content = map.stream().map(InputFlow::unwrap).collect(Collectors.toSet());
-        return key.stream().map(InputFlow::unwrap).allMatch(content::contains)
+        Set<Origin> content = map.stream().map(Origins::unwrap).collect(Collectors.toSet());
+        return key.stream().map(Origins::unwrap).allMatch(content::contains)
                 && content.stream()
                         .noneMatch(origin -> origin instanceof Allocation(AbstractInsnNode creation)
                                 && (!getOrigins(new Keys(origin)).isEmpty()
@@ -634,44 +639,8 @@ public final class InputFlow implements Opcodes {
         return origins;
     }
 
-    private static Set<Origin> derive(List<Set<Origin>> values) {
-        Set<Origin> result = new HashSet<>(Set.of(Marker.COMPUTED));
-        values.forEach(
-                value -> value.forEach(origin -> result.add(origin == Marker.LINE ? Marker.UNRESOLVED : origin)));
-        return result;
-    }
-
-    private static Set<Origin> selectInput(Set<Origin> value) {
-        if (!value.contains(Marker.LINE) && !value.contains(Marker.UNRESOLVED)) {
-            return Set.of();
-        }
-        return Stream.of(Marker.UNRESOLVED, Marker.SENSITIVE, Marker.UNPROBED)
-                .filter(marker -> marker == Marker.UNRESOLVED || value.contains(marker))
-                .collect(Collectors.toSet());
-    }
-
     private Set<Origin> markUnprobed(AbstractInsnNode instruction, Set<Origin> value) {
         return isProbed.test(instruction) ? value : markAll(value);
-    }
-
-    private static Set<Origin> inheritMark(Origin container, Set<Origin> content) {
-        return container instanceof Unprobed ? wrapOrigins(content) : content;
-    }
-
-    private static Set<Origin> markAll(Set<Origin> value) {
-        return selectInput(value).isEmpty()
-                ? wrapOrigins(value)
-                : Sets.union(wrapOrigins(value), Set.of(Marker.UNPROBED));
-    }
-
-    private static Set<Origin> wrapOrigins(Set<Origin> value) {
-        return value.stream()
-                .map(origin -> origin instanceof Marker || origin instanceof Unprobed ? origin : new Unprobed(origin))
-                .collect(Collectors.toSet());
-    }
-
-    private static Origin unwrap(Origin origin) {
-        return origin instanceof Unprobed(Origin inner) ? inner : origin;
     }
 
     private void addContent(Set<Origin> containers, Set<Origin> content) {

@@ -57,6 +57,7 @@ final class BatchValues {
             } else {
                 addMalformedRecord(labels.record);
             }
+            addEnclosedRecord(labels.record);
         }
     }
 
@@ -90,12 +91,7 @@ final class BatchValues {
     /** Returns whether the value is now found in every field that contains it. */
     private boolean addDictionaryValue(Schema.Column column) {
         int tokenCount = text.getTokenCount();
-        if (!text.isOwnValue(0, tokenCount)) {
-            return false;
-        }
-        // A column of appointments would otherwise label every date, and one of hexadecimal IDs every short word.
-        if (text.isUncertain()
-                && text.getLength() - text.countDigits(0, tokenCount) < NormalizedText.DISTINCTIVE_LENGTH) {
+        if (!text.isOwnValue(0, tokenCount) || text.isOwnValueOnly()) {
             return false;
         }
         if (column.common()) {
@@ -216,6 +212,28 @@ final class BatchValues {
                     && other.getStatus() == Status.WELL_FORMED
                     && labels.framing.getShapes().mayBeRecord(other)) {
                 addFields(other);
+            }
+        }
+    }
+
+    /** A spreadsheet that did not split a line saves it as one quoted field, which empty fields may follow. */
+    private void addEnclosedRecord(RecordParser line) {
+        if (schema.getDelimiter() >= 0
+                && records.bytes()[line.getRecordStart()] == '"'
+                && IntStream.range(1, line.getFieldCount()).allMatch(field -> line.getFieldLength(field) == 0)) {
+            String cell = new String(
+                    records.bytes(),
+                    line.getRecordStart() + 1,
+                    line.getContentEnd() - line.getRecordStart() - 1,
+                    ISO_8859_1);
+            RecordParser enclosed = parseLine(
+                    cell.substring(0, Math.max(0, cell.lastIndexOf('"'))).replace("\"\"", "\""));
+            if (enclosed.getFieldCount() > 1
+                    && enclosed.getStatus() == Status.WELL_FORMED
+                    && (!labels.framing.isAligned()
+                            || (schema.getColumnCount() > 2
+                                    && labels.framing.getShapes().mayBeRecord(enclosed)))) {
+                addFields(enclosed);
             }
         }
     }

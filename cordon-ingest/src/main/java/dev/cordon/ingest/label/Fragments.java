@@ -22,6 +22,8 @@ final class Fragments {
     /** A string, which may lack its closing quote, or a bare word. */
     private static final Pattern JSON_VALUE = Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\\\\?(\")?|[^\"{}\\[\\],]++");
 
+    private static final Pattern PYTHON_TOKEN =
+            Pattern.compile("'((?:[^'\\\\]++|\\\\.)*+)'|\"(?:[^\"\\\\]++|\\\\.)*+\"|\\bNone\\b");
     private static final Pattern NAME_END = Pattern.compile("(?<!\\\\)\"[\\s,\"]{0,3}:");
     private static final Pattern BEFORE_NAME = Pattern.compile("(?s).*(?:,(?=\\s*\")|\\{)");
 
@@ -67,6 +69,17 @@ final class Fragments {
             if (field >= first + surplus) {
                 fragments.add(new Fragment(text, field + shift, shift == 0 || (field > last + surplus && !isLast)));
             }
+            // Between two defects, a field is shifted by only a part of the surplus.
+            for (int column = Math.max(0, field + shift + 1);
+                    column < Math.min(field, columnCount) && surplus <= MAX_JOINED_FIELDS;
+                    column++) {
+                if (ColumnShapes.isStructured(fieldShapes[field]) && shapes.hasShape(column, fieldShapes[field])) {
+                    fragments.add(new Fragment(text, column, false));
+                    if (column > 0) {
+                        fragments.add(new Fragment(joinFields(line, column - 1, field - 1), column - 1, false));
+                    }
+                }
+            }
             boolean fitsNoColumn = !(field < last && shapes.hasShape(field, fieldShapes[field]))
                     && !(field >= first + surplus && shapes.hasShape(field + shift, fieldShapes[field]));
             // Away from the defect, such a field shows that the record has another one.
@@ -76,17 +89,39 @@ final class Fragments {
         }
         for (int position : surplus > 0 && surplus <= MAX_JOINED_FIELDS ? positions : new int[0]) {
             for (int column = Math.max(0, position - 1); column <= Math.min(position, columnCount - 1); column++) {
-                String joined = IntStream.rangeClosed(column, column + surplus)
-                        .mapToObj(line::getFieldText)
-                        .collect(Collectors.joining(","));
-                fragments.add(new Fragment(CharMatcher.is(',').trimFrom(joined), column, false));
+                fragments.add(new Fragment(joinFields(line, column, column + surplus), column, false));
             }
         }
         return fragments;
     }
 
+    private static String joinFields(RecordParser line, int firstField, int lastField) {
+        return CharMatcher.is(',')
+                .trimFrom(IntStream.rangeClosed(firstField, lastField)
+                        .mapToObj(line::getFieldText)
+                        .collect(Collectors.joining(",")));
+    }
+
+    /** Gives the syntax of JSON to an object that was encoded twice, or that Python printed. */
+    private static String restoreObject(String line) {
+        String content = line.strip();
+        if (content.startsWith("\"{") && content.endsWith("}\"")) {
+            return content.substring(1, content.length() - 1).replaceAll("\\\\([\"\\\\])", "$1");
+        }
+        if (!content.startsWith("{'")) {
+            return line;
+        }
+        return PYTHON_TOKEN
+                .matcher(content)
+                .replaceAll(token -> Matcher.quoteReplacement(
+                        token.group(1) instanceof String text
+                                ? '"' + text.replace('"', '\'') + '"'
+                                : token.group().equals("None") ? "null" : token.group()));
+    }
+
     /** Reads the members of a line that is not valid JSON. It is cut at each name, so a stray quote spoils one member. */
-    static List<Fragment> readMembers(String line, Schema schema) {
+    static List<Fragment> readMembers(String malformedLine, Schema schema) {
+        String line = restoreObject(malformedLine);
         List<Fragment> fragments = new ArrayList<>();
         int column = NO_COLUMN;
         int start = 0;

@@ -113,9 +113,9 @@ final class NormalizedText {
         return mayHaveEscapes;
     }
 
-    /** Whether the current spelling is one of the {@link PossibleValues}. */
-    boolean isUncertain() {
-        return spellings != null && spellings.isUncertain(getSpelling());
+    /** Whether the current spelling is one of the {@link PossibleValues} that stay out of the dictionary. */
+    boolean isOwnValueOnly() {
+        return spellings != null && spellings.isOwnValueOnly(getSpelling());
     }
 
     boolean isDecoded() {
@@ -200,6 +200,11 @@ final class NormalizedText {
                         | matchRange(word, '[', '\\')
                         | (afterUnderscore & matchRange(word, 'x', 'x'))
                         | (afterDigit & matchRange(lowerCase, 'e', 'e'));
+                if (!splitsCamelCase) {
+                    escapeBits |= matchRange(word, ';', ';')
+                            | matchRange(word, '{', '|')
+                            | (afterDigit & matchRange(word, ',', ','));
+                }
                 previousLetters = letters;
                 previousUppers = uppers;
                 previousDigits = digits;

@@ -1,7 +1,9 @@
 package dev.cordon.ingest.label;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,7 @@ final class Spellings {
     private final Set<String> masked = new HashSet<>();
 
     /** The results of {@link PossibleValues}, which are not decoded further either. */
-    private final Set<String> uncertain = new HashSet<>();
+    private final Map<String, PossibleValues.Reading> readingsByText = new HashMap<>();
 
     private final Queue<String> pending = new ArrayDeque<>();
     private final boolean isValue;
@@ -30,7 +32,7 @@ final class Spellings {
     }
 
     void addDecodings(String spelling) {
-        if (masked.contains(spelling) || isUncertain(spelling)) {
+        if (masked.contains(spelling) || (readingsByText.containsKey(spelling) && !known.contains(spelling))) {
             return;
         }
         Escapes.maskLetters(spelling, isValue).filter(masked::add).ifPresent(pending::add);
@@ -48,12 +50,16 @@ final class Spellings {
             }
         }
         if (isValue) {
-            PossibleValues.listValues(spelling).stream().filter(uncertain::add).forEach(pending::add);
+            PossibleValues.listReadings(spelling)
+                    .filter(reading -> readingsByText.putIfAbsent(reading.text(), reading) == null)
+                    .forEach(reading -> pending.add(reading.text()));
         }
     }
 
-    boolean isUncertain(String spelling) {
-        return uncertain.contains(spelling) && !known.contains(spelling);
+    boolean isOwnValueOnly(String spelling) {
+        return readingsByText.get(spelling) instanceof PossibleValues.Reading reading
+                && reading.isOwnValueOnly()
+                && !known.contains(spelling);
     }
 
     /** Returns null when no spelling remains. */
