@@ -13,20 +13,14 @@ final class MembershipRule {
 
     private MembershipRule() {}
 
-    /**
-     * A retired voter that returns cannot vote until it is readmitted. That costs nothing for a stopped process, whose successor
-     * needs the others' reports anyway. A voter that is only silent stays for as long as the live voters suffice for each other's
-     * restarts, unless the number of voters is even: they then tolerate one more failure without it.
-     */
+    /** A restart of all members needs every voter's report, so no absent voter stays, however many are live. */
     static Optional<String> findVoterToRetire(
             Collection<String> voterIds, String leaderId, Set<String> silentIds, Set<String> stoppedIds) {
         Set<String> liveIds = Sets.difference(Set.copyOf(voterIds), Sets.union(silentIds, stoppedIds));
         if (voterIds.size() <= MINIMUM_VOTER_COUNT || liveIds.size() <= voterIds.size() / 2) {
             return Optional.empty();
         }
-        boolean keepsSilentVoters = voterIds.size() % 2 == 1
-                && ElectionRule.intersectsEveryMajority(voterIds, leaderId, Sets.difference(liveIds, Set.of(leaderId)));
-        return Stream.of(stoppedIds, keepsSilentVoters ? Set.<String>of() : silentIds)
+        return Stream.of(stoppedIds, silentIds)
                 .flatMap(ids -> ids.stream().sorted())
                 .filter(voterIds::contains)
                 .findFirst();

@@ -142,8 +142,8 @@ public final class RaftMember {
         boolean isForced = directory.consumeForcedRecovery();
         history.addRecoveryIds(directory.findRecoveryId().stream().toList());
         if (isForced) {
-            LOGGER.warn("Forced recovery: this coordinator votes without hearing from the others");
-            guard.trustOwnDisk();
+            LOGGER.warn("Forced recovery: this coordinator votes without the reports of silent ones");
+            guard.forceRecovery();
         }
     }
 

@@ -46,6 +46,7 @@ final class RestartGuard {
     private volatile @Nullable RaftPosition floor;
     private volatile RaftPosition reportedCommit = ElectionRule.EMPTY_POSITION;
     private volatile boolean caughtUp;
+    private volatile boolean isForced;
     private long lastVoteRequestTerm;
     private volatile Set<String> lastSilentIds = Set.of();
     private volatile Set<String> lastForeignIds = Set.of();
@@ -122,11 +123,24 @@ final class RestartGuard {
     }
 
     private void replaceFloor(CoordinatorState own, Map<String, CoordinatorState> reportsById) {
-        Collection<CoordinatorState> reports = reportsById.values();
-        RaftPosition previous = floor;
-        if (previous == null) {
-            reports.forEach(this::inheritFences);
+        RaftPosition best = isForced ? computeForcedFloor(reportsById.values()) : computeFloor(own, reportsById);
+        if (floor == null) {
+            reportsById.values().forEach(this::inheritFences);
+            floor = best;
+        } else {
+            replaceLogFloor(best);
         }
+    }
+
+    /** Never falls, since the operator stops the member with the best log to force it too. */
+    private RaftPosition computeForcedFloor(Collection<CoordinatorState> reports) {
+        return ElectionRule.mergePositions(
+                Stream.concat(Stream.ofNullable(floor), reports.stream().map(CoordinatorState::getOwnPosition))
+                        .toList());
+    }
+
+    private RaftPosition computeFloor(CoordinatorState own, Map<String, CoordinatorState> reportsById) {
+        Collection<CoordinatorState> reports = reportsById.values();
         reportedCommit = ElectionRule.mergePositions(
                 Stream.concat(Stream.of(reportedCommit), reports.stream().map(CoordinatorState::getKnownPosition))
                         .toList());
@@ -137,14 +151,9 @@ final class RestartGuard {
                 latest.getPreviousVoterIdsCount() > 0 ? latest.getPreviousVoterIdsList() : latest.getVoterIdsList();
         Stream<CoordinatorState> voterReports =
                 voterIds.stream().filter(reportsById::containsKey).map(reportsById::get);
-        RaftPosition best = ElectionRule.mergePositions(
+        return ElectionRule.mergePositions(
                 Stream.concat(Stream.of(reportedCommit), voterReports.map(CoordinatorState::getOwnPosition))
                         .toList());
-        if (previous == null) {
-            floor = best;
-        } else {
-            replaceLogFloor(best);
-        }
     }
 
     private synchronized void replaceLogFloor(RaftPosition position) {
@@ -196,6 +205,10 @@ final class RestartGuard {
     /** The voters are those of the most current log, since this member's own may predate a change. */
     private boolean areSufficient(CoordinatorState own, Map<String, CoordinatorState> reports) {
         CoordinatorState latest = findLatestLog(own, reports);
+        // Only all members together create an empty catalog.
+        if (isForced && hasEntries(latest)) {
+            return true;
+        }
         Set<String> caughtUpIds =
                 Maps.filterValues(reports, CoordinatorState::getIsCaughtUp).keySet();
         // A reporter that has not caught up may have lost the same entry as this member, and a silent voter may still
@@ -241,10 +254,9 @@ final class RestartGuard {
         }
     }
 
-    /** Forced recovery: takes this member's disk as it is, although it may lack acknowledged entries. */
-    void trustOwnDisk() {
-        floor = ElectionRule.EMPTY_POSITION;
-        caughtUp = true;
+    /** Makes the members that answer sufficient, although the silent ones may hold acknowledged entries. */
+    void forceRecovery() {
+        isForced = true;
     }
 
     /**

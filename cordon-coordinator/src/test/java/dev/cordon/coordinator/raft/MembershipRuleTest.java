@@ -17,10 +17,10 @@ class MembershipRuleTest {
     }
 
     @Test
-    void oneOfFiveIsRetiredOnlyWhenItsProcessHasStopped() {
+    void oneOfFiveIsRetiredWhenItIsSilentOrStopped() {
         List<String> voterIds = List.of("a", "b", "c", "d", "e");
         assertThat(MembershipRule.findVoterToRetire(voterIds, "a", Set.of("e"), Set.of()))
-                .isEmpty();
+                .contains("e");
         assertThat(MembershipRule.findVoterToRetire(voterIds, "a", Set.of(), Set.of("e")))
                 .contains("e");
     }

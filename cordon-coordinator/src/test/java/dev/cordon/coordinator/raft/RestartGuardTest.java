@@ -162,6 +162,38 @@ class RestartGuardTest {
         assertThat(guards.get("a").allowsLeader("b", TERM)).isFalse();
     }
 
+    /** The operator forces b, c and d, and stops a, which alone holds entry 11, to force it too. */
+    @Test
+    void forcedMembersElectNoLogBehindOneThatAnsweredThem() {
+        setState("a", TERM, 11, IDS);
+        silentIds.add("e");
+        guards.replaceAll((id, _) -> new RestartGuard(id, IDS, this::probeMember));
+        REPORTER_IDS.forEach(this::forceMember);
+        silentIds.add("a");
+        REPORTER_IDS.forEach(this::refreshFloor);
+        assertThat(allowsVote("c", "b", createPosition(TERM + 1, 10))).isFalse();
+
+        silentIds.remove("a");
+        forceMember("a");
+        guards.values().forEach(RestartGuard::resolveFences);
+        assertThat(REPORTER_IDS).allMatch(id -> allowsVote(id, "a", createPosition(TERM + 1, 11)));
+    }
+
+    @Test
+    void forcedMembersWithEmptyDisksCreateNoCatalog() {
+        silentIds.addAll(List.of("a", "e"));
+        guards.replaceAll((id, _) -> new RestartGuard(id, IDS, this::probeMember));
+        states.replaceAll((_, state) -> state.toBuilder().setOwnPosition(ElectionRule.EMPTY_POSITION).build());
+        REPORTER_IDS.forEach(this::forceMember);
+        assertThat(allowsVote("c", "b", ElectionRule.EMPTY_POSITION.toBuilder().setTerm(1).build())).isFalse();
+    }
+
+    private void forceMember(String id) {
+        guards.put(id, new RestartGuard(id, IDS, this::probeMember));
+        guards.get(id).forceRecovery();
+        refreshFloor(id);
+    }
+
     private boolean allowsVote(String voterId, String candidateId, RaftPosition candidate) {
         return guards.get(voterId).decideVote(candidateId, candidate, false, () -> states.get(voterId))
                 != VoteDecision.REFUSE;
@@ -174,10 +206,13 @@ class RestartGuardTest {
     }
 
     private void restartMember(String id) {
-        RestartGuard guard = new RestartGuard(id, IDS, this::probeMember);
-        guards.put(id, guard);
+        guards.put(id, new RestartGuard(id, IDS, this::probeMember));
+        refreshFloor(id);
+    }
+
+    private void refreshFloor(String id) {
         for (int round = 0; round < 3; round++) {
-            guard.refreshFloor(() -> states.get(id));
+            guards.get(id).refreshFloor(() -> states.get(id));
         }
     }
 

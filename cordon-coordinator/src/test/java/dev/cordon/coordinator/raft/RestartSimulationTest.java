@@ -1,5 +1,7 @@
 package dev.cordon.coordinator.raft;
 
+import java.util.function.LongFunction;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,17 +19,39 @@ class RestartSimulationTest {
     @ParameterizedTest(name = "memberCount={0}")
     @ValueSource(ints = {3, 5})
     void noAcknowledgedEntryIsLostAndALeaderIsElectedOnceFaultsStop(int memberCount) {
-        long retirementCount = LongStream.range(0, Long.getLong("cordon.seeds", 300))
+        List<Outcome> outcomes = runSeeds(Long.getLong("cordon.seeds", 300), seed -> runSeed(seed, memberCount));
+        assertThat(outcomes).anyMatch(Outcome::hasRetirement).anyMatch(Outcome::hasStoppedMember);
+    }
+
+    @ParameterizedTest(name = "memberCount={0}")
+    @ValueSource(ints = {3, 5})
+    void restartOfAllMembersDoesNotWaitForAHostThatWasLostEarlier(int memberCount) {
+        runSeeds(Long.getLong("cordon.seeds", 100), seed -> {
+            SimulatedGroup group = runSeed(seed, memberCount);
+            group.startAllMembers();
+            runRecoveryTicks(group);
+            group.disconnectHost();
+            runRecoveryTicks(group);
+            group.restartRunningMembers();
+            assertRecovery(group);
+            return group;
+        });
+    }
+
+    private record Outcome(boolean hasRetirement, boolean hasStoppedMember) {}
+
+    private static List<Outcome> runSeeds(long seedCount, LongFunction<SimulatedGroup> scenario) {
+        return LongStream.range(0, seedCount)
                 .parallel()
-                .map(seed -> {
+                .mapToObj(seed -> {
                     try {
-                        return runSeed(seed, memberCount).retirementCount;
+                        SimulatedGroup group = scenario.apply(seed);
+                        return new Outcome(group.retirementCount > 0, group.hasStoppedMember());
                     } catch (AssertionError | RuntimeException e) {
                         throw new AssertionError("seed " + seed + " failed", e);
                     }
                 })
-                .sum();
-        assertThat(retirementCount).isPositive();
+                .toList();
     }
 
     @Test
@@ -51,6 +75,17 @@ class RestartSimulationTest {
     private static SimulatedGroup runSeed(long seed, int memberCount) {
         SimulatedGroup group = injectFaults(seed, memberCount, false);
         group.endFaults();
+        assertRecovery(group);
+        return group;
+    }
+
+    private static void runRecoveryTicks(SimulatedGroup group) {
+        for (int tick = 0; tick < RECOVERY_TICKS; tick++) {
+            group.runTick();
+        }
+    }
+
+    private static void assertRecovery(SimulatedGroup group) {
         int entryCount = group.getCommittedCount();
         for (int tick = 0; tick < RECOVERY_TICKS && !group.hasRecovered(entryCount); tick++) {
             group.runTick();
@@ -58,6 +93,5 @@ class RestartSimulationTest {
         assertThat(group.hasRecovered(entryCount))
                 .as("whether a leader has committed a new entry on every member")
                 .isTrue();
-        return group;
     }
 }

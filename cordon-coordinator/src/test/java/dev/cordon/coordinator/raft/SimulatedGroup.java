@@ -44,7 +44,7 @@ final class SimulatedGroup {
 
     private record Delivery(long tick, Runnable action) {}
 
-    /** @param trustsDisks plants the defect that a member votes from whatever disk it starts on */
+    /** @param trustsDisks plants the defect that a member votes from its disk without the silent members' reports */
     SimulatedGroup(long seed, int memberCount, boolean trustsDisks) {
         this.trustsDisks = trustsDisks;
         random = new SplittableRandom(seed);
@@ -99,6 +99,27 @@ final class SimulatedGroup {
                         && (ids.size() <= 3 || !ElectionRule.intersectsEveryMajority(ids, "", caughtUpIds)))) {
             startMember(lostId);
         }
+    }
+
+    /** Ends one member's host, which from now on neither answers nor refuses a connection. */
+    void disconnectHost() {
+        String id = drawMemberId();
+        killMember(id);
+        memberIds.forEach(peerId -> cutDirections.addAll(List.of(List.of(id, peerId), List.of(peerId, id))));
+    }
+
+    void startAllMembers() {
+        memberIds.forEach(this::startMember);
+    }
+
+    void restartRunningMembers() {
+        List<String> ids = List.copyOf(members.keySet());
+        ids.forEach(this::killMember);
+        ids.forEach(this::startMember);
+    }
+
+    boolean hasStoppedMember() {
+        return members.size() < memberIds.size();
     }
 
     /** The members whose hosts refuse the connections of {@code observerId}. */
@@ -199,7 +220,7 @@ final class SimulatedGroup {
         if (!members.containsKey(id)) {
             SimulatedMember member = new SimulatedMember(id, disks.getOrDefault(id, Disk.EMPTY), this);
             if (trustsDisks) {
-                member.guard.trustOwnDisk();
+                member.guard.forceRecovery();
             }
             members.put(id, member);
         }

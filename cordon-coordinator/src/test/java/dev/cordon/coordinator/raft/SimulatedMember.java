@@ -256,18 +256,12 @@ final class SimulatedMember {
                         && !peerId.equals(id)
                         && matchCounts.getOrDefault(peerId, 0) >= committedCount - 1)
                 .findFirst();
-        if (returnedId.isPresent()) {
+        Optional<String> retiredId = MembershipRule.findVoterToRetire(voterIds, id, silentIds, group.listStoppedIds(id));
+        if (retiredId.isPresent()) {
+            group.retirementCount++;
+            appendEntry(voterIds.stream().filter(voterId -> !voterId.equals(retiredId.get())).toList(), voterIds);
+        } else if (returnedId.isPresent()) {
             appendEntry(Stream.concat(voterIds.stream(), returnedId.stream()).toList(), voterIds);
-        } else {
-            MembershipRule.findVoterToRetire(voterIds, id, silentIds, group.listStoppedIds(id))
-                    .ifPresent(retiredId -> {
-                        group.retirementCount++;
-                        appendEntry(
-                                voterIds.stream()
-                                        .filter(voterId -> !voterId.equals(retiredId))
-                                        .toList(),
-                                voterIds);
-                    });
         }
     }
 
