@@ -234,11 +234,10 @@ final class JobTable {
         return isRunning(read.getJobId()) && getPins(read.getJobId()).accesses.isRetry(read.getAttempt());
     }
 
-    /** Whether a resume would miss a change of what {@code read} is about to show. */
+    /** Whether a resume or a purge would miss that the job depends on what {@code read} is about to show. */
     private boolean isUnrecorded(JobRead read) {
         long jobId = read.getJobId();
         return isRunning(jobId)
-                && !getJob(jobId).getSpec().getClientId().isEmpty()
                 && !CatalogPaths.isWithin(CatalogPaths.validatePath(read.getPath()), INTERNAL_DIRECTORY)
                 && findPinnedFile(jobId, read.getPath()) == null
                 && !getPins(jobId).accesses.hasRead(read.getPath(), read.getDepth());
@@ -368,10 +367,9 @@ final class JobTable {
                                 + conflict.getStatus().getDescription());
             }
         }
+        ended.addAllPathStates(listPathStates(job));
         if (finalReport.getState() != JobState.JOB_STATE_SUCCEEDED) {
             new SideOutputs(namespace).rollBackFiles(jobId, getPins(jobId).accesses, _ -> true, timeMillis);
-        } else if (!spec.getClientId().isEmpty()) {
-            ended.addAllPathStates(listPathStates(job));
         }
         jobs.put(jobId, ended.setReport(finalReport).build());
         Pins pins = Objects.requireNonNull(pinsByJobId.remove(jobId));

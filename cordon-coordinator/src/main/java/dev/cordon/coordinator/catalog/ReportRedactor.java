@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.catalog;
 
+import dev.cordon.protocol.catalog.PathState;
 import dev.cordon.protocol.catalog.DerivedOutput;
 import dev.cordon.protocol.cataloglog.StoredJob;
 import dev.cordon.protocol.job.JobReport;
@@ -38,10 +39,22 @@ final class ReportRedactor {
     boolean isTainted(StoredJob job) {
         return Stream.concat(job.getReport().getInputPathsList().stream(), job.getSideFilePathsList().stream())
                         .anyMatch(input -> CatalogPaths.isOverlappingAny(input, taintedPaths))
-                || job.getPathStatesList().stream()
-                        .filter(state ->
-                                !state.getWritten() && !state.getDigest().equals(PathDigests.ABSENT))
-                        .anyMatch(state -> isWithinTaintedPath(state.getPath()));
+                || job.getPathStatesList().stream().anyMatch(this::isTainted);
+    }
+
+    /** The files of a listed directory are opened without a record of their own. A written file may have been read first. */
+    private boolean isTainted(PathState state) {
+        if (!state.getWritten() && state.getDigest().equals(PathDigests.ABSENT)) {
+            return false;
+        }
+        String path = state.getPath();
+        Set<String> descendants = taintedPaths.subSet(CatalogPaths.getChildPrefix(path), CatalogPaths.getSubtreeEnd(path));
+        return isWithinTaintedPath(path)
+                || switch (state.getDepth()) {
+                    case PATH_DEPTH_TREE -> !descendants.isEmpty();
+                    case PATH_DEPTH_LISTING -> descendants.stream().map(CatalogPaths::getParent).anyMatch(path::equals);
+                    default -> false;
+                };
     }
 
     private boolean isWithinTaintedPath(String path) {

@@ -1,5 +1,10 @@
 package dev.cordon.coordinator.catalog;
 
+import dev.cordon.protocol.catalog.Delete;
+import dev.cordon.protocol.catalog.PathDepth;
+import dev.cordon.protocol.cataloglog.LogRecord;
+import dev.cordon.protocol.cataloglog.JobRead;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cordon.protocol.catalog.ChangeResult;
@@ -37,6 +42,40 @@ class PurgeAndReplaceTest {
         assertThat(purgePath("/cohort").getDerivedOutputsList())
                 .extracting(DerivedOutput::getOutputPath)
                 .containsExactly("/first", "/second");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "/lookup/2027/cohort, PATH_DEPTH_STATUS, JOB_STATE_SUCCEEDED",
+        "/lookup/2027/cohort, PATH_DEPTH_STATUS, JOB_STATE_FAILED",
+        "/lookup/2027, PATH_DEPTH_LISTING, JOB_STATE_KILLED",
+        "/lookup, PATH_DEPTH_TREE, JOB_STATE_FAILED"
+    })
+    void purgeFindsAJobWhoseTaskOpenedTheFile(String readPath, PathDepth depth, JobState endState) {
+        writeFiles("/lookup/2027/cohort", "/visits", "/other/file");
+        long jobId = submitReader(readPath, depth);
+
+        assertThat(driver.purgePath("/lookup/2027/cohort").getStatusDescription()).contains("is read by a running job");
+        driver.endJob(jobId, endState);
+        assertThat(purgePath("/other/file").getRedactedJobCount()).isZero();
+        assertThat(purgePath("/lookup/2027/cohort").getRedactedJobCount()).isOne();
+        assertThat(driver.catalog.getJob(jobId).getFailure()).doesNotContain("canary");
+    }
+
+    @Test
+    void purgeFindsAJobThatReadAndDeletedTheFile() {
+        writeFiles("/queue", "/visits");
+        long jobId = submitReader("/queue", PathDepth.PATH_DEPTH_STATUS);
+        driver.applyChange(driver.createChange().setJobId(jobId).setDelete(Delete.newBuilder().setPath("/queue")));
+        driver.endJob(jobId, JobState.JOB_STATE_SUCCEEDED);
+
+        assertThat(purgePath("/queue").getRedactedJobCount()).isOne();
+    }
+
+    private long submitReader(String readPath, PathDepth depth) {
+        long jobId = driver.submitJob(driver.createJob("/out", "/visits")).getJobReport().getId();
+        driver.apply(LogRecord.newBuilder().setJobRead(JobRead.newBuilder().setJobId(jobId).setPath(readPath).setDepth(depth)));
+        return jobId;
     }
 
     @Test
