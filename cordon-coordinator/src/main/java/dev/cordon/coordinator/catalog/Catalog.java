@@ -77,6 +77,7 @@ public final class Catalog {
     private final SanitizedBlockSet sanitizedBlocks = new SanitizedBlockSet();
     private final RecordParts parts = new RecordParts();
     private final RequestHistory requests = new RequestHistory();
+    private final LeaseTable leases = new LeaseTable();
 
     private String catalogId = "";
     private long purgeCount;
@@ -92,6 +93,7 @@ public final class Catalog {
         namespace.getHistory().setWriter(0);
         if (result.getStatusCode() == Status.Code.OK.value()) {
             catalogMillis = Math.max(catalogMillis, record.getCatalogMillis());
+            leases.recordTime(namespace.hasLegacyRules() ? 0 : record.getCatalogMillis());
         }
         List<FileVersion> changedFiles = namespace.drainChangedFiles();
         if (leadership == null) {
@@ -147,6 +149,7 @@ public final class Catalog {
             case REBUILD_DICTIONARY ->
                 new DictionaryFiles(namespace).rebuildState(record.getRebuildDictionary(), timeMillis);
             case ADVANCE_HORIZON_MILLIS -> advanceHorizon(record.getAdvanceHorizonMillis(), timeMillis);
+            case RENEW_LEASE -> leases.renewLease(record.getRenewLease(), timeMillis);
             case SEALED_PURGE_COUNT -> sealedPurgeCount = Math.max(sealedPurgeCount, record.getSealedPurgeCount());
             case PART -> {
                 return parts.addPart(record.getPart(), timeMillis)
@@ -326,11 +329,17 @@ public final class Catalog {
         }
         jobs.restoreLastJobId(IdGaps.skipJobIds(jobs.getLastJobId(), namespace.getWallMillis()));
         namespace.restoreLastVersion(IdGaps.skipVersions(namespace.getLastVersion(), incarnationId));
+        leases.clear();
         getRecoverySettings().recordIncarnation(incarnationId, catalogMillis);
     }
 
     public RecoverySettings getRecoverySettings() {
         return namespace.getRecoverySettings();
+    }
+
+    /** The latest horizon that the leases allow at {@code nowMillis}, or zero while they may be incomplete. */
+    public long computeHorizonMillis(long nowMillis) {
+        return leases.computeHorizonMillis(nowMillis);
     }
 
     /** A running job holds the horizon back as a lease does, because its tasks write output long before the commit. */
@@ -425,8 +434,10 @@ public final class Catalog {
         return jobs.needsRecord(read);
     }
 
+    /** Empty unless the job has succeeded, since the writes of any other are undone. */
     public List<PathState> listPathStates(long jobId) {
-        return jobs.getJob(jobId).getPathStatesList();
+        StoredJob job = jobs.getJob(jobId);
+        return job.getReport().getState() == JobState.JOB_STATE_SUCCEEDED ? job.getPathStatesList() : List.of();
     }
 
     public long getChangeStamp(String path) {
@@ -528,7 +539,7 @@ public final class Catalog {
     /** An immutable copy of the state. The item of a file is built when it is read, which needs no lock. */
     public List<SnapshotItem> createSnapshot() {
         List<Supplier<SnapshotItem.Builder>> items = new ArrayList<>();
-        SnapshotHeader header = SnapshotHeader.newBuilder()
+        SnapshotHeader header = leases.writeSnapshot(SnapshotHeader.newBuilder())
                 .setCatalogId(catalogId)
                 .setCatalogMillis(catalogMillis)
                 .setLastVersion(namespace.getLastVersion())
@@ -592,6 +603,7 @@ public final class Catalog {
                 jobs.restoreLastJobId(header.getLastJobId());
                 blockIndex.advanceHorizon(header.getHorizonMillis());
                 requests.restoreForgottenMillis(header.getForgottenRequestMillis());
+                leases.restoreSnapshot(header);
                 purgeCount = header.getPurgeCount();
                 sealedPurgeCount = header.getSealedPurgeCount();
                 lastPurgedJobId = header.getLastPurgedJobId();

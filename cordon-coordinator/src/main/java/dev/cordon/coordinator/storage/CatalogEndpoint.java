@@ -118,7 +118,7 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
         });
     }
 
-    /** A resume reuses a job only if all that its tasks read is unchanged, so a task sees nothing before that is recorded.
+    /** A resume and a purge depend on all that a job's tasks read, so a task sees nothing before that is recorded.
      * Nor does it before the files of its earlier attempts are removed.
      */
     private void recordJobRead(long jobId, TaskAttempt attempt, String path, PathDepth depth) {
@@ -260,11 +260,7 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
     @Override
     public void renewLease(RenewLeaseRequest request, StreamObserver<RenewLeaseResponse> response) {
         sendResponse(response, () -> {
-            if (request.getReleased()) {
-                manager.getLeaderState().releaseLease(request.getClientId());
-            } else {
-                manager.getLeaderState().renewLease(request.getClientId(), request.getAgeMillis());
-            }
+            catalog.appendRecord(LogRecord.newBuilder().setRenewLease(request)).join();
             return RenewLeaseResponse.getDefaultInstance();
         });
     }

@@ -85,7 +85,8 @@ public final class StorageManager {
             return;
         }
         try {
-            OptionalLong horizonMillis = getLeaderState().computeHorizonMillis();
+            // The workers' silence counts from the start of the term.
+            getLeaderState();
             if (catalog.readLocally(Catalog::getCatalogId).isEmpty()) {
                 catalog.appendRecord(LogRecord.newBuilder()
                                 .setInitializeCatalogId(UUID.randomUUID().toString()))
@@ -95,8 +96,10 @@ public final class StorageManager {
             if (purgeCount > catalog.readLocally(Catalog::getSealedPurgeCount)) {
                 catalog.sealPurges(purgeCount).get();
             }
-            if (horizonMillis.isPresent() && clock.millis() >= nextHorizonMillis) {
-                catalog.appendRecord(LogRecord.newBuilder().setAdvanceHorizonMillis(horizonMillis.getAsLong()))
+            if (clock.millis() >= nextHorizonMillis) {
+                long nowMillis = clock.millis();
+                long horizonMillis = catalog.readLocally(state -> state.computeHorizonMillis(nowMillis));
+                catalog.appendRecord(LogRecord.newBuilder().setAdvanceHorizonMillis(horizonMillis))
                         .get();
                 nextHorizonMillis = clock.millis() + HORIZON_PERIOD_MILLIS;
             }

@@ -1,5 +1,8 @@
 package dev.cordon.tests.storage;
 
+import dev.cordon.tests.Waits;
+import dev.cordon.protocol.catalog.CatalogServiceGrpc;
+import dev.cordon.protocol.catalog.RenewLeaseRequest;
 import static dev.cordon.tests.storage.EmbeddedCluster.deleteTree;
 import static dev.cordon.tests.storage.EmbeddedCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -40,6 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ReplicaRecoveryTest {
     private static final byte[] CONTENT = "canary-content".getBytes(UTF_8);
+    private static final Duration SHORT_TERM = Duration.ofMinutes(4);
 
     @TempDir
     Path root;
@@ -233,6 +237,43 @@ class ReplicaRecoveryTest {
                             List.of(unpublished), ExistingFileRule.EXISTING_FILE_RULE_FAIL))
                     .hasMessageContaining("lease expired");
         }
+    }
+
+    @Test
+    void collectsAlthoughNoLeaderLastsFiveMinutesButNotWhatALeaseHolds() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root, 1, 2)) {
+            String deletedId = cluster.writeFile("/deleted", CONTENT).getBlocks(0).getBlobId();
+            FileEntry leased = cluster.writeFile("/leased", CONTENT);
+            cluster.catalog.deletePath("/deleted", false);
+            for (int termIndex = 0; termIndex < 3; termIndex++) {
+                runShortTerm(cluster);
+            }
+            waitUntil("the deleted version is collected", () -> {
+                collectOrphans(cluster);
+                return cluster.countReplicas(deletedId) == 0;
+            });
+
+            cluster.catalog.deletePath("/leased", false);
+            for (int termIndex = 0; termIndex < 3; termIndex++) {
+                RenewLeaseRequest request = RenewLeaseRequest.newBuilder()
+                        .setClientId("reader")
+                        .setAgeMillis(SHORT_TERM.toMillis() * termIndex)
+                        .build();
+                cluster.transport.getCoordinator().call(channel -> CatalogServiceGrpc.newBlockingStub(channel).renewLease(request));
+                runShortTerm(cluster);
+            }
+            Waits.await().during(Duration.ofSeconds(1)).until(() -> collectOrphans(cluster) == 0);
+            assertThat(cluster.readFile(leased)).isEqualTo(CONTENT);
+        }
+    }
+
+    private static void runShortTerm(EmbeddedCluster cluster) throws IOException {
+        cluster.advanceClock(SHORT_TERM);
+        // The next leader's clock starts at the latest record.
+        cluster.catalog.makeDirectory("/directory");
+        cluster.stopNode("coordinator-1");
+        cluster.startNode("coordinator-1");
+        cluster.catalog.listWorkers();
     }
 
     @Test
