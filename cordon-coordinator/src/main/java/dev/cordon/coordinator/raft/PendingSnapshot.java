@@ -61,8 +61,9 @@ final class PendingSnapshot {
         } catch (CompletionException e) {
             throw new IOException("Cannot write " + file + ": " + e.getCause(), e);
         }
-        DurableFiles.moveFile(file, target);
+        // If Ratis finds a snapshot without its checksum, it sends followers the checksum of whatever it reads later.
         MD5FileUtil.saveMD5File(target.toFile(), digest);
+        DurableFiles.moveFile(file, target);
         DurableFiles.syncDirectory(target.resolveSibling(""));
         return new FileInfo(target, digest);
     }
