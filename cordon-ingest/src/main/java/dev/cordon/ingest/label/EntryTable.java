@@ -1,5 +1,6 @@
 package dev.cordon.ingest.label;
 
+import java.nio.ByteBuffer;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
@@ -11,11 +12,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /**
- * A set of {@link Entries}, one for each key: an open-addressing table in a memory-mapped file, so it need not fit in memory, behind a
- * Bloom filter on the heap. The file is unlinked at once, so a restart leaves nothing.
+ * A set of {@link Entries}, one for each key: an open-addressing table behind a Bloom filter on the heap. A large table is in a
+ * memory-mapped file, so it need not fit in memory. The file is unlinked at once, so a restart leaves nothing.
  */
 final class EntryTable {
     private static final int MIN_SLOT_BITS = 16;
+    private static final long MAX_HEAP_SLOT_BYTES = 4 << 20;
     /** The filter has one word for every 4 slots, so 21 to 43 bits for each entry, up to a 16th of the heap. */
     private static final int SLOTS_PER_FILTER_WORD = 8;
 
@@ -43,9 +45,20 @@ final class EntryTable {
         slotMask = (1L << slotBits) - 1;
         filter = new long[(int) Math.min(MAX_FILTER_WORDS, (1L << slotBits) / SLOTS_PER_FILTER_WORD)];
         filterShift = Long.SIZE - Integer.numberOfTrailingZeros(filter.length);
+        long slotBytes = (long) Long.BYTES << slotBits;
+        slots = slotBytes <= MAX_HEAP_SLOT_BYTES
+                ? MemorySegment.ofArray(new long[1 << slotBits])
+                : mapSlots(directory, slotBytes);
+    }
+
+    /** Writes every byte first, since on a full disk a store into a sparse mapping ends the process. */
+    private static MemorySegment mapSlots(Path directory, long slotBytes) throws IOException {
         try (FileChannel channel = openTemporaryFile(directory)) {
-            long slotBytes = (long) Long.BYTES << slotBits;
-            slots = channel.map(FileChannel.MapMode.READ_WRITE, 0, slotBytes, Arena.ofAuto());
+            byte[] zeros = new byte[1 << 20];
+            while (channel.size() < slotBytes) {
+                channel.write(ByteBuffer.wrap(zeros));
+            }
+            return channel.map(FileChannel.MapMode.READ_WRITE, 0, slotBytes, Arena.ofAuto());
         }
     }
 

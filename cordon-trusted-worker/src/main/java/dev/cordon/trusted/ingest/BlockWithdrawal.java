@@ -1,5 +1,12 @@
 package dev.cordon.trusted.ingest;
 
+import dev.cordon.protocol.node.Member;
+import dev.cordon.protocol.node.Role;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import io.grpc.StatusRuntimeException;
+import dev.cordon.storage.ReplicaAnswers;
+import dev.cordon.storage.Replication;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -52,7 +59,10 @@ final class BlockWithdrawal {
 
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
     private static final int BLOCKS_PER_CALL = 8;
+    /** Each worker with a replica, and one more. */
+    private static final int MAX_WORKERS_PER_BLOCK = Replication.TARGET_REPLICA_COUNT + 1;
     /** While a job runs, a search pauses for this many times as long as it worked. */
     private static final int PAUSE_RATIO = 19;
 
@@ -163,7 +173,7 @@ final class BlockWithdrawal {
         List<Callable<Boolean>> calls = new ArrayList<>();
         listTargets(files, version, workerIds)
                 .forEach((destination, targets) -> Lists.partition(targets, BLOCKS_PER_CALL)
-                        .forEach(batch -> calls.add(() -> searchBatch(destination, batch, indexHash))));
+                        .forEach(batch -> calls.add(() -> searchOnAnyWorker(destination, batch, indexHash, workerIds))));
         Collections.shuffle(calls);
         int threadCount = Math.max(1, workerIds.size()) * transport.getConfig().threadCount();
         boolean hasWithdrawn = false;
@@ -203,6 +213,65 @@ final class BlockWithdrawal {
             }
         }
         return targets;
+    }
+
+    /** Repeats a failed batch one block at a time, so that neither a worker nor a block delays the other blocks. */
+    private boolean searchOnAnyWorker(Destination destination, List<Target> batch, String indexHash, List<String> workerIds)
+            throws IOException, InterruptedException {
+        try {
+            return searchBatch(destination, batch, indexHash);
+        } catch (StatusRuntimeException failure) {
+            List<Target> targets = batch.stream().map(target -> addLiveWorkers(target, workerIds)).toList();
+            ReplicaAnswers answers = ReplicaAnswers.askWorkers(transport, Lists.transform(targets, Target::block), CONFIRMATION_TIMEOUT).join();
+            boolean hasWithdrawn = false;
+            for (Target target : targets) {
+                hasWithdrawn |= retryBlock(destination, target, indexHash, answers);
+            }
+            if (!searchedBlocks.containsAll(Lists.transform(batch, Target::id))) {
+                throw failure;
+            }
+            return hasWithdrawn;
+        }
+    }
+
+    /** Lists every worker that may hold the block, since repair may have moved it after a restored backup. */
+    private Target addLiveWorkers(Target target, List<String> workerIds) {
+        List<String> askedIds = Stream.concat(
+                        workerIds.stream(),
+                        transport.getConfig().getMembers(Role.TRUSTED_WORKER).stream()
+                                .map(Member::id)
+                                .filter(target.block().getReplicasList()::contains))
+                .distinct()
+                .toList();
+        return new Target(target.block().toBuilder().clearReplicas().addAllReplicas(askedIds).build(), target.id());
+    }
+
+    /** A block that no disk holds can never be searched, so it is withdrawn. One on a silent worker waits for that worker. */
+    private boolean retryBlock(Destination failed, Target target, String indexHash, ReplicaAnswers answers)
+            throws IOException, InterruptedException {
+        Block asked = target.block();
+        List<String> holderIds = answers.listConfirmingWorkers(asked);
+        if (holderIds.isEmpty()) {
+            if (answers.hasSilentWorker()) {
+                return false;
+            }
+            catalog.withdrawBlocks(List.of(target.id()));
+            searchedBlocks.add(target.id());
+            LOGGER.warn("Withdrew the sanitized block {}, whose original has no intact replica", asked.getSanitizedId());
+            return true;
+        }
+        List<String> candidateIds = Stream.concat(holderIds.stream(), answers.listLackingWorkers(asked).stream())
+                .limit(MAX_WORKERS_PER_BLOCK)
+                .sorted(Comparator.comparing(failed.workerId()::equals))
+                .toList();
+        for (String workerId : candidateIds) {
+            try {
+                return searchBatch(new Destination(failed.table(), workerId), List.of(target), indexHash);
+            } catch (StatusRuntimeException e) {
+                LOGGER.debug("{} cannot search blob {}: {}", workerId, asked.getBlobId(), e.getMessage());
+            }
+        }
+        return false;
     }
 
     private boolean searchBatch(Destination destination, List<Target> batch, String indexHash)
