@@ -127,18 +127,14 @@ public final class ExternalFileClient {
             List<Task> tasks = FileTaskDispatcher.batchFiles(transport, remotes, Function.identity(), _ -> "").stream()
                     .map(batch -> new Task(batch, () -> createExportTask(step, batch), _ -> {}))
                     .toList();
-            FileTaskDispatcher.runTasks(
-                    transport,
-                    tasks,
-                    progress.startPass(
-                            "exporting",
-                            files.stream().mapToLong(FileEntry::getLength).sum()));
+            long byteCount = files.stream().mapToLong(FileEntry::getLength).sum();
+            FileTaskDispatcher.runTasks(transport, tasks, progress.startPass("exporting", byteCount));
             ExportStep.Builder commit = step.toBuilder();
             remotes.forEach(file -> commit.putLengthsByPath(
                     file.location().getRelativePath(),
                     file.location().getStored().getLength()));
-            // An object store's rename copies every file, so no deadline suits it. The transport notices a dead worker.
-            workers.callLoadService(stub -> stub.withDeadline(null).commitExport(commit.build()));
+            Duration timeout = IngestWorkers.CALL_TIMEOUT.plusSeconds(files.size()).plus(FileTaskDispatcher.computeRenameTimeout(byteCount));
+            workers.callLoadService(stub -> stub.withDeadlineAfter(timeout).commitExport(commit.build()));
             return files;
         }
     }

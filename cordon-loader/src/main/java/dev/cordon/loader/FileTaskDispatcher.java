@@ -1,5 +1,10 @@
 package dev.cordon.loader;
 
+import dev.cordon.protocol.load.SourceLocation;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.util.TreeSet;
+import java.util.Set;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.cordon.ingest.InvalidInputException;
@@ -32,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs file tasks on the trusted workers, each of which takes as many at once as it has capacity for. A failed task is
- * repeated, on another worker where that sees its files.
+ * repeated, on another worker where that sees its files. A stalled one also runs on another, and its first result counts.
  */
 final class FileTaskDispatcher {
     /** Bounds the memory of a task whose files are all read at once. */
@@ -45,8 +50,14 @@ final class FileTaskDispatcher {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
+    /** A task fails after this many retry timeouts without progress, plus the time to rename its files. */
+    private static final int STALL_TIMEOUT_RATIO = 10;
+
+    private static final long MIN_RENAME_BYTES_PER_SECOND = 10_000_000;
+
     private final Transport transport;
     private final LongConsumer meter;
+    private final Duration retryTimeout;
     private final List<Task> pending;
     private int unfinishedCount;
     private @Nullable IOException failure;
@@ -66,6 +77,10 @@ final class FileTaskDispatcher {
         final String requiredWorkerId;
         final List<String> preferredWorkerIds;
         final ResultConsumer consumer;
+        final String firstPath;
+        final Set<String> runningWorkerIds = new TreeSet<>();
+        volatile boolean hasResult;
+        long lastEventNanos;
         long meteredBytes;
         int retryCount;
 
@@ -78,14 +93,17 @@ final class FileTaskDispatcher {
             this.consumer = consumer;
             byteCount = files.stream().mapToLong(FileTaskDispatcher::getLength).sum();
             requiredWorkerId = files.getFirst().workerId();
-            FileEntry stored = files.getFirst().location().getStored();
+            SourceLocation first = files.getFirst().location();
+            FileEntry stored = first.getStored();
+            firstPath = first.hasStored() ? stored.getPath() : first.getRelativePath();
             preferredWorkerIds = stored.getBlocksCount() == 0
                     ? List.of()
                     : stored.getBlocks(0).getReplicasList();
         }
     }
 
-    private FileTaskDispatcher(Transport transport, List<Task> tasks, LongConsumer meter) {
+    private FileTaskDispatcher(Transport transport, List<Task> tasks, LongConsumer meter, Duration retryTimeout) {
+        this.retryTimeout = retryTimeout;
         this.transport = transport;
         this.meter = meter;
         pending = new ArrayList<>(tasks);
@@ -95,6 +113,11 @@ final class FileTaskDispatcher {
 
     static long getLength(Source.Remote file) {
         return Math.max(file.location().getLength(), file.location().getStored().getLength());
+    }
+
+    /** An object store's rename copies the bytes, and reports no progress. */
+    static Duration computeRenameTimeout(long byteCount) {
+        return Duration.ofSeconds(byteCount / MIN_RENAME_BYTES_PER_SECOND);
     }
 
     /** Groups small files that one worker can read, but into enough groups to use all workers. */
@@ -126,7 +149,11 @@ final class FileTaskDispatcher {
 
     /** Returns when each task's consumer has taken one result. */
     static void runTasks(Transport transport, List<Task> tasks, LongConsumer meter) throws IOException {
-        FileTaskDispatcher dispatcher = new FileTaskDispatcher(transport, tasks, meter);
+        runTasks(transport, tasks, meter, RETRY_TIMEOUT);
+    }
+
+    static void runTasks(Transport transport, List<Task> tasks, LongConsumer meter, Duration retryTimeout) throws IOException {
+        FileTaskDispatcher dispatcher = new FileTaskDispatcher(transport, tasks, meter, retryTimeout);
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
         try {
             listWorkerIds(transport)
@@ -145,7 +172,7 @@ final class FileTaskDispatcher {
             wait(RETRY_DELAY.toMillis());
             if (unfinishedCount > 0
                     && runningCount == 0
-                    && System.nanoTime() - progressNanos > RETRY_TIMEOUT.toNanos()) {
+                    && System.nanoTime() - progressNanos > retryTimeout.toNanos()) {
                 throw new ClusterUnavailableException(
                         "No trusted worker that sees the remaining files can be reached: " + lastProblem);
             }
@@ -181,8 +208,12 @@ final class FileTaskDispatcher {
             while (true) {
                 Task task = takeTask(workerId);
                 try {
-                    task.consumer.acceptResult(callWorker(workerId, task));
-                    recordSuccess();
+                    FileTaskResult result = callWorker(workerId, task);
+                    boolean isFirst = claimResult(task);
+                    if (isFirst) {
+                        task.consumer.acceptResult(result);
+                    }
+                    recordSuccess(isFirst);
                 } catch (StatusException e) {
                     if (!recordFailure(workerId, task, e) || !sleepBeforeRetry()) {
                         return;
@@ -198,21 +229,62 @@ final class FileTaskDispatcher {
         }
     }
 
-    private FileTaskResult callWorker(String workerId, Task task) throws StatusException, InterruptedException {
+    private FileTaskResult callWorker(String workerId, Task task) throws StatusException, InterruptedException, IOException {
         BlockingClientCall<?, FileTaskEvent> call = createStub(workerId).runFileTask(task.message.get());
         try {
             FileTaskEvent last = FileTaskEvent.getDefaultInstance();
             long readBytes = 0;
-            for (FileTaskEvent event; (event = call.read()) != null; last = event) {
-                readBytes += event.getReadBytes();
-                meter.accept(Math.max(0, readBytes - task.meteredBytes));
-                task.meteredBytes = Math.max(readBytes, task.meteredBytes);
+            while (!task.hasResult) {
+                try {
+                    FileTaskEvent event = call.read(RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+                    if (event == null) {
+                        break;
+                    }
+                    last = event;
+                    readBytes += event.getReadBytes();
+                    meter.accept(recordEvent(task, readBytes));
+                } catch (TimeoutException e) {
+                    checkProgress(task);
+                }
             }
             return last.getResult();
-        } catch (InterruptedException e) {
-            call.cancel("The command has ended", e);
-            throw e;
+        } finally {
+            call.cancel("The task has ended", null);
         }
+    }
+
+    /** Returns how many of {@code readBytes} no attempt has reported yet. */
+    private synchronized long recordEvent(Task task, long readBytes) {
+        long newBytes = Math.max(0, readBytes - task.meteredBytes);
+        task.meteredBytes += newBytes;
+        task.lastEventNanos = System.nanoTime();
+        return newBytes;
+    }
+
+    /** Offers a stalled task to one more worker after each retry timeout. */
+    private synchronized void checkProgress(Task task) throws IOException {
+        Duration silence = Duration.ofNanos(System.nanoTime() - task.lastEventNanos);
+        if (silence.compareTo(retryTimeout.multipliedBy(STALL_TIMEOUT_RATIO).plus(computeRenameTimeout(task.byteCount))) > 0) {
+            throw new IOException("The task that starts with %s has made no progress for %d s on %s"
+                    .formatted(task.firstPath, silence.toSeconds(), String.join(", ", task.runningWorkerIds)));
+        }
+        if (silence.dividedBy(retryTimeout) >= task.runningWorkerIds.size()) {
+            offerTask(task);
+        }
+    }
+
+    private synchronized void offerTask(Task task) {
+        if (!task.hasResult && !pending.contains(task)) {
+            pending.addFirst(task);
+        }
+        notifyAll();
+    }
+
+    private synchronized boolean claimResult(Task task) {
+        boolean isFirst = !task.hasResult;
+        task.hasResult = true;
+        pending.remove(task);
+        return isFirst;
     }
 
     private LoadServiceGrpc.LoadServiceBlockingV2Stub createStub(String workerId) {
@@ -223,15 +295,18 @@ final class FileTaskDispatcher {
     private synchronized Task takeTask(String workerId) throws InterruptedException {
         while (true) {
             Optional<Task> task = pending.stream()
-                    .filter(candidate -> candidate.preferredWorkerIds.isEmpty()
-                            ? isReadable(candidate, workerId)
-                            : candidate.preferredWorkerIds.contains(workerId))
+                    .filter(candidate -> canRun(candidate, workerId))
+                    .filter(candidate -> candidate.preferredWorkerIds.isEmpty() || candidate.preferredWorkerIds.contains(workerId))
                     .findFirst()
                     .or(() -> pending.stream()
-                            .filter(candidate -> isReadable(candidate, workerId))
+                            .filter(candidate -> canRun(candidate, workerId))
                             .findFirst());
             if (task.isPresent()) {
                 pending.remove(task.get());
+                if (task.get().runningWorkerIds.isEmpty()) {
+                    task.get().lastEventNanos = System.nanoTime();
+                }
+                task.get().runningWorkerIds.add(workerId);
                 runningCount++;
                 return task.get();
             }
@@ -239,20 +314,28 @@ final class FileTaskDispatcher {
         }
     }
 
-    private static boolean isReadable(Task task, String workerId) {
-        return task.requiredWorkerId.isEmpty() || task.requiredWorkerId.equals(workerId);
+    private static boolean canRun(Task task, String workerId) {
+        return (task.requiredWorkerId.isEmpty() || task.requiredWorkerId.equals(workerId))
+                && !task.runningWorkerIds.contains(workerId);
     }
 
-    private synchronized void recordSuccess() {
+    private synchronized void recordSuccess(boolean isFirstResult) {
         runningCount--;
         progressNanos = System.nanoTime();
-        if (--unfinishedCount == 0) {
+        if (isFirstResult && --unfinishedCount == 0) {
             notifyAll();
         }
     }
 
     /** Returns whether to go on. */
     private synchronized boolean recordFailure(String workerId, @Nullable Task task, StatusException cause) {
+        if (task != null) {
+            runningCount--;
+            task.runningWorkerIds.remove(workerId);
+            if (task.hasResult) {
+                return true;
+            }
+        }
         lastProblem = workerId + ": " + IngestWorkers.describeFailure(cause);
         switch (cause.getStatus().getCode()) {
             case INVALID_ARGUMENT -> fail(new InvalidInputException(IngestWorkers.describeFailure(cause)));
@@ -260,17 +343,15 @@ final class FileTaskDispatcher {
                 fail(new IOException(lastProblem, cause));
             default -> {}
         }
-        if (task != null) {
-            runningCount--;
+        if (task != null && task.runningWorkerIds.isEmpty()) {
             progressNanos = System.nanoTime();
             if (task.firstFailureNanos == null) {
                 task.firstFailureNanos = progressNanos;
             } else if (++task.retryCount > MIN_RETRY_COUNT
-                    && progressNanos - task.firstFailureNanos > RETRY_TIMEOUT.toNanos()) {
-                fail(new ClusterUnavailableException(lastProblem, cause));
+                    && progressNanos - task.firstFailureNanos > retryTimeout.toNanos()) {
+                fail(IngestWorkers.createLastFailure(lastProblem, cause));
             }
-            pending.addFirst(task);
-            notifyAll();
+            offerTask(task);
         }
         return failure == null;
     }

@@ -37,7 +37,7 @@ import java.util.Set;
 /** Sends each call to the least busy trusted worker, and to another when that one fails. Thread-safe. */
 final class IngestWorkers implements BlockWriter {
     /** Long, since a worker's first call indexes the dictionary. The transport notices a dead worker sooner. */
-    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
+    static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
 
     /** Fits the processor's cache on both sides. */
     private static final int CHUNK_BYTES = 500_000;
@@ -160,6 +160,13 @@ final class IngestWorkers implements BlockWriter {
         return Failures.describe(failure.getStatus().asRuntimeException());
     }
 
+    /** The failure after the last retry. A worker answers UNKNOWN when an external file system has failed. */
+    static IOException createLastFailure(String message, StatusException cause) {
+        return cause.getStatus().getCode() == Status.Code.UNKNOWN && !Failures.isUnreachable(cause.getStatus())
+                ? new IOException(message, cause)
+                : new ClusterUnavailableException(message, cause);
+    }
+
     private <T> T callAnyWorker(Call<T> call) throws IOException {
         return callWorker(Comparator.comparingInt(worker -> worker.callCount), call);
     }
@@ -192,7 +199,7 @@ final class IngestWorkers implements BlockWriter {
                     startNanos = System.nanoTime();
                 }
                 if (attemptCount >= workers.size() && System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
-                    throw new ClusterUnavailableException(message, e);
+                    throw createLastFailure(message, e);
                 }
             } finally {
                 releaseWorker(worker, failed);

@@ -1,5 +1,11 @@
 package dev.cordon.trusted.ingest;
 
+import dev.cordon.protocol.transport.Failures;
+import java.nio.channels.ClosedByInterruptException;
+import java.io.InterruptedIOException;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.base.Stopwatch;
+import java.time.Duration;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.loader.FileTaskRunner;
 import dev.cordon.protocol.load.CommitExportResponse;
@@ -45,10 +51,12 @@ final class LoadService extends LoadServiceGrpc.LoadServiceImplBase {
     private static final long HEAP_BYTES_PER_TASK = 320 << 20;
 
     private static final long PROGRESS_BYTES = 4 << 20;
+    private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(10);
 
     private final FileTaskRunner runner;
     private final int taskCount;
     private final Semaphore tasks;
+    private final AtomicLong totalBytes = new AtomicLong();
 
     LoadService(WorkerContext context, LocalBlockWriter writer) {
         runner = new FileTaskRunner(context.getTransport(), context.getStorage(), writer::withPlacementKey);
@@ -85,7 +93,7 @@ final class LoadService extends LoadServiceGrpc.LoadServiceImplBase {
     public void runFileTask(FileTask task, StreamObserver<FileTaskEvent> response) {
         Meter meter = new Meter(response);
         sendResult(response, () -> {
-            tasks.acquireUninterruptibly();
+            waitForPermit(response);
             try (meter) {
                 FileTaskResult result = runner.runTask(task, meter);
                 return FileTaskEvent.newBuilder()
@@ -96,6 +104,20 @@ final class LoadService extends LoadServiceGrpc.LoadServiceImplBase {
                 tasks.release();
             }
         });
+    }
+
+    /** Reports the progress of the tasks that hold the permits, so that the client can tell a queue from a stall. */
+    private void waitForPermit(StreamObserver<FileTaskEvent> response) {
+        long reportedBytes = totalBytes.get();
+        while (!Uninterruptibles.tryAcquireUninterruptibly(tasks, PROGRESS_PERIOD)) {
+            if (Context.current().isCancelled()) {
+                throw new CancellationException("the task has ended");
+            }
+            if (totalBytes.get() > reportedBytes) {
+                reportedBytes = totalBytes.get();
+                response.onNext(FileTaskEvent.getDefaultInstance());
+            }
+        }
     }
 
     private static <T> void sendResult(StreamObserver<T> response, CallableRaisingIOE<T> step) {
@@ -111,8 +133,9 @@ final class LoadService extends LoadServiceGrpc.LoadServiceImplBase {
                 case AccessDeniedException _, AccessControlException _ -> Status.PERMISSION_DENIED;
                 case FileNotFoundException _, NoSuchFileException _ -> Status.NOT_FOUND;
                 case FileAlreadyExistsException _ -> Status.ALREADY_EXISTS;
-                case IOException _, UncheckedIOException _, CancellationException _, RejectedExecutionException _ ->
-                    Status.UNAVAILABLE;
+                case InterruptedIOException _, ClosedByInterruptException _, CancellationException _, RejectedExecutionException _ -> Status.UNAVAILABLE;
+                case IOException _, UncheckedIOException _ ->
+                    Failures.getExitStatus(e) == Failures.EXIT_UNAVAILABLE ? Status.UNAVAILABLE : Status.UNKNOWN;
                 default -> Status.FAILED_PRECONDITION;
             };
             response.onError(status.withDescription(
@@ -124,10 +147,11 @@ final class LoadService extends LoadServiceGrpc.LoadServiceImplBase {
     }
 
     /** Reports progress, and ends the task's threads once the client has gone. */
-    private static final class Meter implements LongConsumer, AutoCloseable {
+    private final class Meter implements LongConsumer, AutoCloseable {
         final AtomicLong unreportedBytes = new AtomicLong();
         private final Context call = Context.current();
         private final StreamObserver<FileTaskEvent> response;
+        private final Stopwatch sinceReport = Stopwatch.createStarted();
         private boolean closed;
 
         Meter(StreamObserver<FileTaskEvent> response) {
@@ -139,7 +163,9 @@ final class LoadService extends LoadServiceGrpc.LoadServiceImplBase {
             if (closed || call.isCancelled()) {
                 throw new CancellationException("the task has ended");
             }
-            if (unreportedBytes.addAndGet(byteCount) >= PROGRESS_BYTES) {
+            totalBytes.addAndGet(byteCount);
+            if (unreportedBytes.addAndGet(byteCount) >= PROGRESS_BYTES || sinceReport.elapsed().compareTo(PROGRESS_PERIOD) > 0) {
+                sinceReport.reset().start();
                 response.onNext(FileTaskEvent.newBuilder()
                         .setReadBytes(unreportedBytes.getAndSet(0))
                         .build());

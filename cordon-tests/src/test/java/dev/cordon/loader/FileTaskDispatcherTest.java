@@ -1,0 +1,108 @@
+package dev.cordon.loader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cordon.protocol.load.FileTask;
+import dev.cordon.protocol.load.FileTaskEvent;
+import dev.cordon.protocol.load.FileTaskResult;
+import dev.cordon.protocol.load.GetLoadCapacityRequest;
+import dev.cordon.protocol.load.LoadCapacity;
+import dev.cordon.protocol.load.LoadServiceGrpc;
+import dev.cordon.protocol.load.SourceLocation;
+import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.transport.Failures;
+import dev.cordon.protocol.transport.GuardedService;
+import dev.cordon.protocol.transport.Transport;
+import dev.cordon.provision.ClusterDirectory;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs one task on two workers whose answers the test scripts. */
+@Timeout(90)
+class FileTaskDispatcherTest {
+    @TempDir
+    Path root;
+
+    private final List<Transport> transports = new ArrayList<>();
+    private final List<String> calledWorkerIds = new CopyOnWriteArrayList<>();
+    private final AtomicInteger resultCount = new AtomicInteger();
+
+    @AfterEach
+    void closeTransports() {
+        transports.forEach(Transport::close);
+    }
+
+    @Test
+    void taskThatHangsOnOneWorkerRunsOnAnother() throws IOException {
+        runTask(Duration.ofSeconds(3), response -> {
+            if (calledWorkerIds.size() > 1) {
+                response.onNext(FileTaskEvent.newBuilder().setResult(FileTaskResult.getDefaultInstance()).build());
+                response.onCompleted();
+            }
+        });
+
+        assertThat(calledWorkerIds).containsExactlyInAnyOrder("trusted-1", "trusted-2");
+        assertThat(resultCount).hasValue(1);
+    }
+
+    @Test
+    void taskThatHangsOnEveryWorkerFailsAndNamesItsFile() {
+        assertThatThrownBy(() -> runTask(Duration.ofMillis(300), _ -> {}))
+                .hasMessageContainingAll("visits.csv", "no progress")
+                .matches(failure -> Failures.getExitStatus(failure) == Failures.EXIT_FAILURE);
+    }
+
+    @Test
+    void failureOfAnExternalFileSystemIsNoUnavailableCluster() {
+        Status status = Status.UNKNOWN.withDescription("Mkdirs failed");
+        assertThatThrownBy(() -> runTask(Duration.ofSeconds(3), response -> response.onError(status.asException())))
+                .hasMessageContaining("Mkdirs failed")
+                .matches(failure -> Failures.getExitStatus(failure) == Failures.EXIT_FAILURE);
+    }
+
+    private void runTask(Duration retryTimeout, Consumer<StreamObserver<FileTaskEvent>> responder) throws IOException {
+        ClusterDirectory directory = ClusterDirectory.provisionLoopback(root, 1, 0, 2, 0);
+        Transport client = directory.openAdministratorTransport();
+        transports.add(client);
+        for (String workerId : FileTaskDispatcher.listWorkerIds(client)) {
+            transports.add(directory.openNodeTransport(workerId));
+            transports.getLast().startServer(List.of(GuardedService.allow(createService(workerId, responder), Role.ADMINISTRATOR)));
+            // The handshake must not count towards retryTimeout.
+            var unused = LoadServiceGrpc.newBlockingStub(client.getChannel(workerId))
+                    .getLoadCapacity(GetLoadCapacityRequest.getDefaultInstance());
+        }
+        Source.Remote file = new Source.Remote(SourceLocation.newBuilder().setRelativePath("visits.csv").build(), "");
+        FileTaskDispatcher.Task task =
+                new FileTaskDispatcher.Task(List.of(file), FileTask::getDefaultInstance, _ -> resultCount.incrementAndGet());
+        FileTaskDispatcher.runTasks(client, List.of(task), _ -> {}, retryTimeout);
+    }
+
+    private LoadServiceGrpc.LoadServiceImplBase createService(String workerId, Consumer<StreamObserver<FileTaskEvent>> responder) {
+        return new LoadServiceGrpc.LoadServiceImplBase() {
+            @Override
+            public void getLoadCapacity(GetLoadCapacityRequest request, StreamObserver<LoadCapacity> response) {
+                response.onNext(LoadCapacity.newBuilder().setTaskCount(4).build());
+                response.onCompleted();
+            }
+
+            @Override
+            public void runFileTask(FileTask request, StreamObserver<FileTaskEvent> response) {
+                calledWorkerIds.add(workerId);
+                responder.accept(response);
+            }
+        };
+    }
+}
