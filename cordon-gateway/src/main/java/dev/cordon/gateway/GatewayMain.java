@@ -23,12 +23,12 @@ public final class GatewayMain {
     private GatewayMain() {}
 
     public static void main(String[] arguments) {
-        NodeProcess.run(
-                arguments,
-                (_, transport) -> new Gateway(
-                        transport,
-                        (workerId, upload) -> readBlock(transport, workerId, upload),
-                        MIN_SPREAD_BYTES_PER_SECOND));
+        NodeProcess.run(arguments, (_, transport) -> startGateway(transport));
+    }
+
+    public static Gateway startGateway(Transport transport) throws IOException {
+        return new Gateway(
+                transport, (workerId, upload) -> readBlock(transport, workerId, upload), MIN_SPREAD_BYTES_PER_SECOND);
     }
 
     private static BlockSource.SealedBlock readBlock(Transport transport, String workerId, BlockUpload upload)

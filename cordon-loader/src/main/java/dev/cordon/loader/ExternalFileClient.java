@@ -133,7 +133,9 @@ public final class ExternalFileClient {
             remotes.forEach(file -> commit.putLengthsByPath(
                     file.location().getRelativePath(),
                     file.location().getStored().getLength()));
-            Duration timeout = IngestWorkers.CALL_TIMEOUT.plusSeconds(files.size()).plus(FileTaskDispatcher.computeRenameTimeout(byteCount));
+            Duration timeout = IngestWorkers.CALL_TIMEOUT
+                    .plusSeconds(files.size())
+                    .plus(FileTaskDispatcher.computeRenameTimeout(byteCount));
             workers.callLoadService(stub -> stub.withDeadlineAfter(timeout).commitExport(commit.build()));
             return files;
         }

@@ -1,10 +1,5 @@
 package dev.cordon.loader;
 
-import dev.cordon.protocol.load.SourceLocation;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-import java.util.TreeSet;
-import java.util.Set;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.cordon.ingest.InvalidInputException;
@@ -14,6 +9,7 @@ import dev.cordon.protocol.load.FileTaskEvent;
 import dev.cordon.protocol.load.FileTaskResult;
 import dev.cordon.protocol.load.GetLoadCapacityRequest;
 import dev.cordon.protocol.load.LoadServiceGrpc;
+import dev.cordon.protocol.load.SourceLocation;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.ClusterUnavailableException;
@@ -27,9 +23,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -152,7 +152,8 @@ final class FileTaskDispatcher {
         runTasks(transport, tasks, meter, RETRY_TIMEOUT);
     }
 
-    static void runTasks(Transport transport, List<Task> tasks, LongConsumer meter, Duration retryTimeout) throws IOException {
+    static void runTasks(Transport transport, List<Task> tasks, LongConsumer meter, Duration retryTimeout)
+            throws IOException {
         FileTaskDispatcher dispatcher = new FileTaskDispatcher(transport, tasks, meter, retryTimeout);
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
         try {
@@ -229,7 +230,8 @@ final class FileTaskDispatcher {
         }
     }
 
-    private FileTaskResult callWorker(String workerId, Task task) throws StatusException, InterruptedException, IOException {
+    private FileTaskResult callWorker(String workerId, Task task)
+            throws StatusException, InterruptedException, IOException {
         BlockingClientCall<?, FileTaskEvent> call = createStub(workerId).runFileTask(task.message.get());
         try {
             FileTaskEvent last = FileTaskEvent.getDefaultInstance();
@@ -264,7 +266,8 @@ final class FileTaskDispatcher {
     /** Offers a stalled task to one more worker after each retry timeout. */
     private synchronized void checkProgress(Task task) throws IOException {
         Duration silence = Duration.ofNanos(System.nanoTime() - task.lastEventNanos);
-        if (silence.compareTo(retryTimeout.multipliedBy(STALL_TIMEOUT_RATIO).plus(computeRenameTimeout(task.byteCount))) > 0) {
+        if (silence.compareTo(retryTimeout.multipliedBy(STALL_TIMEOUT_RATIO).plus(computeRenameTimeout(task.byteCount)))
+                > 0) {
             throw new IOException("The task that starts with %s has made no progress for %d s on %s"
                     .formatted(task.firstPath, silence.toSeconds(), String.join(", ", task.runningWorkerIds)));
         }
@@ -296,7 +299,8 @@ final class FileTaskDispatcher {
         while (true) {
             Optional<Task> task = pending.stream()
                     .filter(candidate -> canRun(candidate, workerId))
-                    .filter(candidate -> candidate.preferredWorkerIds.isEmpty() || candidate.preferredWorkerIds.contains(workerId))
+                    .filter(candidate ->
+                            candidate.preferredWorkerIds.isEmpty() || candidate.preferredWorkerIds.contains(workerId))
                     .findFirst()
                     .or(() -> pending.stream()
                             .filter(candidate -> canRun(candidate, workerId))

@@ -49,7 +49,9 @@ class FileTaskDispatcherTest {
     void taskThatHangsOnOneWorkerRunsOnAnother() throws IOException {
         runTask(Duration.ofSeconds(3), response -> {
             if (calledWorkerIds.size() > 1) {
-                response.onNext(FileTaskEvent.newBuilder().setResult(FileTaskResult.getDefaultInstance()).build());
+                response.onNext(FileTaskEvent.newBuilder()
+                        .setResult(FileTaskResult.getDefaultInstance())
+                        .build());
                 response.onCompleted();
             }
         });
@@ -79,18 +81,22 @@ class FileTaskDispatcherTest {
         transports.add(client);
         for (String workerId : FileTaskDispatcher.listWorkerIds(client)) {
             transports.add(directory.openNodeTransport(workerId));
-            transports.getLast().startServer(List.of(GuardedService.allow(createService(workerId, responder), Role.ADMINISTRATOR)));
+            transports
+                    .getLast()
+                    .startServer(List.of(GuardedService.allow(createService(workerId, responder), Role.ADMINISTRATOR)));
             // The handshake must not count towards retryTimeout.
             var unused = LoadServiceGrpc.newBlockingStub(client.getChannel(workerId))
                     .getLoadCapacity(GetLoadCapacityRequest.getDefaultInstance());
         }
-        Source.Remote file = new Source.Remote(SourceLocation.newBuilder().setRelativePath("visits.csv").build(), "");
-        FileTaskDispatcher.Task task =
-                new FileTaskDispatcher.Task(List.of(file), FileTask::getDefaultInstance, _ -> resultCount.incrementAndGet());
+        Source.Remote file = new Source.Remote(
+                SourceLocation.newBuilder().setRelativePath("visits.csv").build(), "");
+        FileTaskDispatcher.Task task = new FileTaskDispatcher.Task(
+                List.of(file), FileTask::getDefaultInstance, _ -> resultCount.incrementAndGet());
         FileTaskDispatcher.runTasks(client, List.of(task), _ -> {}, retryTimeout);
     }
 
-    private LoadServiceGrpc.LoadServiceImplBase createService(String workerId, Consumer<StreamObserver<FileTaskEvent>> responder) {
+    private LoadServiceGrpc.LoadServiceImplBase createService(
+            String workerId, Consumer<StreamObserver<FileTaskEvent>> responder) {
         return new LoadServiceGrpc.LoadServiceImplBase() {
             @Override
             public void getLoadCapacity(GetLoadCapacityRequest request, StreamObserver<LoadCapacity> response) {

@@ -1,7 +1,7 @@
 package dev.cordon.coordinator.catalog;
 
-import dev.cordon.protocol.catalog.PathState;
 import dev.cordon.protocol.catalog.DerivedOutput;
+import dev.cordon.protocol.catalog.PathState;
 import dev.cordon.protocol.cataloglog.StoredJob;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobState;
@@ -48,11 +48,13 @@ final class ReportRedactor {
             return false;
         }
         String path = state.getPath();
-        Set<String> descendants = taintedPaths.subSet(CatalogPaths.getChildPrefix(path), CatalogPaths.getSubtreeEnd(path));
+        Set<String> descendants =
+                taintedPaths.subSet(CatalogPaths.getChildPrefix(path), CatalogPaths.getSubtreeEnd(path));
         return isWithinTaintedPath(path)
                 || switch (state.getDepth()) {
                     case PATH_DEPTH_TREE -> !descendants.isEmpty();
-                    case PATH_DEPTH_LISTING -> descendants.stream().map(CatalogPaths::getParent).anyMatch(path::equals);
+                    case PATH_DEPTH_LISTING ->
+                        descendants.stream().map(CatalogPaths::getParent).anyMatch(path::equals);
                     default -> false;
                 };
     }

@@ -26,11 +26,14 @@ import org.apache.ratis.util.SizeInBytes;
  * raft/             Ratis's log and snapshot
  * damaged/          optional; see {@link DamagedFiles}
  * force-recovery    optional and empty; created by an operator, and deleted at the next start
- * recovery-id       the incarnation that a forced recovery begins, until the catalog has recorded it
+ * recovery-id       the incarnation that a forced recovery or the loss of a majority begins, until the catalog has recorded it
  * disk-probe        see {@link DiskMonitor}
  * </pre>
  */
 public final class CatalogDirectory {
+    /** The log index of a restored backup. */
+    static final long RESTORED_INDEX = 1;
+
     private static final String FORCE_FILE = "force-recovery";
     private static final String RECOVERY_ID_FILE = "recovery-id";
 
@@ -86,11 +89,15 @@ public final class CatalogDirectory {
         if (!Files.exists(directory.resolve(FORCE_FILE))) {
             return false;
         }
-        DurableFiles.writeText(
-                directory.resolve(RECOVERY_ID_FILE), UUID.randomUUID().toString());
+        createRecoveryId();
         Files.delete(directory.resolve(FORCE_FILE));
         DurableFiles.syncDirectory(directory);
         return true;
+    }
+
+    void createRecoveryId() throws IOException {
+        DurableFiles.writeText(
+                directory.resolve(RECOVERY_ID_FILE), UUID.randomUUID().toString());
     }
 
     /** Any content, even a damaged one, gives a valid ID. */
@@ -134,7 +141,7 @@ public final class CatalogDirectory {
             snapshots = storage.getStorageDir().getStateMachineDir().toPath();
         }
         // Any real position makes the restored log more current than the other members' empty ones.
-        Path snapshot = snapshots.resolve(SimpleStateMachineStorage.getSnapshotFileName(1, 1));
+        Path snapshot = snapshots.resolve(SimpleStateMachineStorage.getSnapshotFileName(1, RESTORED_INDEX));
         CatalogFormat.writeSnapshot(snapshot, catalog.createSnapshot());
         MD5FileUtil.computeAndSaveMd5ForFile(snapshot.toFile());
     }

@@ -122,7 +122,7 @@ public final class RaftMember {
                         request.toBuilder()
                                 .addAllRecoveryIds(history.listPendingRecoveryIds())
                                 .build());
-        guard = new RestartGuard(config.id(), coordinatorIds, prober);
+        guard = new RestartGuard(config.id(), coordinatorIds, prober, this::beginRecovery);
         leadership = new LeadershipCheck(config.id(), prober, stateMachine::getLeadingTerm, this::getRaftState);
         server = RaftServers.createServer(
                 transport,
@@ -197,11 +197,27 @@ public final class RaftMember {
         }
     }
 
+    private synchronized void beginRecovery() {
+        LOGGER.warn("A majority of the voters have lost their logs, so the catalog begins a new incarnation");
+        try {
+            directory.createRecoveryId();
+            history.addRecoveryIds(directory.findRecoveryId().stream().toList());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private synchronized void deleteRecordedRecoveryId() {
+        if (history.listPendingRecoveryIds().isEmpty()) {
+            directory.deleteRecoveryId();
+        }
+    }
+
     /** A leader that has served in its term has soft state of the earlier incarnation, so its successor writes the record. */
     private void recordRecoveries() {
         List<String> pendingIds = history.listPendingRecoveryIds();
         if (pendingIds.isEmpty()) {
-            directory.deleteRecoveryId();
+            deleteRecordedRecoveryId();
         } else if (stateMachine.getLeadingTerm() >= 0) {
             transferLeadership(null);
         } else if (division.getInfo().isLeaderReady()) {

@@ -96,7 +96,7 @@ final class ReplicaCheck {
         return result;
     }
 
-    /** An undecided round lasts its whole timeout. A worker that has yet to learn of a restore refuses at once. */
+    /** An undecided round lasts its whole timeout, since a call on a connection that has just broken fails at once. */
     private CompletableFuture<ReplicaAnswers> askWorkers(Collection<Block> blocks, Duration timeout) {
         long endNanos = System.nanoTime() + timeout.toNanos();
         return ReplicaAnswers.askWorkers(transport, blocks, timeout)

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ final class RestartGuard {
     private final String selfId;
     private final Set<String> peerIds;
     private final PeerProber prober;
+    private final Runnable onMajorityLoss;
     private final TermFences fences = new TermFences();
     private final Map<String, Long> refusedTermsByLeader = new ConcurrentHashMap<>();
     private volatile @Nullable RaftPosition floor;
@@ -51,8 +53,12 @@ final class RestartGuard {
     private volatile Set<String> lastSilentIds = Set.of();
     private volatile Set<String> lastForeignIds = Set.of();
 
-    /** @param coordinatorIds those of the node's configuration, which can differ from the voters */
-    RestartGuard(String selfId, List<String> coordinatorIds, PeerProber prober) {
+    /**
+     * @param coordinatorIds those of the node's configuration, which can differ from the voters
+     * @param onMajorityLoss runs before this member votes, if a majority of the voters have lost their logs
+     */
+    RestartGuard(String selfId, List<String> coordinatorIds, PeerProber prober, Runnable onMajorityLoss) {
+        this.onMajorityLoss = onMajorityLoss;
         this.selfId = selfId;
         this.prober = prober;
         peerIds = Set.copyOf(Sets.difference(Set.copyOf(coordinatorIds), Set.of(selfId)));
@@ -110,7 +116,7 @@ final class RestartGuard {
             return;
         }
         Map<String, CoordinatorState> reports = collectReports(raftState);
-        if (reports != null) {
+        if (reports != null && (floor != null || isForced || checkMajorityLoss(raftState.get(), reports))) {
             replaceFloor(raftState.get(), reports);
         }
         RaftPosition ownFloor = floor;
@@ -120,6 +126,36 @@ final class RestartGuard {
             replaceLogFloor(ElectionRule.EMPTY_POSITION);
             caughtUp = true;
         }
+    }
+
+    /** Runs {@code onMajorityLoss} if the remaining logs may lack acknowledged entries. Returns false if that is undecided. */
+    private boolean checkMajorityLoss(CoordinatorState own, Map<String, CoordinatorState> reports) {
+        CoordinatorState latest = findLatestLog(own, reports);
+        boolean isRestoredBackup = !latest.getRestoreId().isEmpty()
+                && latest.getOwnPosition().getLastEntryIndex() == CatalogDirectory.RESTORED_INDEX;
+        if (!hasEntries(latest) || isRestoredBackup || !hasEmptyMajority(latest, own, reports)) {
+            return true;
+        }
+        // In a new group, the empty reports may have preceded the first election.
+        Map<String, CoordinatorState> laterReports =
+                prober.probeMembers(reports.keySet(), GetCoordinatorStateRequest.getDefaultInstance());
+        if (laterReports.size() < reports.size()) {
+            return false;
+        }
+        if (hasEmptyMajority(latest, own, laterReports)) {
+            onMajorityLoss.run();
+        }
+        return true;
+    }
+
+    /** A member with a floor has made this check itself. */
+    private boolean hasEmptyMajority(
+            CoordinatorState latest, CoordinatorState own, Map<String, CoordinatorState> reports) {
+        Predicate<String> isEmpty = id -> (id.equals(selfId) ? own : reports.get(id)) instanceof CoordinatorState state
+                && !hasEntries(state)
+                && !state.hasFloor();
+        return Stream.of(latest.getVoterIdsList(), latest.getPreviousVoterIdsList())
+                .anyMatch(voterIds -> voterIds.stream().filter(isEmpty).count() > voterIds.size() / 2);
     }
 
     private void replaceFloor(CoordinatorState own, Map<String, CoordinatorState> reportsById) {

@@ -2,14 +2,11 @@ package dev.cordon.coordinator.storage;
 
 import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.catalog.WorkerStatus;
-import dev.cordon.storage.Lease;
 import java.time.InstantSource;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 
 /** What one leader has heard from workers during its term. Thread-safe. */

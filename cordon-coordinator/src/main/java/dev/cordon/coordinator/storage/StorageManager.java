@@ -11,7 +11,6 @@ import dev.cordon.protocol.transport.NodeProcess;
 import io.grpc.Status;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;

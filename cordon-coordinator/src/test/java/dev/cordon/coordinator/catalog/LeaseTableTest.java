@@ -13,8 +13,10 @@ class LeaseTableTest {
         CatalogDriver driver = new CatalogDriver();
         long ageMillis = 50 * Lease.GRACE_MILLIS;
         driver.apply(LogRecord.newBuilder()
-                .setRenewLease(RenewLeaseRequest.newBuilder().setClientId("client").setAgeMillis(ageMillis)));
-        Catalog restored = Catalog.restoreSnapshot(driver.catalog.createSnapshot().iterator());
+                .setRenewLease(
+                        RenewLeaseRequest.newBuilder().setClientId("client").setAgeMillis(ageMillis)));
+        Catalog restored =
+                Catalog.restoreSnapshot(driver.catalog.createSnapshot().iterator());
 
         long nowMillis = driver.timeMillis;
         long openedMillis = nowMillis - ageMillis;

@@ -1,14 +1,13 @@
 package dev.cordon.coordinator.catalog;
 
-import dev.cordon.protocol.catalog.Delete;
-import dev.cordon.protocol.catalog.PathDepth;
-import dev.cordon.protocol.cataloglog.LogRecord;
-import dev.cordon.protocol.cataloglog.JobRead;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cordon.protocol.catalog.ChangeResult;
+import dev.cordon.protocol.catalog.Delete;
 import dev.cordon.protocol.catalog.DerivedOutput;
+import dev.cordon.protocol.catalog.PathDepth;
+import dev.cordon.protocol.cataloglog.JobRead;
+import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.cataloglog.LogResult;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobSpec;
@@ -19,6 +18,7 @@ import dev.cordon.protocol.run.Run;
 import io.grpc.Status;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a purge reaches, what a replacement removes, and what a publication reports. */
@@ -55,7 +55,8 @@ class PurgeAndReplaceTest {
         writeFiles("/lookup/2027/cohort", "/visits", "/other/file");
         long jobId = submitReader(readPath, depth);
 
-        assertThat(driver.purgePath("/lookup/2027/cohort").getStatusDescription()).contains("is read by a running job");
+        assertThat(driver.purgePath("/lookup/2027/cohort").getStatusDescription())
+                .contains("is read by a running job");
         driver.endJob(jobId, endState);
         assertThat(purgePath("/other/file").getRedactedJobCount()).isZero();
         assertThat(purgePath("/lookup/2027/cohort").getRedactedJobCount()).isOne();
@@ -66,15 +67,21 @@ class PurgeAndReplaceTest {
     void purgeFindsAJobThatReadAndDeletedTheFile() {
         writeFiles("/queue", "/visits");
         long jobId = submitReader("/queue", PathDepth.PATH_DEPTH_STATUS);
-        driver.applyChange(driver.createChange().setJobId(jobId).setDelete(Delete.newBuilder().setPath("/queue")));
+        driver.applyChange(driver.createChange()
+                .setJobId(jobId)
+                .setDelete(Delete.newBuilder().setPath("/queue")));
         driver.endJob(jobId, JobState.JOB_STATE_SUCCEEDED);
 
         assertThat(purgePath("/queue").getRedactedJobCount()).isOne();
     }
 
     private long submitReader(String readPath, PathDepth depth) {
-        long jobId = driver.submitJob(driver.createJob("/out", "/visits")).getJobReport().getId();
-        driver.apply(LogRecord.newBuilder().setJobRead(JobRead.newBuilder().setJobId(jobId).setPath(readPath).setDepth(depth)));
+        long jobId = driver.submitJob(driver.createJob("/out", "/visits"))
+                .getJobReport()
+                .getId();
+        driver.apply(LogRecord.newBuilder()
+                .setJobRead(
+                        JobRead.newBuilder().setJobId(jobId).setPath(readPath).setDepth(depth)));
         return jobId;
     }
 

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -24,6 +25,8 @@ import org.apache.ratis.thirdparty.io.grpc.ServerCall;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Five real guards over scripted logs. Member a restarts, and member e is the one that does not report. */
 class RestartGuardTest {
@@ -35,11 +38,12 @@ class RestartGuardTest {
     private final Map<String, CoordinatorState> states = new ConcurrentHashMap<>();
     private final Set<String> silentIds = ConcurrentHashMap.newKeySet();
     private final List<String> stepDownIds = new CopyOnWriteArrayList<>();
+    private final AtomicInteger majorityLossCount = new AtomicInteger();
 
     @BeforeEach
     void startMembers() {
         IDS.forEach(id -> setState(id, TERM - 1, 10, IDS));
-        IDS.forEach(id -> guards.put(id, new RestartGuard(id, IDS, this::probeMember)));
+        IDS.forEach(id -> guards.put(id, createGuard(id)));
         IDS.forEach(this::restartMember);
         IDS.forEach(id -> setState(id, TERM, 10, IDS));
     }
@@ -167,7 +171,7 @@ class RestartGuardTest {
     void forcedMembersElectNoLogBehindOneThatAnsweredThem() {
         setState("a", TERM, 11, IDS);
         silentIds.add("e");
-        guards.replaceAll((id, _) -> new RestartGuard(id, IDS, this::probeMember));
+        guards.replaceAll((id, _) -> createGuard(id));
         REPORTER_IDS.forEach(this::forceMember);
         silentIds.add("a");
         REPORTER_IDS.forEach(this::refreshFloor);
@@ -182,14 +186,49 @@ class RestartGuardTest {
     @Test
     void forcedMembersWithEmptyDisksCreateNoCatalog() {
         silentIds.addAll(List.of("a", "e"));
-        guards.replaceAll((id, _) -> new RestartGuard(id, IDS, this::probeMember));
-        states.replaceAll((_, state) -> state.toBuilder().setOwnPosition(ElectionRule.EMPTY_POSITION).build());
+        guards.replaceAll((id, _) -> createGuard(id));
+        IDS.forEach(this::eraseLog);
         REPORTER_IDS.forEach(this::forceMember);
-        assertThat(allowsVote("c", "b", ElectionRule.EMPTY_POSITION.toBuilder().setTerm(1).build())).isFalse();
+        assertThat(allowsVote(
+                        "c",
+                        "b",
+                        ElectionRule.EMPTY_POSITION.toBuilder().setTerm(1).build()))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, false", "3, true", "4, true", "5, false"})
+    void emptyMajorityBesideALogIsReported(int emptyCount, boolean isReported) {
+        guards.replaceAll((id, _) -> createGuard(id));
+        IDS.subList(0, emptyCount).forEach(this::eraseLog);
+        IDS.forEach(this::refreshFloor);
+        assertThat(majorityLossCount.get() > 0).isEqualTo(isReported);
+    }
+
+    /** The first leader, e, has an entry that its voters have yet to receive. */
+    @Test
+    void lateMemberOfANewGroupReportsNoLoss() {
+        IDS.forEach(this::eraseLog);
+        IDS.forEach(this::restartMember);
+        setState("e", 1, 0, IDS);
+        restartMember("a");
+        assertThat(majorityLossCount).hasValue(0);
+    }
+
+    private void eraseLog(String id) {
+        states.put(
+                id,
+                states.get(id).toBuilder()
+                        .setOwnPosition(ElectionRule.EMPTY_POSITION)
+                        .build());
+    }
+
+    private RestartGuard createGuard(String id) {
+        return new RestartGuard(id, IDS, this::probeMember, majorityLossCount::incrementAndGet);
     }
 
     private void forceMember(String id) {
-        guards.put(id, new RestartGuard(id, IDS, this::probeMember));
+        guards.put(id, createGuard(id));
         guards.get(id).forceRecovery();
         refreshFloor(id);
     }
@@ -206,7 +245,7 @@ class RestartGuardTest {
     }
 
     private void restartMember(String id) {
-        guards.put(id, new RestartGuard(id, IDS, this::probeMember));
+        guards.put(id, createGuard(id));
         refreshFloor(id);
     }
 

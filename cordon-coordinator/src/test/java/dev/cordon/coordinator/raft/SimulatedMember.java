@@ -64,7 +64,7 @@ final class SimulatedMember {
         log = new ArrayList<>(disk.log());
         syncedCount = log.size();
         prober = group.createProber(id);
-        guard = new RestartGuard(id, group.memberIds, prober);
+        guard = new RestartGuard(id, group.memberIds, prober, () -> {});
         becomeFollower(term);
     }
 
@@ -256,10 +256,15 @@ final class SimulatedMember {
                         && !peerId.equals(id)
                         && matchCounts.getOrDefault(peerId, 0) >= committedCount - 1)
                 .findFirst();
-        Optional<String> retiredId = MembershipRule.findVoterToRetire(voterIds, id, silentIds, group.listStoppedIds(id));
+        Optional<String> retiredId =
+                MembershipRule.findVoterToRetire(voterIds, id, silentIds, group.listStoppedIds(id));
         if (retiredId.isPresent()) {
             group.retirementCount++;
-            appendEntry(voterIds.stream().filter(voterId -> !voterId.equals(retiredId.get())).toList(), voterIds);
+            appendEntry(
+                    voterIds.stream()
+                            .filter(voterId -> !voterId.equals(retiredId.get()))
+                            .toList(),
+                    voterIds);
         } else if (returnedId.isPresent()) {
             appendEntry(Stream.concat(voterIds.stream(), returnedId.stream()).toList(), voterIds);
         }

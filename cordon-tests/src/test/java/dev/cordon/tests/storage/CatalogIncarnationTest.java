@@ -262,8 +262,7 @@ class CatalogIncarnationTest {
                 .getId();
     }
 
-    private static void ingestFiles(
-            EmbeddedCluster cluster, String directory, int fileCount, IntFunction<String> createRows)
+    static void ingestFiles(EmbeddedCluster cluster, String directory, int fileCount, IntFunction<String> createRows)
             throws IOException {
         List<Source> sources = new ArrayList<>();
         for (int index = 0; index < fileCount; index++) {
@@ -272,7 +271,13 @@ class CatalogIncarnationTest {
             sources.add(new Source(
                     path, path, 1, PolicyParser.parse(POLICY), UTF_8, () -> new ByteArrayInputStream(content)));
         }
-        try (Ingester ingester = new Ingester(cluster.transport, 4, new Progress() {
+        try (Ingester ingester = createIngester(cluster)) {
+            ingester.ingestFiles(sources, new Ingester.Options(false, false, ""));
+        }
+    }
+
+    static Ingester createIngester(EmbeddedCluster cluster) {
+        return new Ingester(cluster.transport, 4, new Progress() {
             @Override
             public void reportProgress(double fraction, String phase) {}
 
@@ -280,8 +285,6 @@ class CatalogIncarnationTest {
             public void reportWarning(String message) {
                 throw new AssertionError(message);
             }
-        })) {
-            ingester.ingestFiles(sources, new Ingester.Options(false, false, ""));
-        }
+        });
     }
 }

@@ -109,7 +109,7 @@ class CoordinatorGroupTest {
             }
             Path disk = cluster.getPath(ids.get(0), "catalog");
             retireVoter(cluster, ids.get(2));
-            copyTree(disk, root.resolve("old"));
+            cluster.copyCatalog(ids.get(0), root.resolve("old"));
             cluster.startNode(ids.get(2));
             waitUntilReadmitted(cluster);
             retireVoter(cluster, ids.get(1));

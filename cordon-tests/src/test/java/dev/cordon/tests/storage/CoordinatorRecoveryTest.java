@@ -89,6 +89,12 @@ class CoordinatorRecoveryTest {
         assertThat(cluster.getState(forgetful).getRecoveryReason()).endsWith("no answer from " + leader);
 
         cluster.startNode(leader);
+        if (emptyDisk) {
+            // The two that lost their disks could have acknowledged changes without the leader.
+            assertThatThrownBy(() -> cluster.catalog.findStatus("/acknowledged"))
+                    .hasMessageContaining("The catalog was restored, recovered or replaced");
+            cluster.forgetIncarnation();
+        }
         assertThat(cluster.catalog.findStatus("/acknowledged")).isPresent();
         cluster.waitUntilCoordinatorIsUp(forgetful);
         cluster.waitUntilCoordinatorIsUp(lagging);

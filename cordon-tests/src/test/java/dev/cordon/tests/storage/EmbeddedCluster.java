@@ -3,7 +3,9 @@ package dev.cordon.tests.storage;
 import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.cordon.bench.night.NightWorkspace;
 import dev.cordon.coordinator.server.CoordinatorMain;
+import dev.cordon.gateway.GatewayMain;
 import dev.cordon.protocol.catalog.CoordinatorState;
 import dev.cordon.protocol.catalog.CoordinatorStateServiceGrpc;
 import dev.cordon.protocol.catalog.ExistingFileRule;
@@ -23,9 +25,12 @@ import dev.cordon.storage.ReplicaVerifier;
 import dev.cordon.storage.StorageClient;
 import dev.cordon.tests.Waits;
 import dev.cordon.trusted.server.TrustedWorkerMain;
+import dev.cordon.untrusted.UntrustedWorker;
 import io.grpc.StatusRuntimeException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,14 +43,14 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Coordinators and trusted workers in this JVM, on real sockets and disks, with a leader clock that tests advance. */
+/** A cluster in this JVM, on real sockets and disks, with a leader clock that tests advance. */
 final class EmbeddedCluster implements AutoCloseable {
     private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(40);
 
     final ClusterDirectory directory;
-    final Transport transport;
-    final StorageClient storage;
-    final CatalogClient catalog;
+    Transport transport;
+    StorageClient storage;
+    CatalogClient catalog;
     /** The coordinators that would have exited. */
     final Set<String> failedIds = ConcurrentHashMap.newKeySet();
 
@@ -65,11 +70,14 @@ final class EmbeddedCluster implements AutoCloseable {
     }
 
     EmbeddedCluster(Path root, int coordinatorCount, int workerCount, Duration wallClockOffset) throws Exception {
+        this(ClusterDirectory.provisionLoopback(root, coordinatorCount, 0, workerCount, 0), wallClockOffset);
+    }
+
+    /** Starts the trusted nodes. An untrusted worker that a test starts only stores blocks. */
+    EmbeddedCluster(ClusterDirectory directory, Duration wallClockOffset) throws Exception {
         setWallClockOffset(wallClockOffset);
-        directory = ClusterDirectory.provisionLoopback(root, coordinatorCount, 0, workerCount, 0);
-        transport = directory.openAdministratorTransport();
-        storage = StorageClient.create(transport);
-        catalog = storage.catalog();
+        this.directory = directory;
+        openClient();
         for (Member member : transport.getConfig().members()) {
             startNode(member.id());
         }
@@ -104,18 +112,54 @@ final class EmbeddedCluster implements AutoCloseable {
 
     private void startNode(String id, Transport node) throws IOException {
         nodeTransports.put(id, node);
-        if (node.getConfig().getSelf().role() == Role.COORDINATOR) {
-            var coordinator = CoordinatorMain.startCoordinator(
-                    node, () -> Instant.now().plusMillis(wallClockOffsetMillis.get()), ticker, () -> failedIds.add(id));
-            stopActions.put(id, coordinator::close);
-        } else {
-            stopActions.put(id, TrustedWorkerMain.startWorker(node)::close);
+        switch (node.getConfig().getSelf().role()) {
+            case COORDINATOR -> {
+                var coordinator = CoordinatorMain.startCoordinator(
+                        node,
+                        () -> Instant.now().plusMillis(wallClockOffsetMillis.get()),
+                        ticker,
+                        () -> failedIds.add(id));
+                stopActions.put(id, coordinator::close);
+            }
+            case GATEWAY -> addStopAction(node, GatewayMain.startGateway(node)::close);
+            case UNTRUSTED_WORKER ->
+                addStopAction(node, new UntrustedWorker(node, _ -> {
+                    throw new UnsupportedOperationException("An embedded untrusted worker runs no job");
+                })::close);
+            default -> stopActions.put(id, TrustedWorkerMain.startWorker(node)::close);
         }
     }
 
-    /** Makes this cluster's client follow a restore or a forced recovery, as a new process would. */
-    void forgetIncarnation() {
-        transport.getIncarnation().setId("");
+    private void addStopAction(Transport node, Closeable service) {
+        stopActions.put(node.getConfig().id(), () -> {
+            try (node) {
+                service.close();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    private void openClient() throws IOException {
+        transport = directory.openAdministratorTransport();
+        storage = StorageClient.create(transport);
+        catalog = storage.catalog();
+    }
+
+    /** Replaces this cluster's client, which a restore or a forced recovery has ended, by a new one. */
+    void forgetIncarnation() throws IOException {
+        transport.close();
+        openClient();
+    }
+
+    /** Copies a running coordinator's disk, and starts again if a file was renamed meanwhile. */
+    void copyCatalog(String coordinatorId, Path target) {
+        Waits.await().ignoreExceptions().atMost(WAIT_TIMEOUT).untilAsserted(() -> {
+            if (Files.exists(target)) {
+                deleteTree(target);
+            }
+            NightWorkspace.copyTree(getPath(coordinatorId, "catalog"), target);
+        });
     }
 
     void stopNode(String id) {

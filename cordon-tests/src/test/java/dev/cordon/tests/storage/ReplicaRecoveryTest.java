@@ -1,8 +1,5 @@
 package dev.cordon.tests.storage;
 
-import dev.cordon.tests.Waits;
-import dev.cordon.protocol.catalog.CatalogServiceGrpc;
-import dev.cordon.protocol.catalog.RenewLeaseRequest;
 import static dev.cordon.tests.storage.EmbeddedCluster.deleteTree;
 import static dev.cordon.tests.storage.EmbeddedCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -14,8 +11,10 @@ import dev.cordon.coordinator.raft.CatalogDirectory;
 import dev.cordon.local.ClusterHealth;
 import dev.cordon.protocol.blob.BlobServiceGrpc;
 import dev.cordon.protocol.blob.CollectOrphansRequest;
+import dev.cordon.protocol.catalog.CatalogServiceGrpc;
 import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.catalog.NodeState;
+import dev.cordon.protocol.catalog.RenewLeaseRequest;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.node.Role;
@@ -26,7 +25,9 @@ import dev.cordon.storage.InsufficientReplicasException;
 import dev.cordon.storage.Lease;
 import dev.cordon.storage.PurgeReceipt;
 import dev.cordon.storage.StorageClient;
+import dev.cordon.tests.Waits;
 import io.grpc.StatusRuntimeException;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -34,9 +35,12 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -242,7 +246,8 @@ class ReplicaRecoveryTest {
     @Test
     void collectsAlthoughNoLeaderLastsFiveMinutesButNotWhatALeaseHolds() throws Exception {
         try (EmbeddedCluster cluster = new EmbeddedCluster(root, 1, 2)) {
-            String deletedId = cluster.writeFile("/deleted", CONTENT).getBlocks(0).getBlobId();
+            String deletedId =
+                    cluster.writeFile("/deleted", CONTENT).getBlocks(0).getBlobId();
             FileEntry leased = cluster.writeFile("/leased", CONTENT);
             cluster.catalog.deletePath("/deleted", false);
             for (int termIndex = 0; termIndex < 3; termIndex++) {
@@ -259,7 +264,10 @@ class ReplicaRecoveryTest {
                         .setClientId("reader")
                         .setAgeMillis(SHORT_TERM.toMillis() * termIndex)
                         .build();
-                cluster.transport.getCoordinator().call(channel -> CatalogServiceGrpc.newBlockingStub(channel).renewLease(request));
+                cluster.transport
+                        .getCoordinator()
+                        .call(channel ->
+                                CatalogServiceGrpc.newBlockingStub(channel).renewLease(request));
                 runShortTerm(cluster);
             }
             Waits.await().during(Duration.ofSeconds(1)).until(() -> collectOrphans(cluster) == 0);
@@ -320,12 +328,39 @@ class ReplicaRecoveryTest {
             assertThat(cluster.catalog.findStatus("/file")).isEmpty();
             assertThatThrownBy(() -> collectOrphans(cluster))
                     .isInstanceOf(StatusRuntimeException.class)
+                    .hasMessageContaining("belongs to another catalog");
+            // A worker accepts a caller that has not reached a leader, and is then refused by the leader itself.
+            cluster.forgetIncarnation();
+            assertThatThrownBy(() -> collectOrphans(cluster))
                     .hasMessageContaining("The catalog was restored, recovered or replaced");
 
             replaceCatalog(cluster, backup);
             assertThat(cluster.catalog.getFile("/file")).isEqualTo(file);
             assertThat(cluster.readFile(file)).isEqualTo(CONTENT);
             assertThat(cluster.writeFile("/next", CONTENT).getVersion()).isGreaterThan(file.getVersion());
+        }
+    }
+
+    /** A directory in place of the temporary file keeps each worker from recording the new incarnation. */
+    @Test
+    void firstCallsAfterARestoreWaitForWorkersThatHaveYetToFollowIt(@TempDir Path backups) throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root, 1, 2)) {
+            FileEntry file = cluster.writeFile("/file", CONTENT);
+            Path backup = Files.write(
+                    backups.resolve("backup"), cluster.catalog.createBackup().toByteArray());
+            List<File> obstacles = new ArrayList<>();
+            for (String id : cluster.listIds(Role.TRUSTED_WORKER)) {
+                obstacles.add(Files.createDirectory(cluster.getPath(id, "incarnation.tmp"))
+                        .toFile());
+                obstacles.add(Files.createFile(cluster.getPath(id, "incarnation.tmp/file"))
+                        .toFile());
+            }
+            replaceCatalog(cluster, backup);
+            assertThat(cluster.catalog.getFile("/file")).isEqualTo(file);
+
+            CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS)
+                    .execute(() -> obstacles.reversed().forEach(File::delete));
+            assertThat(cluster.readFile(cluster.writeFile("/next", CONTENT))).isEqualTo(CONTENT);
         }
     }
 

@@ -4,12 +4,16 @@ import static dev.cordon.tests.storage.EmbeddedCluster.deleteTree;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import dev.cordon.protocol.node.Role;
+import dev.cordon.provision.ClusterDirectory;
 import dev.cordon.tests.CommandResult;
 import dev.cordon.tests.TestCluster;
+import dev.cordon.tests.TestJars;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -50,7 +54,9 @@ class RestoreTest {
         ingestRow("loose.yaml", "/relabeled", "Ottoline Vexworth,ER,stable");
         cordon.run("catalog", "backup", "catalog.backup").assertSuccess();
         protectValues();
-        Path staleLog = Files.writeString(findJobLogs().resolve("1.log"), "a row of the lost history");
+        assertThat(runJobAndReadLog(cordon.getCluster().getDirectory(), "MRN0100100"))
+                .contains("MRN0100100");
+        assertThat(readStoredJobLogs()).contains("MRN0100100");
 
         stopNodes(COORDINATOR_IDS);
         for (String id : COORDINATOR_IDS) {
@@ -67,7 +73,10 @@ class RestoreTest {
         assertThat(cordon.run("link", "status").assertSuccess().output())
                 .contains("The link is closed", "cordon link open");
         assertThat(restore.output()).contains("cordon link open");
-        assertThat(staleLog).doesNotExist();
+        Path analyst = directory.resolve("alice");
+        new ClusterDirectory(cordon.getCluster().getDirectory()).provisionUser("alice", Role.ANALYST, analyst);
+        assertThat(List.of(runJobAndReadLog(analyst, "MRN0200200"), readStoredJobLogs()))
+                .allSatisfy(log -> assertThat(log).contains("MRN0200200").doesNotContain("MRN0100100"));
         protectValues();
         ingestRow("strict.yaml", "/before-opening", "Other Person,BURNS,stable", "--wait");
         assertThat(inspectUntrustedNode()).doesNotContain("BURNS");
@@ -116,8 +125,31 @@ class RestoreTest {
                 .output();
     }
 
-    private static Path findJobLogs() {
-        return cordon.getCluster().getNodeDirectory("trusted-1").resolve("job-logs");
+    /** Runs a job that prints {@code row}, as the user of {@code userDirectory}. */
+    private static String runJobAndReadLog(Path userDirectory, String row) throws IOException {
+        String user = "--cluster=" + userDirectory;
+        Path jar = TestJars.writeJar(directory.resolve(row + ".jar"), PrintingJob.class);
+        cordon.run(user, "fs", "-put", Files.writeString(directory.resolve("row.txt"), row), "/printed")
+                .assertSuccess();
+        String progress = cordon.run(user, "jar", jar, PrintingJob.class.getName(), "/printed", "/printed-output")
+                .assertSuccess()
+                .errors();
+        String jobId = Pattern.compile("Job (\\d+)")
+                .matcher(progress)
+                .results()
+                .findFirst()
+                .orElseThrow()
+                .group(1);
+        return cordon.run(user, "job", "logs", jobId).assertSuccess().output();
+    }
+
+    private static String readStoredJobLogs() throws IOException {
+        StringBuilder logs = new StringBuilder();
+        for (String id : List.of("trusted-1", "trusted-2")) {
+            logs.append(TestCluster.readTree(
+                    cordon.getCluster().getNodeDirectory(id).resolve("job-logs")));
+        }
+        return logs.toString();
     }
 
     private static void stopNodes(List<String> ids) throws IOException {

@@ -2,7 +2,9 @@ package dev.cordon.trusted.blob;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cordon.protocol.catalog.WorkerHeartbeatResponse;
 import dev.cordon.protocol.transport.Incarnation;
 import dev.cordon.storage.DurableFiles;
@@ -11,6 +13,7 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatalogBinding {
     private static final Pattern UUID_PATTERN = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+    private static final Duration INCARNATION_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration POLL_PERIOD = Duration.ofMillis(50);
 
     private final WorkerContext context;
     private final Incarnation incarnation;
@@ -57,7 +62,17 @@ final class CatalogBinding {
                 .orElse(""));
         Status refusal = Status.UNAVAILABLE.withDescription("The disk of "
                 + context.getConfig().id() + " belongs to another catalog, or to another incarnation of it");
-        incarnation.setCallerCheck(callerId -> incarnation.differsFrom(callerId) ? refusal : Status.OK);
+        incarnation.setCallerCheck(
+                callerId -> incarnation.differsFrom(callerId) && !waitForIncarnation(callerId) ? refusal : Status.OK);
+    }
+
+    /** A caller can learn of a restore before this worker's next heartbeat does. */
+    private boolean waitForIncarnation(String callerId) {
+        Stopwatch waitTime = Stopwatch.createStarted();
+        while (incarnation.differsFrom(callerId) && waitTime.elapsed().compareTo(INCARNATION_TIMEOUT) < 0) {
+            Uninterruptibles.sleepUninterruptibly(POLL_PERIOD);
+        }
+        return !incarnation.differsFrom(callerId);
     }
 
     /**

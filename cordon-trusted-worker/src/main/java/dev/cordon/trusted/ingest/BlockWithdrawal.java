@@ -1,12 +1,5 @@
 package dev.cordon.trusted.ingest;
 
-import dev.cordon.protocol.node.Member;
-import dev.cordon.protocol.node.Role;
-import java.util.Comparator;
-import java.util.stream.Stream;
-import io.grpc.StatusRuntimeException;
-import dev.cordon.storage.ReplicaAnswers;
-import dev.cordon.storage.Replication;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -20,16 +13,22 @@ import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.ingest.IngestServiceGrpc;
 import dev.cordon.protocol.ingest.SearchBlocksRequest;
 import dev.cordon.protocol.ingest.WithdrawOutdatedBlocksResponse;
+import dev.cordon.protocol.node.Member;
+import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.DictionaryPaths;
+import dev.cordon.storage.ReplicaAnswers;
+import dev.cordon.storage.Replication;
 import dev.cordon.trusted.WorkerContext;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +42,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -173,7 +173,8 @@ final class BlockWithdrawal {
         List<Callable<Boolean>> calls = new ArrayList<>();
         listTargets(files, version, workerIds)
                 .forEach((destination, targets) -> Lists.partition(targets, BLOCKS_PER_CALL)
-                        .forEach(batch -> calls.add(() -> searchOnAnyWorker(destination, batch, indexHash, workerIds))));
+                        .forEach(
+                                batch -> calls.add(() -> searchOnAnyWorker(destination, batch, indexHash, workerIds))));
         Collections.shuffle(calls);
         int threadCount = Math.max(1, workerIds.size()) * transport.getConfig().threadCount();
         boolean hasWithdrawn = false;
@@ -216,13 +217,18 @@ final class BlockWithdrawal {
     }
 
     /** Repeats a failed batch one block at a time, so that neither a worker nor a block delays the other blocks. */
-    private boolean searchOnAnyWorker(Destination destination, List<Target> batch, String indexHash, List<String> workerIds)
+    private boolean searchOnAnyWorker(
+            Destination destination, List<Target> batch, String indexHash, List<String> workerIds)
             throws IOException, InterruptedException {
         try {
             return searchBatch(destination, batch, indexHash);
         } catch (StatusRuntimeException failure) {
-            List<Target> targets = batch.stream().map(target -> addLiveWorkers(target, workerIds)).toList();
-            ReplicaAnswers answers = ReplicaAnswers.askWorkers(transport, Lists.transform(targets, Target::block), CONFIRMATION_TIMEOUT).join();
+            List<Target> targets = batch.stream()
+                    .map(target -> addLiveWorkers(target, workerIds))
+                    .toList();
+            ReplicaAnswers answers = ReplicaAnswers.askWorkers(
+                            transport, Lists.transform(targets, Target::block), CONFIRMATION_TIMEOUT)
+                    .join();
             boolean hasWithdrawn = false;
             for (Target target : targets) {
                 hasWithdrawn |= retryBlock(destination, target, indexHash, answers);
@@ -243,7 +249,12 @@ final class BlockWithdrawal {
                                 .filter(target.block().getReplicasList()::contains))
                 .distinct()
                 .toList();
-        return new Target(target.block().toBuilder().clearReplicas().addAllReplicas(askedIds).build(), target.id());
+        return new Target(
+                target.block().toBuilder()
+                        .clearReplicas()
+                        .addAllReplicas(askedIds)
+                        .build(),
+                target.id());
     }
 
     /** A block that no disk holds can never be searched, so it is withdrawn. One on a silent worker waits for that worker. */
@@ -257,7 +268,8 @@ final class BlockWithdrawal {
             }
             catalog.withdrawBlocks(List.of(target.id()));
             searchedBlocks.add(target.id());
-            LOGGER.warn("Withdrew the sanitized block {}, whose original has no intact replica", asked.getSanitizedId());
+            LOGGER.warn(
+                    "Withdrew the sanitized block {}, whose original has no intact replica", asked.getSanitizedId());
             return true;
         }
         List<String> candidateIds = Stream.concat(holderIds.stream(), answers.listLackingWorkers(asked).stream())

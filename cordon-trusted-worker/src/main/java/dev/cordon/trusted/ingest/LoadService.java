@@ -1,11 +1,7 @@
 package dev.cordon.trusted.ingest;
 
-import dev.cordon.protocol.transport.Failures;
-import java.nio.channels.ClosedByInterruptException;
-import java.io.InterruptedIOException;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.common.base.Stopwatch;
-import java.time.Duration;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.loader.FileTaskRunner;
 import dev.cordon.protocol.load.CommitExportResponse;
@@ -18,6 +14,7 @@ import dev.cordon.protocol.load.GetLoadCapacityRequest;
 import dev.cordon.protocol.load.ListExternalFilesRequest;
 import dev.cordon.protocol.load.LoadCapacity;
 import dev.cordon.protocol.load.LoadServiceGrpc;
+import dev.cordon.protocol.transport.Failures;
 import dev.cordon.protocol.transport.Identity;
 import dev.cordon.trusted.WorkerContext;
 import io.grpc.Context;
@@ -26,9 +23,12 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.RejectedExecutionException;
@@ -133,7 +133,10 @@ final class LoadService extends LoadServiceGrpc.LoadServiceImplBase {
                 case AccessDeniedException _, AccessControlException _ -> Status.PERMISSION_DENIED;
                 case FileNotFoundException _, NoSuchFileException _ -> Status.NOT_FOUND;
                 case FileAlreadyExistsException _ -> Status.ALREADY_EXISTS;
-                case InterruptedIOException _, ClosedByInterruptException _, CancellationException _, RejectedExecutionException _ -> Status.UNAVAILABLE;
+                case InterruptedIOException _,
+                        ClosedByInterruptException _,
+                        CancellationException _,
+                        RejectedExecutionException _ -> Status.UNAVAILABLE;
                 case IOException _, UncheckedIOException _ ->
                     Failures.getExitStatus(e) == Failures.EXIT_UNAVAILABLE ? Status.UNAVAILABLE : Status.UNKNOWN;
                 default -> Status.FAILED_PRECONDITION;
@@ -164,7 +167,8 @@ final class LoadService extends LoadServiceGrpc.LoadServiceImplBase {
                 throw new CancellationException("the task has ended");
             }
             totalBytes.addAndGet(byteCount);
-            if (unreportedBytes.addAndGet(byteCount) >= PROGRESS_BYTES || sinceReport.elapsed().compareTo(PROGRESS_PERIOD) > 0) {
+            if (unreportedBytes.addAndGet(byteCount) >= PROGRESS_BYTES
+                    || sinceReport.elapsed().compareTo(PROGRESS_PERIOD) > 0) {
                 sinceReport.reset().start();
                 response.onNext(FileTaskEvent.newBuilder()
                         .setReadBytes(unreportedBytes.getAndSet(0))
