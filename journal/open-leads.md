@@ -20,7 +20,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
   library swallows are not seen.
 - A resume does not see what tasks read outside the cluster, or what `-libjars` classes do in a driver. After a subprocess
   or an unrelated `DELETE`, a driver that had failed repeats its database job.
-- Two failed jobs that overwrite one side file may restore the first one's output.
 - A restore still loses files that `fs -put -f` or other content replaced after the backup.
 - A mismatch is lost if its finder and the leader die together.
 - A driver's method near 64 KB may no longer fit after `AccessRewriter`.

@@ -45,6 +45,7 @@ import dev.cordon.protocol.catalog.ResolvedManifest;
 import dev.cordon.protocol.catalog.RunClient;
 import dev.cordon.protocol.catalog.SetHeld;
 import dev.cordon.protocol.catalog.TaskAttempt;
+import dev.cordon.protocol.catalog.TaskStage;
 import dev.cordon.protocol.catalog.Voters;
 import dev.cordon.protocol.catalog.WithdrawBlocks;
 import dev.cordon.protocol.catalog.WithdrawnBlock;
@@ -128,6 +129,12 @@ public final class CatalogClient {
         return new CatalogClient(this, writer.toBuilder().setAttempt(attempt));
     }
 
+    private TaskAttempt getReadingAttempt() {
+        return writer.hasAttempt()
+                ? writer.getAttempt()
+                : TaskAttempt.newBuilder().setStage(TaskStage.TASK_STAGE_SETUP).build();
+    }
+
     /** Returns a client whose changes fail once another batch command has resumed the run. */
     public CatalogClient getRunView(RunClient client) {
         return new CatalogClient(this, writer.toBuilder().setRunClient(client));
@@ -153,7 +160,7 @@ public final class CatalogClient {
                 .setPath(path)
                 .setIncludeBlocks(includeBlocks)
                 .setJobId(writer.getJobId())
-                .setAttempt(writer.getAttempt())
+                .setAttempt(getReadingAttempt())
                 .build();
         return call(stub -> stub.getStatus(request));
     }
@@ -174,7 +181,7 @@ public final class CatalogClient {
                 .setRecursive(recursive)
                 .setIncludeBlocks(includeBlocks)
                 .setJobId(writer.getJobId())
-                .setAttempt(writer.getAttempt())
+                .setAttempt(getReadingAttempt())
                 .build());
     }
 

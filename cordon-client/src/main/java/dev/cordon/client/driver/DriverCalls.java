@@ -43,6 +43,8 @@ public final class DriverCalls {
             Pattern.compile("org/apache/hadoop/(conf/Configuration|mapred/JobConf)\\.get\\w*");
     private static final Pattern SETTING_VARIABLE = Pattern.compile("\\$\\{(?:env\\.(\\w+)|([^${} ]+))");
     private static final Pattern UPDATE = Pattern.compile("(?is)\\s*update\\b[^;]*;?\\s*");
+    private static final Pattern DELETION =
+            Pattern.compile("(?is)(?!.*\\bcascade\\b)\\s*(delete|truncate|drop\\s+table)\\b[^;]*;?\\s*");
     private static final Pattern CALENDAR_METHOD = Pattern.compile(
             "java/sql/(Date|Timestamp)\\.<init>|java/text/\\w*DateFormat\\.format|"
                     + "java/time/\\w+\\.(ofEpoch.*|ofInstant|atZone|atOffset|truncatedTo)|java/time/(?!Instant)\\w+\\.now"
@@ -190,7 +192,9 @@ public final class DriverCalls {
         if (QUERY.matcher(statement).matches()) {
             accesses.recordUnverifiableRead();
         } else if (UPDATE.matcher(statement).matches()) {
-            accesses.recordUpdate(statement);
+            accesses.recordUpdate(statement, false);
+        } else if (DELETION.matcher(statement).matches()) {
+            accesses.recordUpdate(statement, true);
         } else {
             accesses.recordWrite(!ADDITION.matcher(statement).matches());
         }

@@ -37,6 +37,7 @@ public final class ExternalAccesses {
     private volatile boolean hasWritten;
     private volatile boolean hasRunCommand;
     private volatile boolean mayHaveDeleted;
+    private volatile boolean hasDeletedRows;
 
     /** {@code writeCheck} precedes each change of another system, and throws to prevent it. */
     public ExternalAccesses(Runnable writeCheck) {
@@ -103,19 +104,28 @@ public final class ExternalAccesses {
         return hasWritten;
     }
 
-    void recordUpdate(String statement) {
+    /** An UPDATE, or with {@code deletes} a DELETE, TRUNCATE or DROP TABLE. */
+    void recordUpdate(String statement, boolean deletes) {
         recordWrite(false);
+        if (deletes) {
+            hasDeletedRows = true;
+        }
         updateStatements.add(statement.toLowerCase(Locale.ROOT));
     }
 
     public boolean mayHaveDeleted() {
-        return mayHaveDeleted;
+        return mayHaveDeleted || hasDeletedRows;
     }
 
     /** Whether the driver may have undone what an earlier job wrote to {@code table}, which is empty if it is unknown. */
     public boolean mayHaveUndone(String table) {
+        return hasDeletedRows || !namesOnlyOtherTables(table);
+    }
+
+    /** Whether each change that may have removed rows was a statement that does not name {@code table}. */
+    public boolean namesOnlyOtherTables(String table) {
         String name = table.toLowerCase(Locale.ROOT).replaceAll(".*\\.|\\W", "");
-        return mayHaveDeleted || updateStatements.stream().anyMatch(statement -> statement.contains(name));
+        return !mayHaveDeleted && updateStatements.stream().noneMatch(statement -> statement.contains(name));
     }
 
     /** After the driver has ended: what it read as it found it, and what it wrote as it left it.

@@ -40,7 +40,7 @@ record CompletionMarker(ClusterRunner runner, Driver driver) {
     }
 
     /**
-     * Calling a driver of one job again is the surest check of its inputs, unless that repeats side effects. A chain may delete its
+     * Calling a driver of one job again is the surest check of its inputs, unless the driver itself changes anything. A chain may delete its
      * intermediate output, after which its stages cannot be matched one by one.
      */
     void writeIfNeeded(DriverSession session) throws IOException {
@@ -51,12 +51,13 @@ record CompletionMarker(ClusterRunner runner, Driver driver) {
         boolean hasExternalJob = jobs.stream().anyMatch(JobReport::getWroteExternally);
         // A chain that deletes its intermediate output cannot find its last job again, which would add its rows twice.
         boolean appends = hasExternalJob && !external.mayHaveDeleted() && jobs.size() > 1;
+        // Nor can a driver that has archived its input, or has replaced it with its result, compute that result again.
+        boolean runsOnce =
+                appends || (session.hasChangedFiles() && session.getInputs().hasChangedInput());
         boolean isSkippable = external.hasUnverifiableRead()
-                ? appends || (external.hasRunCommand() && hasExternalJob)
-                : external.hasWritten()
-                        || jobs.size() != 1
-                        || (session.hasChangedFiles() && !jobs.stream().allMatch(JobReport::getSideEffectFree));
-        if (!isSkippable) {
+                ? external.hasRunCommand() && hasExternalJob
+                : external.hasWritten() || jobs.size() != 1 || session.hasChangedFiles();
+        if (!runsOnce && !isSkippable) {
             return;
         }
         for (JobReport job : session.getReports().values()) {
@@ -65,7 +66,7 @@ record CompletionMarker(ClusterRunner runner, Driver driver) {
         Properties states = new Properties();
         states.setProperty(IDENTITY, readState(IDENTITY));
         session.getInputs().listStates().forEach((key, state) -> states.setProperty(CLUSTER_PREFIX + key, state));
-        external.listStates(!appends).forEach((key, state) -> states.setProperty(EXTERNAL_PREFIX + key, state));
+        external.listStates(!runsOnce).forEach((key, state) -> states.setProperty(EXTERNAL_PREFIX + key, state));
         try (OutputStream marker = runner.getFiles().create(getPath())) {
             states.store(marker, null);
         }
@@ -78,6 +79,10 @@ record CompletionMarker(ClusterRunner runner, Driver driver) {
         if (key.startsWith(EXTERNAL_PREFIX)) {
             return ExternalAccesses.readState(key.substring(EXTERNAL_PREFIX.length()));
         }
+        return computeDriverKey();
+    }
+
+    String computeDriverKey() throws IOException {
         Hasher hasher = Hashing.sha256().newHasher();
         hasher.putUnencodedChars(
                 runner.getUploader().uploadLocalJar(driver.jar().getCopy()));

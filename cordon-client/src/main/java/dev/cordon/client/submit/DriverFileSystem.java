@@ -1,6 +1,7 @@
 package dev.cordon.client.submit;
 
 import dev.cordon.protocol.catalog.PathDepth;
+import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.transport.ClusterUnavailableException;
 import dev.cordon.storage.hadoop.ClusterFileSystem;
 import java.io.FileNotFoundException;
@@ -74,6 +75,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
             return new FSDataOutputStream(OutputStream.nullOutputStream(), null);
         }
         recordWrite(path);
+        session.getInputs().recordProduct(getAbsolutePath(path));
         DriverStream stream =
                 new DriverStream(call(() -> getCluster().create(makeQualified(path), overwrite)), openStreams::remove);
         openStreams.add(stream);
@@ -134,16 +136,23 @@ public final class DriverFileSystem extends ClusterFileSystem {
 
     @Override
     public boolean rename(Path source, Path target) throws IOException {
-        recordWrite(source);
-        recordWrite(target);
+        boolean entersDirectory = call(() ->
+                        session.getRunner().getStorage().catalog().findStatus(getAbsolutePath(target)))
+                .filter(PathStatus::getDirectory)
+                .isPresent();
+        String sourcePath = getAbsolutePath(source);
+        session.recordRename(
+                sourcePath,
+                entersDirectory
+                        ? getAbsolutePath(new Path(target, new Path(null, null, "./" + source.getName())))
+                        : getAbsolutePath(target));
         return isExplaining() || call(() -> getCluster().rename(makeQualified(source), makeQualified(target)));
     }
 
     @Override
     @SuppressWarnings("deprecation")
     protected void rename(Path source, Path target, Options.Rename... options) throws IOException {
-        recordWrite(source);
-        recordWrite(target);
+        session.recordRename(getAbsolutePath(source), getAbsolutePath(target));
         if (!isExplaining()) {
             call(() -> {
                 ((ClusterFileSystem) getCluster())
@@ -225,7 +234,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
         return exists && !isHidden;
     }
 
-    private void recordWrite(Path path) {
+    private void recordWrite(Path path) throws IOException {
         session.recordWrite(getAbsolutePath(path));
     }
 

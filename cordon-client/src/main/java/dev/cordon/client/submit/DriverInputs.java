@@ -1,5 +1,6 @@
 package dev.cordon.client.submit;
 
+import dev.cordon.protocol.InputManifest;
 import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.catalog.PathState;
 import dev.cordon.protocol.catalog.PathStatus;
@@ -8,12 +9,16 @@ import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.PathDigests;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
@@ -33,6 +38,17 @@ final class DriverInputs {
 
     private final Set<String> writtenTrees = ConcurrentHashMap.newKeySet();
     private final Set<String> createdPaths = ConcurrentHashMap.newKeySet();
+
+    /** The entries of each listed directory just before the driver's first change below it. */
+    private final Map<String, List<PathStatus>> unchangedListingsByKey = new ConcurrentHashMap<>();
+
+    /** The trees whose content the driver or its jobs have computed. */
+    private final Set<String> producedTrees = ConcurrentHashMap.newKeySet();
+
+    private final Set<String> openedInputPaths = ConcurrentHashMap.newKeySet();
+    private final List<JobInput> jobInputs = new CopyOnWriteArrayList<>();
+
+    private record JobInput(InputManifest manifest, Set<String> producedTrees) {}
 
     /** {@code versionsByPath} must have the version of each file whose status is recorded. */
     DriverInputs(CatalogClient catalog, Map<String, Long> versionsByPath) {
@@ -57,6 +73,9 @@ final class DriverInputs {
     }
 
     void recordFile(FileEntry file) {
+        if (!isWithin(file.getPath(), producedTrees)) {
+            openedInputPaths.add(file.getPath());
+        }
         recordState(
                 createKey(file.getPath(), PathDepth.PATH_DEPTH_STATUS),
                 PathDigests.computeDigest(
@@ -109,22 +128,94 @@ final class DriverInputs {
         }
     }
 
-    /** A change of anything at or below {@code path}. */
-    void recordWrite(String path) {
+    /** Precedes a change of anything at or below {@code path}. */
+    void recordWrite(String path) throws IOException {
+        captureListings(path);
         writtenTrees.add(path);
     }
 
-    /** A change of {@code path} alone. */
-    void recordCreation(String path) {
+    /** Precedes a change of {@code path} alone. */
+    void recordCreation(String path) throws IOException {
+        captureListings(path);
         createdPaths.add(path);
+    }
+
+    void recordProduct(String path) {
+        producedTrees.add(path);
+    }
+
+    void recordRename(String source, String target) {
+        if (isWithin(source, producedTrees)) {
+            producedTrees.add(target);
+        }
+    }
+
+    void recordJobInput(InputManifest manifest) {
+        jobInputs.add(new JobInput(manifest, Set.copyOf(producedTrees)));
+    }
+
+    /** Whether the driver has moved, deleted or replaced a file that it or its jobs read, so that a second call would not repeat the first. */
+    boolean hasChangedInput() {
+        return Stream.concat(
+                        openedInputPaths.stream(),
+                        jobInputs.stream()
+                                .flatMap(input -> input.manifest.getFiles().stream()
+                                        .map(file -> file.getPath())
+                                        .filter(path -> !isWithin(path, input.producedTrees))))
+                .anyMatch(path -> isWithin(path, writtenTrees));
+    }
+
+    private void captureListings(String path) throws IOException {
+        for (String directory : listAncestors(path)) {
+            for (PathDepth depth : List.of(PathDepth.PATH_DEPTH_LISTING, PathDepth.PATH_DEPTH_TREE)) {
+                String key = createKey(directory, depth);
+                if (!unchangedListingsByKey.containsKey(key)
+                        && (statesByKey.containsKey(key)
+                                || sharedStates.stream().anyMatch(states -> states.containsKey(key)))) {
+                    unchangedListingsByKey.putIfAbsent(
+                            key, readStatuses(catalog, key).orElse(List.of()));
+                }
+            }
+        }
+    }
+
+    /** Updates the state of each listing that only the driver itself has changed. */
+    private void applyOwnChanges(Map<String, String> states) throws IOException {
+        Set<String> ownPaths = Stream.concat(writtenTrees.stream(), createdPaths.stream())
+                .flatMap(path -> listAncestors(path).stream())
+                .collect(Collectors.toSet());
+        Function<List<PathStatus>, String> digestOthers = statuses -> PathDigests.computeDigest(statuses.stream()
+                .filter(status -> !ownPaths.contains(status.getEntry().getPath())
+                        && !isWithin(status.getEntry().getPath(), writtenTrees))
+                .toList());
+        for (Map.Entry<String, List<PathStatus>> listing : unchangedListingsByKey.entrySet()) {
+            if (PathDigests.computeDigest(listing.getValue()).equals(states.get(listing.getKey()))) {
+                readStatuses(catalog, listing.getKey())
+                        .filter(current -> digestOthers.apply(current).equals(digestOthers.apply(listing.getValue())))
+                        .ifPresent(current -> states.put(listing.getKey(), PathDigests.computeDigest(current)));
+            }
+        }
+    }
+
+    private static boolean isWithin(String path, Set<String> trees) {
+        return !trees.isEmpty() && listAncestors(path).stream().anyMatch(trees::contains);
+    }
+
+    /** Includes the absolute {@code path} itself. */
+    private static List<String> listAncestors(String path) {
+        List<String> ancestors = new ArrayList<>(List.of("/"));
+        for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
+            ancestors.add(path.substring(0, end));
+        }
+        return ancestors;
     }
 
     /** After the driver has ended: its inputs as it found them, and what it wrote as it left it. */
     Map<String, String> listStates() throws IOException {
         Map<String, String> states = new HashMap<>(statesByKey);
         sharedStates.forEach(shared -> shared.forEach(states::putIfAbsent));
-        states.keySet()
-                .removeIf(key -> writtenTrees.stream().anyMatch(written -> (key + "/").startsWith(written + "/", 1)));
+        states.keySet().removeIf(key -> isWithin(key.substring(1), writtenTrees));
+        applyOwnChanges(states);
         for (String key : Stream.concat(
                         writtenTrees.stream().map(path -> createKey(path, PathDepth.PATH_DEPTH_TREE)),
                         createdPaths.stream().map(path -> createKey(path, PathDepth.PATH_DEPTH_STATUS)))
@@ -136,15 +227,19 @@ final class DriverInputs {
 
     /** The current state for a key of {@link #listStates}. */
     static String readState(CatalogClient catalog, String key) throws IOException {
+        return readStatuses(catalog, key).map(PathDigests::computeDigest).orElse(PathDigests.ABSENT);
+    }
+
+    private static Optional<List<PathStatus>> readStatuses(CatalogClient catalog, String key) throws IOException {
         String path = key.substring(1);
         int depth = key.charAt(0) - '0';
         try {
-            return PathDigests.computeDigest(
+            return Optional.of(
                     depth == PathDepth.PATH_DEPTH_STATUS_VALUE
                             ? List.of(catalog.getStatus(path, false))
                             : catalog.listStatus(path, depth == PathDepth.PATH_DEPTH_TREE_VALUE, false));
         } catch (FileNotFoundException e) {
-            return PathDigests.ABSENT;
+            return Optional.empty();
         }
     }
 

@@ -105,6 +105,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     private volatile long ownershipCheckNanos = System.nanoTime() - OWNERSHIP_CHECK_INTERVAL_NANOS;
     private volatile boolean hasEnded;
     private volatile boolean hasChangedFiles;
+
     private volatile Path workingDirectory;
     private volatile @Nullable ClusterUnavailableException unavailability;
 
@@ -197,9 +198,17 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         }
     }
 
-    void recordWrite(String path) {
+    void recordWrite(String path) throws IOException {
         hasChangedFiles = true;
+
         inputs.recordWrite(path);
+    }
+
+    void recordRename(String source, String target) throws IOException {
+
+        recordWrite(source);
+        recordWrite(target);
+        inputs.recordRename(source, target);
     }
 
     /** Whether the driver itself has written, renamed or deleted a cluster path. */
@@ -405,8 +414,10 @@ final class DriverSession implements DriverEnvironment, AccessListener {
             runner.getListener().onExplanation(driver, spec, runner.getJobs().explainJob(spec));
             exitDriver(driverConfiguration);
         }
+        inputs.recordJobInput(manifest);
         if (!spec.getOutputPath().isEmpty()) {
             inputs.recordWrite(spec.getOutputPath());
+            inputs.recordProduct(spec.getOutputPath());
         }
         submissionLock.readLock().lock();
         try {

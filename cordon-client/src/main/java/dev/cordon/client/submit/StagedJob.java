@@ -176,10 +176,12 @@ final class StagedJob {
             stageKey.putBytes(spec.build().toByteArray())
                     .putUnencodedChars(session.getRunner().getPlatform());
             settings.forEach((name, value) -> stageKey.putUnencodedChars('\0' + name + '\0' + value));
+            String table = job.get(DBConfiguration.OUTPUT_TABLE_NAME_PROPERTY, "");
             spec.setRunId(options.runId())
                     .setClientId(session.getRunner().getClient().getClientId())
-                    .setRepeatsSideEffects(session.getExternalAccesses()
-                            .mayHaveUndone(job.get(DBConfiguration.OUTPUT_TABLE_NAME_PROPERTY, "")))
+                    .setRepeatsSideEffects(session.getExternalAccesses().mayHaveUndone(table))
+                    .setDeletesOtherTables(session.getExternalAccesses().namesOnlyOtherTables(table))
+                    .setDriverKey(new CompletionMarker(session.getRunner(), session.getDriver()).computeDriverKey())
                     .setStageName(session.getDriver().name() + "/" + jobId.getId())
                     .setStageKey(stageKey.hash().toString());
         }

@@ -90,7 +90,7 @@ public final class Catalog {
 
     public LogResult applyRecord(LogRecord record) {
         LogResult result = captureRejection(() -> dispatchRecord(record));
-        namespace.getHistory().setWriter(0);
+        namespace.getHistory().clearWriter();
         if (result.getStatusCode() == Status.Code.OK.value()) {
             catalogMillis = Math.max(catalogMillis, record.getCatalogMillis());
             leases.recordTime(namespace.hasLegacyRules() ? 0 : record.getCatalogMillis());
@@ -169,26 +169,20 @@ public final class Catalog {
         ChangeResult.Builder result = ChangeResult.newBuilder();
         if (change.hasAttempt()) {
             jobs.admitAttempt(change.getJobId(), change.getAttempt(), timeMillis);
-            if (change.hasDelete() || change.getRename().getReplace()) {
-                jobs.recordDeletion(
-                        change.getJobId(),
-                        change.getAttempt(),
-                        change.hasDelete()
-                                ? change.getDelete().getPath()
-                                : change.getRename().getTarget());
-            }
         } else if (change.hasRunClient()) {
             runs.admitClient(
                     change.getRunClient().getRunId(), change.getRunClient().getClientId());
         }
-        namespace.getHistory().setWriter(jobs.isRunning(change.getJobId()) ? change.getJobId() : 0);
+        namespace
+                .getHistory()
+                .setWriter(jobs.isRunning(change.getJobId()) ? change.getJobId() : 0, change.getAttempt());
         switch (change.getChangeCase()) {
             case PUBLISH -> {
                 if (change.getPublish().getStages()) {
                     publisher.stageFiles(change.getPublish().getFilesList(), timeMillis);
                 } else {
                     Publish publish = change.hasAttempt()
-                            ? new SideOutputs(namespace).markFiles(change.getPublish(), change.getJobId())
+                            ? SideOutputs.markFiles(change.getPublish(), change.getJobId())
                             : change.getPublish();
                     result.mergeFrom(publisher.publishFiles(publish, timeMillis, user));
                 }
@@ -198,15 +192,7 @@ public final class Catalog {
                 namespace.createDirectories(change.getMakeDirectory().getPath(), timeMillis, user);
             }
             case DELETE -> result.setFileCount(namespace.deletePath(change.getDelete(), timeMillis));
-            case RENAME -> {
-                result.setFileCount(namespace.renamePath(change.getRename(), timeMillis));
-                if (change.hasAttempt()) {
-                    jobs.recordRename(
-                            change.getJobId(),
-                            change.getAttempt(),
-                            change.getRename().getTarget());
-                }
-            }
+            case RENAME -> result.setFileCount(namespace.renamePath(change.getRename(), timeMillis));
             case SET_HELD -> result.setFileCount(namespace.setHeld(change.getSetHeld()));
             case PURGE -> result = purgePath(change.getPurge().getPath(), timeMillis);
             case DECLARE_INGEST -> publisher.declareIngest(change.getDeclareIngest(), timeMillis);
@@ -292,6 +278,7 @@ public final class Catalog {
         if (!spec.getClientId().isEmpty()) {
             runs.admitClient(spec.getRunId(), spec.getClientId());
         }
+        jobs.validateRepetition(spec);
         jobs.findSupersededJob(spec)
                 .ifPresent(superseded -> killJob(
                         superseded, "the run was resumed with other code, settings or input for this job", timeMillis));
@@ -381,7 +368,12 @@ public final class Catalog {
         FileVersion pinned = request.getJobId() == 0 ? null : jobs.findPinnedFile(request.getJobId(), path);
         return Namespace.captureStatus(
                         path,
-                        pinned != null ? pinned : namespace.getNode(path, request.getJobId()),
+                        pinned != null
+                                ? pinned
+                                : namespace.getNode(
+                                        path,
+                                        request.getJobId(),
+                                        request.getAttempt().getStage()),
                         request.getIncludeBlocks())
                 .get();
     }
@@ -390,7 +382,11 @@ public final class Catalog {
     public List<PathStatus> listStatus(ListStatusRequest request) {
         jobs.validateReader(request.getJobId());
         List<Supplier<PathStatus>> statuses = new ArrayList<>(namespace.listStatus(
-                request.getPath(), request.getRecursive(), request.getIncludeBlocks(), request.getJobId()));
+                request.getPath(),
+                request.getRecursive(),
+                request.getIncludeBlocks(),
+                request.getJobId(),
+                request.getAttempt().getStage()));
         for (String path : request.getMoreDirectoriesList()) {
             if (namespace.findNode(path) instanceof PathNode.Directory) {
                 statuses.addAll(namespace.listStatus(path, request.getRecursive(), request.getIncludeBlocks()));
@@ -571,6 +567,11 @@ public final class Catalog {
                 .getHistory()
                 .listFormerNodes()
                 .forEach(former -> items.add(() -> SnapshotItem.newBuilder().setFormerNode(former)));
+        namespace
+                .getHistory()
+                .getUndoLog()
+                .listEntries()
+                .forEach(entry -> items.add(() -> SnapshotItem.newBuilder().setUndoEntry(entry)));
         jobs.listSnapshotJobs()
                 .forEach(job -> items.add(() -> SnapshotItem.newBuilder().setJob(job)));
         requests.getRequests()
@@ -627,6 +628,7 @@ public final class Catalog {
                                 item.getStagedFile().getEntry(),
                                 item.getStagedFile().getRetiredMillis());
             case FORMER_NODE -> namespace.getHistory().restoreFormerNode(item.getFormerNode(), filesByVersion);
+            case UNDO_ENTRY -> namespace.getHistory().getUndoLog().restoreEntry(item.getUndoEntry(), filesByVersion);
             case MANIFEST -> manifests.restoreManifest(item.getManifest(), filesByVersion);
             case PART -> parts.addPart(item.getPart(), item.getPart().getReceivedMillis());
             case JOB -> jobs.restoreJob(item.getJob(), filesByVersion);

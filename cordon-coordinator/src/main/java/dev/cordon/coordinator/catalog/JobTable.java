@@ -195,34 +195,16 @@ final class JobTable {
                 .map(JobReport::getUser);
     }
 
-    /** A retry starts from the state that the first attempt found, as far as their own files go. */
+    /** A retry starts from the state that the first attempt found, as far as its own changes go. */
     void admitAttempt(long jobId, TaskAttempt attempt, long timeMillis) {
         if (!isRunning(jobId)) {
             throw reject(Status.ABORTED, "job %d has ended, so its tasks can change nothing", jobId);
         }
         TaskAccesses accesses = getPins(jobId).accesses;
         if (accesses.isRetry(attempt)) {
-            namespace.getHistory().setWriter(jobId);
-            new SideOutputs(namespace).rollBackFiles(jobId, accesses, attempt.getTaskId()::equals, timeMillis);
+            new SideOutputs(namespace).rollBackFiles(jobId, attempt.getTaskId()::equals, timeMillis);
         }
         accesses.admitAttempt(attempt);
-    }
-
-    /** Precedes a task's change that may delete the files at or below {@code path}. */
-    void recordDeletion(long jobId, TaskAttempt attempt, String path) {
-        TaskAccesses accesses = getPins(jobId).accesses;
-        namespace.streamCurrentFiles(path).map(FileVersion::getMetadata).forEach(file -> {
-            accesses.recordDeletedVersion(file.getVersion(), attempt);
-            if (file.getCreatorJobId() == jobId) {
-                accesses.recordDeletedVersion(file.getReplacedVersion(), attempt);
-            }
-        });
-    }
-
-    void recordRename(long jobId, TaskAttempt attempt, String target) {
-        if (namespace.findNode(target) instanceof PathNode.Directory) {
-            getPins(jobId).accesses.recordRenamedDirectory(target, attempt);
-        }
     }
 
     /** Whether {@code read} must be applied before it is answered. */
@@ -277,7 +259,7 @@ final class JobTable {
     private boolean isReusable(StoredJob job, JobSpec spec) {
         String outputPath = job.getReport().getOutputPath();
         if (job.getRedacted()
-                || !job.getSpec().getStageKey().equals(spec.getStageKey())
+                || !hasSameWork(job, spec)
                 || (spec.getRepeatsSideEffects() && !job.getReport().getSideEffectFree())
                 || (!spec.getClientId().isEmpty() && !TaskAccesses.areCurrent(namespace, listPathStates(job)))) {
             return false;
@@ -288,6 +270,24 @@ final class JobTable {
                 outputPath.isEmpty() || outputs.listStageFiles(job, outputPath).size() == job.getOutputFileCount();
             default -> false;
         };
+    }
+
+    private boolean hasSameWork(StoredJob job, JobSpec spec) {
+        return job.getSpec().getStageKey().equals(spec.getStageKey())
+                || (!job.getWorkDigest().isEmpty()
+                        && ExternalJobs.hasSameWork(job, spec, manifests.resolveManifest(spec)));
+    }
+
+    /** Precedes a submission, and the end of the job that it supersedes. The user has seen the failure of a failed job. */
+    void validateRepetition(JobSpec spec) {
+        if (!jobIdsBySubmission.containsKey(spec.getSubmissionId())
+                && findStageJob(spec) instanceof StoredJob earlier
+                && !earlier.getWorkDigest().isEmpty()
+                && !hasFailed(earlier)
+                && !isReusable(earlier, spec)
+                && TaskAccesses.areCurrent(namespace, listPathStates(earlier))) {
+            ExternalJobs.validateRepetition(earlier, spec, manifests.resolveManifest(spec), jobs.values());
+        }
     }
 
     private void validateOutput(StoredJobOrBuilder job) {
@@ -318,7 +318,11 @@ final class JobTable {
         JobReport updated = StoredJobs.mergeReport(job, report)
                 .setState(JobState.JOB_STATE_RUNNING)
                 .build();
-        jobs.put(report.getId(), job.toBuilder().setReport(updated).build());
+        jobs.put(
+                report.getId(),
+                ExternalJobs.addDigests(job, report, getManifest(report.getId()))
+                        .setReport(updated)
+                        .build());
         return updated;
     }
 
@@ -342,6 +346,8 @@ final class JobTable {
         JobReport.Builder finalReport = StoredJobs.mergeReport(job, report);
         StoredJob.Builder ended = StoredJob.newBuilder()
                 .putAllLinkBytesByIncarnation(job.getLinkBytesByIncarnationMap())
+                .setInputDigest(job.getInputDigest())
+                .setWorkDigest(job.getWorkDigest())
                 .setFirstOutputVersion(job.getFirstOutputVersion())
                 .setOutputFileCount(job.getOutputFileCount())
                 .addAllSideFilePaths(StoredJobs.listSideFilePaths(spec))
@@ -349,6 +355,7 @@ final class JobTable {
                         .setSubmissionId(spec.getSubmissionId())
                         .setRunId(spec.getRunId())
                         .setStageKey(spec.getStageKey())
+                        .setDriverKey(spec.getDriverKey())
                         .setClientId(spec.getClientId())
                         .setOutputRule(spec.getOutputRule())
                         .setStageName(spec.getStageName()));
@@ -369,7 +376,7 @@ final class JobTable {
         }
         ended.addAllPathStates(listPathStates(job));
         if (finalReport.getState() != JobState.JOB_STATE_SUCCEEDED) {
-            new SideOutputs(namespace).rollBackFiles(jobId, getPins(jobId).accesses, _ -> true, timeMillis);
+            new SideOutputs(namespace).rollBackFiles(jobId, _ -> true, timeMillis);
         }
         jobs.put(jobId, ended.setReport(finalReport).build());
         Pins pins = Objects.requireNonNull(pinsByJobId.remove(jobId));
@@ -523,13 +530,6 @@ final class JobTable {
                     Objects.requireNonNull(filesByVersion.get(job.getJarVersions(index))));
         }
         namespace.getHistory().restoreOwnPaths(job.getReport().getId(), job.getOwnPathsList());
-        addRunningJob(
-                job.toBuilder()
-                        .clearOwnPaths()
-                        .clearPathStates()
-                        .clearAttemptNumbersByTask()
-                        .clearTaskIdsByRenamedDirectory()
-                        .clearTaskIdsByDeletedVersion(),
-                pins);
+        addRunningJob(job.toBuilder().clearOwnPaths().clearPathStates().clearAttemptNumbersByTask(), pins);
     }
 }

@@ -16,6 +16,7 @@ import dev.cordon.protocol.catalog.Delete;
 import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.catalog.Rename;
 import dev.cordon.protocol.catalog.SetHeld;
+import dev.cordon.protocol.catalog.TaskStage;
 import dev.cordon.protocol.catalog.WithdrawBlocks;
 import dev.cordon.protocol.catalog.WithdrawnBlock;
 import dev.cordon.protocol.cataloglog.SnapshotHeader;
@@ -93,12 +94,12 @@ final class Namespace {
     }
 
     PathNode getNode(String path) {
-        return getNode(path, 0);
+        return getNode(path, 0, TaskStage.TASK_STAGE_REDUCE);
     }
 
     /** The node as a running job sees it, or with job 0 the current one. */
-    PathNode getNode(String path, long jobId) {
-        PathNode node = history.findState(path, jobId) instanceof PathHistory.State state
+    PathNode getNode(String path, long jobId, TaskStage stage) {
+        PathNode node = history.findState(path, jobId, stage) instanceof PathHistory.State state
                 ? findFormerNode(path, state)
                 : findNode(path);
         if (node == null) {
@@ -125,7 +126,16 @@ final class Namespace {
         return recordChange(path, nodes.put(path, node));
     }
 
-    private @Nullable PathNode removeNode(String path) {
+    /** Gives a current version that {@link #removeNode} has detached a free path. */
+    void attachFile(String path, FileVersion file, long timeMillis) {
+        createDirectories(getParent(path), timeMillis, file.getMetadata().getOwner());
+        file.setPath(path);
+        putNode(path, file);
+    }
+
+    /** The caller attaches a removed file again, or retires it. */
+    @Nullable
+    PathNode removeNode(String path) {
         return recordChange(path, nodes.remove(path));
     }
 
@@ -165,12 +175,13 @@ final class Namespace {
     }
 
     List<Supplier<PathStatus>> listStatus(String path, boolean recursive, boolean includeBlocks) {
-        return listStatus(path, recursive, includeBlocks, 0);
+        return listStatus(path, recursive, includeBlocks, 0, TaskStage.TASK_STAGE_REDUCE);
     }
 
     /** Lists {@code path} as a running job sees it, or with job 0 as it is. */
-    List<Supplier<PathStatus>> listStatus(String path, boolean recursive, boolean includeBlocks, long jobId) {
-        if (getNode(path, jobId) instanceof FileVersion file) {
+    List<Supplier<PathStatus>> listStatus(
+            String path, boolean recursive, boolean includeBlocks, long jobId, TaskStage stage) {
+        if (getNode(path, jobId, stage) instanceof FileVersion file) {
             return List.of(captureStatus(path, file, includeBlocks));
         }
         NavigableMap<String, PathNode> listed = new TreeMap<>();
@@ -188,7 +199,7 @@ final class Namespace {
                 entry = descendants.ceilingEntry(CatalogPaths.getSubtreeEnd(parent));
             }
         }
-        history.forEachState(path, jobId, (changedPath, state) -> {
+        history.forEachState(path, jobId, stage, (changedPath, state) -> {
             if (recursive || getParent(changedPath).equals(path)) {
                 listed.compute(changedPath, (_, _) -> findFormerNode(changedPath, state));
             }
@@ -201,8 +212,12 @@ final class Namespace {
     /** The node at {@code path} and everything below it as a running job sees them, less what was purged since. */
     List<PathStatus> listSubtree(String path, long jobId) {
         Map<String, PathNode> subtree = new TreeMap<>(copySubtree(path));
-        history.forEachState(path, jobId, (changedPath, state) -> subtree.compute(changedPath, (_, _) -> state.node()));
-        if (history.findState(path, jobId) instanceof PathHistory.State state) {
+        history.forEachState(
+                path,
+                jobId,
+                TaskStage.TASK_STAGE_SETUP,
+                (changedPath, state) -> subtree.compute(changedPath, (_, _) -> state.node()));
+        if (history.findState(path, jobId, TaskStage.TASK_STAGE_SETUP) instanceof PathHistory.State state) {
             subtree.compute(path, (_, _) -> state.node());
         }
         return subtree.entrySet().stream()
@@ -254,7 +269,7 @@ final class Namespace {
 
     /** The caller has validated the path with {@link #validateDirectoryPath}. */
     void createDirectories(String path, long timeMillis, String user) {
-        history.recordOwnPath(path);
+        history.recordDirectoryUse(path);
         for (String ancestor = path; !nodes.containsKey(ancestor); ancestor = getParent(ancestor)) {
             putNode(ancestor, new Directory(wallMillis, timeMillis, user));
         }
@@ -281,7 +296,7 @@ final class Namespace {
         return FileVersion.create(entry, blockIndex);
     }
 
-    private void retireFile(FileVersion file, long timeMillis) {
+    void retireFile(FileVersion file, long timeMillis) {
         file.retire(timeMillis);
         retiredFiles.add(file);
         changedFiles.add(file);
@@ -470,11 +485,13 @@ final class Namespace {
         stagedFiles.dropExpiredFiles();
         SnapshotHeader backup = recoverySettings.getLatestBackup();
         Set<List<Object>> keptContents = new HashSet<>();
+        Set<PathNode> restorable = history.getUndoLog().listNodes();
         long renamedCount =
                 retiredFiles.stream().filter(Namespace::isRenamedRawFile).count();
         for (FileVersion file : List.copyOf(retiredFiles)) {
             boolean keepsPaths = !hasLegacyRules && isRenamedRawFile(file) && renamedCount-- <= MAX_RENAMED_VERSIONS;
             if (file.isPinned()
+                    || restorable.contains(file)
                     || file.getRetiredMillis() >= blockIndex.getHorizonMillis()
                     || isNeededByBackup(file, backup)) {
                 continue;

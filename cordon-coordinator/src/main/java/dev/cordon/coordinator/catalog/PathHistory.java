@@ -2,6 +2,8 @@ package dev.cordon.coordinator.catalog;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import dev.cordon.protocol.catalog.TaskAttempt;
+import dev.cordon.protocol.catalog.TaskStage;
 import dev.cordon.protocol.cataloglog.FormerNode;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +26,37 @@ final class PathHistory {
     private final NavigableMap<String, NavigableMap<Long, State>> statesByPath = new TreeMap<>();
 
     private final SetMultimap<Long, String> ownPathsByJobId = HashMultimap.create();
+    private final UndoLog undoLog = new UndoLog();
+
+    /** Null during a rollback, which is not itself undone. */
+    private UndoLog.@Nullable Writer undoWriter = UndoLog.Writer.OTHER;
+
     private long lastJobId;
     private long oldestRunningJobId;
     private long writerJobId;
 
     /** {@code node} is null for a path that did not exist, and for a version that was purged since. */
-    record State(@Nullable PathNode node, boolean isPurged) {}
+    record State(@Nullable PathNode node, boolean isPurged) {
+        static State fromFormerNode(FormerNode former, Map<Long, FileVersion> filesByVersion) {
+            PathNode node = former.hasDirectory()
+                    ? PathNode.Directory.fromEntry(former.getDirectory())
+                    : former.getFileVersion() == 0 ? null : filesByVersion.get(former.getFileVersion());
+            return new State(node, former.getPurged());
+        }
+
+        FormerNode.Builder toFormerNode(String path) {
+            FormerNode.Builder former = FormerNode.newBuilder().setPath(path).setPurged(isPurged);
+            return switch (node) {
+                case null -> former;
+                case FileVersion file -> former.setFileVersion(file.getVersion());
+                case PathNode.Directory directory -> former.setDirectory(directory.toEntry());
+            };
+        }
+    }
+
+    UndoLog getUndoLog() {
+        return undoLog;
+    }
 
     void addJob(long jobId) {
         lastJobId = Math.max(lastJobId, jobId);
@@ -38,6 +66,7 @@ final class PathHistory {
     /** {@code runningJobIds} are those of the remaining jobs, in ascending order. */
     void removeJob(long jobId, Set<Long> runningJobIds) {
         ownPathsByJobId.removeAll(jobId);
+        undoLog.removeJob(jobId);
         if (jobId == oldestRunningJobId) {
             oldestRunningJobId = runningJobIds.stream().findFirst().orElse(0L);
             statesByPath.values().removeIf(states -> {
@@ -53,19 +82,42 @@ final class PathHistory {
     }
 
     /** Attributes the following changes to a running job, or with zero to none. */
-    void setWriter(long jobId) {
+    void setWriter(long jobId, TaskAttempt attempt) {
         writerJobId = jobId;
+        undoWriter = attempt.getTaskId().isEmpty() ? UndoLog.Writer.OTHER : new UndoLog.Writer(jobId, attempt);
+    }
+
+    void clearWriter() {
+        setWriter(0, TaskAttempt.getDefaultInstance());
+    }
+
+    void runRollback(long jobId, Runnable changes) {
+        writerJobId = jobId;
+        undoWriter = null;
+        changes.run();
+        clearWriter();
     }
 
     void recordChange(String path, @Nullable PathNode previous) {
         if (oldestRunningJobId != 0) {
             addState(path, lastJobId, new State(previous, false));
             recordOwnPath(path);
+            if (undoWriter != null) {
+                undoLog.recordChange(path, undoWriter, new State(previous, false));
+            }
+        }
+    }
+
+    /** The writer creates {@code directory}, or relies on its existence. */
+    void recordDirectoryUse(String directory) {
+        recordOwnPath(directory);
+        if (undoWriter != null) {
+            undoLog.keepDirectories(directory, undoWriter);
         }
     }
 
     /** Shows the writer the current state of {@code path}, and of the directories that lead to it. */
-    void recordOwnPath(String path) {
+    private void recordOwnPath(String path) {
         String ancestor = path;
         while (writerJobId != 0 && ownPathsByJobId.put(writerJobId, ancestor)) {
             ancestor = CatalogPaths.getParent(ancestor);
@@ -74,32 +126,34 @@ final class PathHistory {
 
     void recordErasure(Collection<FileVersion> versions) {
         Set<FileVersion> erased = Set.copyOf(versions);
-        statesByPath
-                .values()
-                .forEach(states ->
-                        states.replaceAll((_, state) -> state.node instanceof FileVersion file && erased.contains(file)
-                                ? new State(null, true)
-                                : state));
+        UnaryOperator<State> erase = state ->
+                state.node instanceof FileVersion file && erased.contains(file) ? new State(null, true) : state;
+        statesByPath.values().forEach(states -> states.replaceAll((_, state) -> erase.apply(state)));
+        undoLog.replaceStates(erase);
     }
 
     /** Returns null if the job sees the current state of {@code path}, as job 0 always does. */
     @Nullable
-    State findState(String path, long jobId) {
+    State findState(String path, long jobId, TaskStage stage) {
         NavigableMap<Long, State> states = statesByPath.get(path);
-        if (jobId == 0 || states == null || ownPathsByJobId.containsEntry(jobId, path)) {
+        if (jobId == 0 || states == null) {
             return null;
         }
         Map.Entry<Long, State> first = states.ceilingEntry(jobId);
-        return first == null ? null : first.getValue();
+        State submitted = first == null ? null : first.getValue();
+        if (stage == TaskStage.TASK_STAGE_SETUP || !ownPathsByJobId.containsEntry(jobId, path)) {
+            return submitted;
+        }
+        return stage == TaskStage.TASK_STAGE_MAP ? undoLog.findMapState(path, jobId, submitted) : null;
     }
 
     /** Visits each path below {@code directory} of which the job sees an earlier state. */
-    void forEachState(String directory, long jobId, BiConsumer<String, State> action) {
+    void forEachState(String directory, long jobId, TaskStage stage, BiConsumer<String, State> action) {
         if (jobId == 0) {
             return;
         }
         for (String path : CatalogPaths.getDescendants(statesByPath, directory).keySet()) {
-            if (findState(path, jobId) instanceof State state) {
+            if (findState(path, jobId, stage) instanceof State state) {
                 action.accept(path, state);
             }
         }
@@ -115,24 +169,13 @@ final class PathHistory {
 
     List<FormerNode> listFormerNodes() {
         List<FormerNode> nodes = new ArrayList<>();
-        statesByPath.forEach((path, states) -> states.forEach((jobId, state) -> {
-            FormerNode.Builder former =
-                    FormerNode.newBuilder().setPath(path).setLastJobId(jobId).setPurged(state.isPurged);
-            switch (state.node) {
-                case null -> {}
-                case FileVersion file -> former.setFileVersion(file.getVersion());
-                case PathNode.Directory directory -> former.setDirectory(directory.toEntry());
-            }
-            nodes.add(former.build());
-        }));
+        statesByPath.forEach((path, states) -> states.forEach((jobId, state) ->
+                nodes.add(state.toFormerNode(path).setLastJobId(jobId).build())));
         return nodes;
     }
 
     void restoreFormerNode(FormerNode former, Map<Long, FileVersion> filesByVersion) {
-        PathNode node = former.hasDirectory()
-                ? PathNode.Directory.fromEntry(former.getDirectory())
-                : former.getFileVersion() == 0 ? null : filesByVersion.get(former.getFileVersion());
-        addState(former.getPath(), former.getLastJobId(), new State(node, former.getPurged()));
+        addState(former.getPath(), former.getLastJobId(), State.fromFormerNode(former, filesByVersion));
     }
 
     private void addState(String path, long jobId, State state) {

@@ -1,76 +1,91 @@
 package dev.cordon.coordinator.catalog;
 
+import dev.cordon.coordinator.catalog.PathHistory.State;
 import dev.cordon.protocol.catalog.Publish;
 import dev.cordon.protocol.files.FileEntry;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** The files that tasks publish outside their job's output directory. Those of a lost attempt or a failed job are removed. */
+/** What tasks change outside their job's output directory. The changes of a lost attempt or a failed job are undone. */
 record SideOutputs(Namespace namespace) {
-    /** Notes in each file its job, and the version that the path had before the job wrote it. */
-    Publish markFiles(Publish request, long jobId) {
+    static Publish markFiles(Publish request, long jobId) {
         Publish.Builder marked = request.toBuilder();
-        for (FileEntry.Builder file : marked.getFilesBuilderList()) {
-            file.setCreatorJobId(jobId);
-            if (namespace.findNode(file.getPath()) instanceof FileVersion existing) {
-                FileEntry metadata = existing.getMetadata();
-                file.setReplacedVersion(
-                        metadata.getCreatorJobId() == jobId ? metadata.getReplacedVersion() : metadata.getVersion());
-            }
-        }
+        marked.getFilesBuilderList().forEach(file -> file.setCreatorJobId(jobId));
         return marked.build();
     }
 
-    /** Removes the files of the running job's selected tasks, and restores those that they replaced or deleted, which may have no other copy. */
-    void rollBackFiles(long jobId, TaskAccesses accesses, Predicate<String> isSelectedTask, long timeMillis) {
-        Map<Long, String> pathsByReplacedVersion = new HashMap<>();
-        for (String path : namespace.getHistory().listOwnPaths(jobId)) {
-            if (namespace.findNode(path) instanceof FileVersion file
-                    && file.getMetadata().getCreatorJobId() == jobId
-                    && isSelectedTask.test(file.getMetadata().getCreator())) {
-                namespace.removeSubtree(path, Set.of(), timeMillis);
-                pathsByReplacedVersion.put(file.getMetadata().getReplacedVersion(), path);
+    /**
+     * Gives each path that the running job's selected tasks have changed last its earlier state. A file that they have only
+     * renamed stays where it is if its earlier path is taken.
+     */
+    void rollBackFiles(long jobId, Predicate<String> isSelectedTask, long timeMillis) {
+        PathHistory history = namespace.getHistory();
+        NavigableMap<String, State> states = history.getUndoLog()
+                .takeChanges(writer -> writer.jobId() == jobId && isSelectedTask.test(writer.taskId()));
+        history.runRollback(jobId, () -> {
+            Set<FileVersion> detached = detachNodes(states);
+            states.forEach((path, state) -> {
+                if (state.node() instanceof PathNode.Directory directory && isFree(path)) {
+                    namespace.createDirectories(path, timeMillis, directory.owner());
+                } else if (state.node() instanceof FileVersion file && isFree(path) && detached.remove(file)) {
+                    namespace.attachFile(path, file, timeMillis);
+                }
+            });
+            for (FileVersion file : detached) {
+                if (file.getMetadata().getCreatorJobId() != jobId && isFree(file.getPath())) {
+                    namespace.attachFile(file.getPath(), file, timeMillis);
+                } else {
+                    namespace.retireFile(file, timeMillis);
+                }
             }
-        }
-        for (String directory : accesses.takeRenamedDirectories(isSelectedTask)) {
-            if (namespace.streamCurrentFiles(directory).findAny().isEmpty()) {
-                namespace.removeSubtree(directory, Set.of(), timeMillis);
+            restoreRetiredFiles(states, timeMillis);
+        });
+    }
+
+    /** Frees the paths, except those of directories that stay or hold other entries, and returns their files. */
+    private Set<FileVersion> detachNodes(NavigableMap<String, State> states) {
+        Set<FileVersion> files = new LinkedHashSet<>();
+        states.descendingMap().forEach((path, state) -> {
+            PathNode current = namespace.findNode(path);
+            if (current instanceof FileVersion file) {
+                files.add(file);
+                namespace.removeNode(path);
+            } else if (current != null
+                    && !(state.node() instanceof PathNode.Directory)
+                    && namespace.listStatus(path, false, false).isEmpty()) {
+                namespace.removeNode(path);
             }
-        }
-        Set<Long> versions = new HashSet<>(accesses.takeDeletedVersions(isSelectedTask));
-        versions.addAll(pathsByReplacedVersion.keySet());
-        versions.remove(0L);
-        if (versions.isEmpty()) {
-            return;
-        }
-        // The job holds the horizon back, so these versions still have their blocks unless they were purged.
-        List<FileEntry> restored = namespace.getRetiredFiles().stream()
-                .filter(file -> versions.contains(file.getVersion()))
-                .map(FileVersion::getEntry)
-                .filter(file -> file.getCreatorJobId() != jobId || !isSelectedTask.test(file.getCreator()))
-                .sorted(Comparator.comparingLong(FileEntry::getVersion).reversed())
-                .toList();
-        for (FileEntry file : restored) {
-            restoreFile(file, pathsByReplacedVersion.getOrDefault(file.getVersion(), file.getPath()), timeMillis);
-        }
+        });
+        return files;
     }
 
     /** An ingested file comes back held, since nothing has compared it with the values that were labeled meanwhile. */
-    private void restoreFile(FileEntry file, String path, long timeMillis) {
-        boolean isOccupied = namespace.findNode(path) != null;
-        for (String parent = CatalogPaths.getParent(path);
-                !parent.equals(CatalogPaths.ROOT);
-                parent = CatalogPaths.getParent(parent)) {
-            isOccupied |= namespace.findNode(parent) instanceof FileVersion;
-        }
-        if (!isOccupied) {
-            namespace.addFile(
-                    file.toBuilder().setPath(path).setHeld(file.hasTable()).build(), timeMillis, file.getOwner());
-        }
+    private void restoreRetiredFiles(Map<String, State> states, long timeMillis) {
+        Map<State, State> copies = new HashMap<>();
+        states.forEach((path, state) -> {
+            if (state.node() instanceof FileVersion file
+                    && file.isRetired()
+                    && isFree(path)
+                    && !copies.containsKey(state)) {
+                FileEntry entry = file.getEntry();
+                namespace.addFile(
+                        entry.toBuilder()
+                                .setPath(path)
+                                .setHeld(entry.hasTable())
+                                .build(),
+                        timeMillis,
+                        entry.getOwner());
+                copies.put(state, new State(namespace.getFile(path), false));
+            }
+        });
+        namespace.getHistory().getUndoLog().replaceStates(state -> copies.getOrDefault(state, state));
+    }
+
+    private boolean isFree(String path) {
+        return namespace.findNode(path) == null && namespace.findFileOnPath(path) == null;
     }
 }

@@ -3,11 +3,11 @@ package dev.cordon.coordinator.catalog;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.catalog.PathState;
 import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.catalog.TaskAttempt;
+import dev.cordon.protocol.catalog.TaskStage;
 import dev.cordon.protocol.cataloglog.StoredJob;
 import dev.cordon.storage.PathDigests;
 import io.grpc.Status;
@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** What one running job's tasks have done with cluster paths other than its input files and its output directory. */
@@ -27,37 +26,10 @@ final class TaskAccesses {
 
     private final Map<String, PathDepth> depthsByPath = new TreeMap<>();
     private final Map<String, Long> attemptNumbersByTask = new HashMap<>();
-    private final Map<String, String> taskIdsByRenamedDirectory = new TreeMap<>();
-    private final Map<Long, String> taskIdsByDeletedVersion = new TreeMap<>();
 
     /** Whether an earlier attempt of the same task has made a change, which is not yet undone. */
     boolean isRetry(TaskAttempt attempt) {
         return attemptNumbersByTask.getOrDefault(attempt.getTaskId(), Long.MAX_VALUE) < attempt.getNumber();
-    }
-
-    void recordRenamedDirectory(String target, TaskAttempt attempt) {
-        taskIdsByRenamedDirectory.put(target, attempt.getTaskId());
-    }
-
-    /** Forgets and returns the directories that the selected tasks have renamed into place. */
-    List<String> takeRenamedDirectories(Predicate<String> isSelectedTask) {
-        return takeKeys(taskIdsByRenamedDirectory, isSelectedTask);
-    }
-
-    void recordDeletedVersion(long version, TaskAttempt attempt) {
-        taskIdsByDeletedVersion.put(version, attempt.getTaskId());
-    }
-
-    /** Forgets and returns the file versions that the selected tasks have deleted. */
-    List<Long> takeDeletedVersions(Predicate<String> isSelectedTask) {
-        return takeKeys(taskIdsByDeletedVersion, isSelectedTask);
-    }
-
-    private static <K> List<K> takeKeys(Map<K, String> taskIds, Predicate<String> isSelectedTask) {
-        Set<K> selected = Maps.filterValues(taskIds, isSelectedTask::test).keySet();
-        List<K> keys = List.copyOf(selected);
-        selected.clear();
-        return keys;
     }
 
     /** Refuses an attempt once a later one of its task has made a change. */
@@ -113,8 +85,10 @@ final class TaskAccesses {
     private static String computeDigest(Namespace namespace, String path, PathDepth depth, long jobId) {
         try {
             List<Supplier<PathStatus>> statuses = depth == PathDepth.PATH_DEPTH_STATUS
-                    ? List.of(Namespace.captureStatus(path, namespace.getNode(path, jobId), false))
-                    : namespace.listStatus(path, depth == PathDepth.PATH_DEPTH_TREE, false, jobId);
+                    ? List.of(Namespace.captureStatus(
+                            path, namespace.getNode(path, jobId, TaskStage.TASK_STAGE_REDUCE), false))
+                    : namespace.listStatus(
+                            path, depth == PathDepth.PATH_DEPTH_TREE, false, jobId, TaskStage.TASK_STAGE_REDUCE);
             return PathDigests.computeDigest(Lists.transform(statuses, Supplier::get));
         } catch (StatusRuntimeException e) {
             // No current state has the digest of a purged version.
@@ -125,15 +99,11 @@ final class TaskAccesses {
     StoredJob.Builder writeSnapshot(StoredJob.Builder job) {
         depthsByPath.forEach(
                 (path, depth) -> job.addPathStatesBuilder().setPath(path).setDepth(depth));
-        return job.putAllAttemptNumbersByTask(attemptNumbersByTask)
-                .putAllTaskIdsByRenamedDirectory(taskIdsByRenamedDirectory)
-                .putAllTaskIdsByDeletedVersion(taskIdsByDeletedVersion);
+        return job.putAllAttemptNumbersByTask(attemptNumbersByTask);
     }
 
     void restoreSnapshot(StoredJob job) {
         job.getPathStatesList().forEach(state -> depthsByPath.put(state.getPath(), state.getDepth()));
         attemptNumbersByTask.putAll(job.getAttemptNumbersByTaskMap());
-        taskIdsByRenamedDirectory.putAll(job.getTaskIdsByRenamedDirectoryMap());
-        taskIdsByDeletedVersion.putAll(job.getTaskIdsByDeletedVersionMap());
     }
 }

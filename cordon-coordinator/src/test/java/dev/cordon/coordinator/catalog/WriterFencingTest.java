@@ -2,6 +2,7 @@ package dev.cordon.coordinator.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.cordon.protocol.catalog.Change;
 import dev.cordon.protocol.catalog.Delete;
 import dev.cordon.protocol.catalog.ExistingFileRule;
@@ -10,6 +11,7 @@ import dev.cordon.protocol.catalog.Publish;
 import dev.cordon.protocol.catalog.Rename;
 import dev.cordon.protocol.catalog.RunClient;
 import dev.cordon.protocol.catalog.TaskAttempt;
+import dev.cordon.protocol.catalog.TaskStage;
 import dev.cordon.protocol.cataloglog.JobRead;
 import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.cataloglog.LogResult;
@@ -18,7 +20,14 @@ import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.run.Run;
 import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the catalog accepts from task attempts and batch commands that others have superseded. */
 class WriterFencingTest {
@@ -109,6 +118,160 @@ class WriterFencingTest {
                 .extracting(status -> status.getEntry().getPath())
                 .containsExactly("/reports/other");
         assertThat(driver.catalog.needsRecord(read)).isFalse();
+    }
+
+    @Test
+    void retryFindsTheFilesThatItsEarlierAttemptRotatedOrSwapped() {
+        List<String> paths = List.of("/a", "/b", "/ledger", "/ledger.bak");
+        paths.forEach(path -> driver.replaceFiles(driver.createFile(path, "")));
+        Map<String, String> expected = listBlobIds(driver.catalog, 0, TaskStage.TASK_STAGE_REDUCE);
+        long jobId = driver.submitJob(driver.createJob("/out")).getJobReport().getId();
+        driver.applyChange(createWrite(jobId, "reduce-0", 1, "/")
+                .setDelete(Delete.newBuilder().setPath("/ledger.bak")));
+        renameFile(jobId, "/ledger", "/ledger.bak");
+        driver.applyChange(createWrite(jobId, "reduce-0", 1, "/ledger"));
+        renameFile(jobId, "/a", "/swapped");
+        renameFile(jobId, "/b", "/a");
+        renameFile(jobId, "/swapped", "/b");
+
+        Catalog restored =
+                Catalog.restoreSnapshot(driver.catalog.createSnapshot().iterator());
+        startRetry(restored, jobId);
+
+        assertThat(listBlobIds(restored, 0, TaskStage.TASK_STAGE_REDUCE)).isEqualTo(expected);
+    }
+
+    @Test
+    void eachStageSeesNoChangeOfALaterOneAndARetriedReducerSeesThoseOfTheMappers() {
+        driver.replaceFiles(driver.createFile("/watermark", ""), driver.createFile("/seen", ""));
+        Map<String, String> submitted = listBlobIds(driver.catalog, 0, TaskStage.TASK_STAGE_REDUCE);
+        long jobId = driver.submitJob(driver.createJob("/out")).getJobReport().getId();
+        Change.Builder mapWrite = createWrite(jobId, "map-0", 1, "/totals");
+        mapWrite.getAttemptBuilder().setStage(TaskStage.TASK_STAGE_MAP);
+        driver.applyChange(mapWrite);
+        Map<String, String> mapped = listBlobIds(driver.catalog, 0, TaskStage.TASK_STAGE_REDUCE);
+        for (String path : List.of("/watermark", "/totals", "/new/report")) {
+            driver.applyChange(createWrite(jobId, "reduce-0", 1, path));
+        }
+        renameFile(jobId, "/seen", "/archived");
+
+        Catalog restored =
+                Catalog.restoreSnapshot(driver.catalog.createSnapshot().iterator());
+
+        assertThat(listBlobIds(restored, jobId, TaskStage.TASK_STAGE_MAP)).isEqualTo(mapped);
+        assertThat(listBlobIds(restored, jobId, TaskStage.TASK_STAGE_SETUP)).isEqualTo(submitted);
+        startRetry(restored, jobId);
+        assertThat(listBlobIds(restored, jobId, TaskStage.TASK_STAGE_REDUCE)).isEqualTo(mapped);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoFailedJobsThatOverwroteOneFileRestoreTheOriginal(boolean endsInOrder) {
+        driver.replaceFiles(driver.createFile("/shared", ""));
+        Map<String, String> expected = listBlobIds(driver.catalog, 0, TaskStage.TASK_STAGE_REDUCE);
+        List<Long> jobIds = new ArrayList<>();
+        for (String output : List.of("/first", "/second")) {
+            jobIds.add(driver.submitJob(driver.createJob(output)).getJobReport().getId());
+            driver.applyChange(createWrite(jobIds.getLast(), "reduce-0", 1, "/shared"));
+        }
+
+        for (long jobId : endsInOrder ? jobIds : jobIds.reversed()) {
+            driver.endJob(jobId, JobState.JOB_STATE_FAILED);
+            driver.advanceHorizonToNow();
+        }
+
+        assertThat(listBlobIds(driver.catalog, 0, TaskStage.TASK_STAGE_REDUCE)).isEqualTo(expected);
+    }
+
+    /** With one task, a retry restores every path. With several, the job's failure restores every file. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void randomChangesAreUndone(int taskCount) {
+        List<String> paths = List.of("/a", "/b", "/d", "/d/a", "/d/e", "/d/e/a", "/n", "/n/a", "/a/a");
+        for (int seed = 0; seed < 500; seed++) {
+            Random random = new Random(seed);
+            CatalogDriver seeded = new CatalogDriver();
+            List.of("/a", "/b", "/d/a", "/d/e/a").forEach(path -> seeded.replaceFiles(seeded.createFile(path, "")));
+            Map<String, String> expected = listBlobIds(seeded.catalog, 0, TaskStage.TASK_STAGE_REDUCE);
+            long jobId =
+                    seeded.submitJob(seeded.createJob("/out")).getJobReport().getId();
+            for (int step = 0; step < 12; step++) {
+                String path = paths.get(random.nextInt(paths.size()));
+                Change.Builder change = seeded.createChange()
+                        .setJobId(jobId)
+                        .setAttempt(TaskAttempt.newBuilder()
+                                .setTaskId("reduce-" + random.nextInt(taskCount))
+                                .setNumber(taskCount == 1 ? step / 6 : 1));
+                seeded.applyChange(
+                        switch (random.nextInt(4)) {
+                            case 0 ->
+                                change.setDelete(
+                                        Delete.newBuilder().setPath(path).setRecursive(true));
+                            case 1 ->
+                                change.setPublish(Publish.newBuilder()
+                                        .setExistingFileRule(ExistingFileRule.EXISTING_FILE_RULE_REPLACE)
+                                        .addFiles(seeded.createFile(path, "")));
+                            default ->
+                                change.setRename(Rename.newBuilder()
+                                        .setSource(path)
+                                        .setTarget(paths.get(random.nextInt(paths.size())))
+                                        .setReplace(true));
+                        });
+            }
+
+            if (taskCount == 1) {
+                startRetry(seeded.catalog, jobId);
+            } else {
+                seeded.endJob(jobId, JobState.JOB_STATE_FAILED);
+            }
+
+            Map<String, String> actual = listBlobIds(seeded.catalog, 0, TaskStage.TASK_STAGE_REDUCE);
+            assertThat(Maps.filterEntries(
+                            actual,
+                            entry -> taskCount == 1
+                                    || !entry.getValue().isEmpty()
+                                    || expected.containsKey(entry.getKey())))
+                    .as("seed %d", seed)
+                    .isEqualTo(expected);
+        }
+    }
+
+    private void renameFile(long jobId, String source, String target) {
+        assertStatus(
+                driver.applyChange(createWrite(jobId, "reduce-0", 1, "/")
+                        .setRename(Rename.newBuilder().setSource(source).setTarget(target))),
+                Status.OK);
+    }
+
+    private static void startRetry(Catalog catalog, long jobId) {
+        assertStatus(
+                catalog.applyRecord(LogRecord.newBuilder()
+                        .setJobRead(JobRead.newBuilder()
+                                .setJobId(jobId)
+                                .setPath("/")
+                                .setAttempt(TaskAttempt.newBuilder()
+                                        .setTaskId("reduce-0")
+                                        .setNumber(2)))
+                        .build()),
+                Status.OK);
+    }
+
+    /** By path; empty for a directory. */
+    private static Map<String, String> listBlobIds(Catalog catalog, long jobId, TaskStage stage) {
+        return catalog
+                .listStatus(ListStatusRequest.newBuilder()
+                        .setPath("/")
+                        .setRecursive(true)
+                        .setIncludeBlocks(true)
+                        .setJobId(jobId)
+                        .setAttempt(TaskAttempt.newBuilder().setStage(stage))
+                        .build())
+                .stream()
+                .collect(Collectors.toMap(
+                        status -> status.getEntry().getPath(),
+                        status -> status.getDirectory()
+                                ? ""
+                                : status.getEntry().getBlocks(0).getBlobId()));
     }
 
     @Test

@@ -91,6 +91,37 @@ class ExactRecoveryTest {
     }
 
     @Test
+    void jobWithSideEffectsCommitsOnlyAfterItsRepeatedMapTasks() {
+        cluster.plan.setHasSideEffects(true);
+        long jobId = startReducers();
+        findPartition(1).finishReduce(ReduceFinished.newBuilder());
+        findPartition(2).finishReduce(ReduceFinished.newBuilder());
+        findPartition(0).requestWrite();
+        cluster.runFor(1);
+        Call writer = findPartition(0);
+        ScriptedCluster.Worker lost = findPartition(1).worker();
+        cluster.calls.clear();
+        cluster.intercepts = call -> call.command().hasMap();
+        lost.kill(100);
+        cluster.runFor(5);
+
+        writer.finishReduce(ReduceFinished.newBuilder());
+        cluster.runFor(2);
+
+        assertThat(cluster.endedJobs).doesNotContainKey(jobId);
+        for (Call map : cluster.listCalls(call -> call.command().hasMap())) {
+            map.worker()
+                    .send(WorkerEvent.newBuilder()
+                            .setMapFinished(MapFinished.newBuilder()
+                                    .setTaskId(map.getTaskId())
+                                    .addOutcomes(SliceOutcome.getDefaultInstance())));
+        }
+        cluster.intercepts = _ -> false;
+        cluster.runFor(5);
+        assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+    }
+
+    @Test
     void restartedPlanIsRebuiltFromTheSummaryInAHello() {
         cluster.plan.setRedactedCode(ByteString.copyFromUtf8("code with a large table"));
         startReducers();

@@ -24,6 +24,7 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathFilter;
+import org.apache.hadoop.io.IntWritable;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.NullWritable;
 import org.apache.hadoop.io.Text;
@@ -36,9 +37,11 @@ import org.apache.hadoop.mapreduce.lib.db.DBWritable;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.jobcontrol.ControlledJob;
 import org.apache.hadoop.mapreduce.lib.jobcontrol.JobControl;
+import org.apache.hadoop.mapreduce.lib.map.TokenCounterMapper;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.MultipleOutputs;
 import org.apache.hadoop.mapreduce.lib.output.NullOutputFormat;
+import org.apache.hadoop.mapreduce.lib.reduce.LongSumReducer;
 import org.apache.hadoop.util.Tool;
 import org.apache.hadoop.util.ToolRunner;
 
@@ -202,7 +205,46 @@ public final class ResumeJobs extends Configured implements Tool {
                 loadTable(mode, new Path(output, "part-*"), output.suffix("-load"));
                 files.delete(output, true);
             }
-            case "reload", "append" -> loadTable(mode, input, output);
+            case "staged", "stamped" -> {
+                files.delete(output, true);
+                Job job = createJob(input, output);
+                job.getConfiguration().setLong("factor", mode.equals("stamped") ? System.nanoTime() : 1);
+                runJob(job);
+                loadTable(mode, new Path(output, "part-*"), output.suffix("-load"));
+            }
+            case "cleared" -> {
+                files.delete(output, true);
+                Job job = createJob(input, output);
+                job.setMapperClass(TokenCounterMapper.class);
+                job.setReducerClass(Reducer.class);
+                job.setOutputValueClass(IntWritable.class);
+                runJob(job);
+            }
+            case "accumulate" -> {
+                new ProcessBuilder("true").start().waitFor();
+                Path totals = new Path(root, "totals");
+                Job job = createJob(input, output);
+                job.setReducerClass(LongSumReducer.class);
+                FileInputFormat.addInputPath(job, totals);
+                runJob(job);
+                files.delete(totals, true);
+                files.rename(output, totals);
+            }
+            case "archive" -> {
+                files.delete(output, true);
+                Job job = createJob(new Path(root, "inbox"), output);
+                job.setReducerClass(LongSumReducer.class);
+                runJob(job);
+                files.rename(new Path(root, "inbox/visits"), new Path(root, "archived"));
+            }
+            case "numbered" -> {
+                Path target = new Path(root, "rates/" + files.listStatus(new Path(root, "rates")).length);
+                Job job = createJob(input, output);
+                job.setReducerClass(LongSumReducer.class);
+                runJob(job);
+                files.rename(output, target);
+            }
+            case "reload", "append", "unlocked" -> loadTable(mode, input, output);
             case "queried" -> {
                 HttpURLConnection connection = (HttpURLConnection)
                         URI.create(getConf().get("factor.url")).toURL().openConnection();
@@ -286,7 +328,7 @@ public final class ResumeJobs extends Configured implements Tool {
                 Statement statement = connection.createStatement()) {
             statement.execute("create table if not exists " + table + " (amount bigint)");
             statement.execute("create table if not exists runs (state int)");
-            statement.execute("update runs set state = 1");
+            statement.execute(table.equals("unlocked") ? "delete from runs" : "update runs set state = 1");
             if (table.equals("reload")) {
                 statement.execute("delete from " + table);
             } else {

@@ -125,6 +125,61 @@ class ResumeTest {
     }
 
     @Test
+    void ownMovesOfADriverAreNoChangeOfItsInput() throws IOException {
+        for (String name : List.of("totals", "inbox")) {
+            Files.writeString(
+                    Files.createDirectories(directory.resolve("moved/" + name)).resolve("visits"), "ICU\t7\n");
+        }
+        createInput("moved");
+        Path manifest = writeManifest(Stream.of("accumulate", "archive", "numbered")
+                .map(mode -> describeJob(mode, mode + ", /moved"))
+                .toArray(String[]::new));
+        String runId = getRunId(cordon.run("batch", manifest).assertSuccess());
+        Map<String, String> expected = cordon.downloadTree("/moved");
+
+        cordon.run("batch", "--resume", runId, manifest).assertSuccess();
+        assertThat(cordon.downloadTree("/moved")).isEqualTo(expected).containsEntry("totals/part-r-00000", "ICU\t17\n");
+
+        putFile("moved/inbox/visits", "LAB\t1\n");
+        cordon.run("batch", "--resume", runId, manifest).assertSuccess();
+        assertThat(readOutput("/moved/out/archive")).isEqualTo("LAB\t1\n");
+    }
+
+    @Test
+    void driverThatDeletesItsOutputFirstIsSkipped() throws IOException {
+        createInput("cleared");
+        Path manifest = writeManifest(describeJob("job", "cleared, /cleared"));
+        String runId = getRunId(cordon.run("batch", manifest).assertSuccess());
+
+        cordon.run("batch", "--resume", runId, manifest).assertSuccess();
+
+        assertThat(listStates(runId)).hasSize(1);
+    }
+
+    @Test
+    void loadOfAFailedDriverIsReusedIfItsInputHasTheSameContentAndRefusedOtherwise() throws Exception {
+        createInput("loads");
+        List<String> tables = List.of("staged", "stamped", "unlocked");
+        Path manifest = writeManifest(tables.stream()
+                .map(table -> describeJob(table, "'-Ddatabase=" + getDatabaseUrl(table) + "', " + table + ", /loads"))
+                .toArray(String[]::new));
+        Path failure = Files.createFile(directory.resolve("fails"));
+        String runId = getRunId(cordon.run("batch", manifest));
+        Files.delete(failure);
+
+        CommandResult resume = cordon.run("batch", "--resume", runId, manifest);
+
+        for (String table : tables) {
+            assertThat(countRows(table)).as(table).isEqualTo(1);
+        }
+        assertThat(resume.exitStatus()).isEqualTo(1);
+        assertThat(resume.errors().lines().filter(line -> line.contains("would repeat those writes")))
+                .anyMatch(line -> line.contains("stamped"))
+                .anyMatch(line -> line.contains("unlocked"))
+                .noneMatch(line -> line.contains("staged"));
+    }
+
+    @Test
     void driverAndItsDatabaseJobAreSkippedOrRepeatedTogether() throws Exception {
         createInput("tables");
         Path manifest = writeManifest(Stream.of("reload", "append")

@@ -3,12 +3,15 @@ package dev.cordon.tests.recovery;
 import io.grpc.Context;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Random;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.NullWritable;
@@ -99,6 +102,38 @@ public final class GatedJobs {
         }
     }
 
+    /** Emits nothing once a reducer has written its file. */
+    public static class IncrementalMapper extends LineMapper {
+        @Override
+        public void run(Context context) throws IOException, InterruptedException {
+            Configuration configuration = context.getConfiguration();
+            if (FileSystem.get(configuration).globStatus(new Path(configuration.get("side"), "backup-*")).length == 0) {
+                super.run(context);
+            }
+        }
+    }
+
+    /** Renames its file outside the output directory to a backup, and writes the backup's lines and its own to a new one. */
+    public static class RotatingReducer extends Reducer<Text, NullWritable, Text, NullWritable> {
+        @Override
+        public void run(Context context) throws IOException, InterruptedException {
+            FileSystem files = FileSystem.get(context.getConfiguration());
+            int partition = context.getTaskAttemptID().getTaskID().getId();
+            Path file = new Path(context.getConfiguration().get("side"), "lines-" + partition);
+            Path backup = new Path(file.getParent(), "backup-" + partition);
+            files.delete(backup, false);
+            files.rename(file, backup);
+            try (InputStream earlier = files.open(backup);
+                    FSDataOutputStream output = files.create(file, false)) {
+                earlier.transferTo(output);
+                while (context.nextKey()) {
+                    output.writeBytes(context.getCurrentKey() + "\n");
+                }
+            }
+            waitAtGate(context);
+        }
+    }
+
     /** Commits each row at once. */
     public static class InsertingReducer extends RowReducer {
         @Override
@@ -156,6 +191,18 @@ public final class GatedJobs {
                 job.setPartitionerClass(RandomPartitioner.class);
                 job.setReducerClass(SpillingReducer.class);
                 DBOutputFormat.setOutput(job, "lines", "line");
+            }
+            case "side-files" -> {
+                job.setMapperClass(IncrementalMapper.class);
+                job.setReducerClass(RotatingReducer.class);
+                job.getConfiguration().set("side", arguments[2]);
+                FileOutputFormat.setOutputPath(job, new Path(arguments[2], "output"));
+                for (int partition = 0; partition < TASK_COUNT; partition++) {
+                    try (FSDataOutputStream file =
+                            FileSystem.get(configuration).create(new Path(arguments[2], "lines-" + partition))) {
+                        file.writeBytes("earlier\n");
+                    }
+                }
             }
             case "export" -> {
                 job.setMapperClass(RowMapper.class);

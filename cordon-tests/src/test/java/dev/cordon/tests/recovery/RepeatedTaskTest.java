@@ -3,6 +3,7 @@ package dev.cordon.tests.recovery;
 import static dev.cordon.tests.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.cordon.client.JobClient;
 import dev.cordon.protocol.job.JobReport;
@@ -15,6 +16,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -85,6 +87,19 @@ class RepeatedTaskTest {
 
         assertThat(cordon.run("fs", "-cat", "/" + fault + "/part-*").output().lines())
                 .containsExactlyInAnyOrderElementsOf(LINES);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void filesOutsideTheOutputDirectoryGetEachLineOnce(Fault fault) throws Exception {
+        String target = "/side-" + fault;
+        runJob("side-files", target, fault).assertSuccess();
+
+        assertThat(cordon.run("fs", "-cat", target + "/lines-*", target + "/backup-*")
+                        .output()
+                        .lines())
+                .containsExactlyInAnyOrderElementsOf(
+                        Iterables.concat(LINES, Collections.nCopies(2 * GatedJobs.TASK_COUNT, "earlier")));
     }
 
     @ParameterizedTest

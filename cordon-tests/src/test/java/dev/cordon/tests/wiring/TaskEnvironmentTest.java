@@ -160,6 +160,13 @@ class TaskEnvironmentTest {
     }
 
     @Test
+    void restartForALocalFileKeepsTheFilesThatATaskHasMoved() throws IOException {
+        cordon.run("fs", "-put", input, "/inbox").assertSuccess();
+        cordon.run("jar", jar, JOBS, "-Dreducers=1", "move", "/input", "/moved").assertSuccess();
+        assertThat(cordon.downloadTree("/archive")).isEqualTo(TestCluster.readTree(input));
+    }
+
+    @Test
     void closeOfAFileSystemDeletesItsMarkedPaths() throws IOException {
         cordon.run("jar", jar, JOBS, "-Dreducers=1", "close", "/input", "/closed")
                 .assertSuccess();

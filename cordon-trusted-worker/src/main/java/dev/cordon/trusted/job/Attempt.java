@@ -3,6 +3,7 @@ package dev.cordon.trusted.job;
 import dev.cordon.jvm.OpenFiles;
 import dev.cordon.jvm.ProcessStateGuard;
 import dev.cordon.protocol.catalog.TaskAttempt;
+import dev.cordon.protocol.catalog.TaskStage;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.runtime.hadoop.JobClassLoader;
 import dev.cordon.runtime.hadoop.JobExecution;
@@ -72,6 +73,7 @@ public final class Attempt {
         return TaskAttempt.newBuilder()
                 .setTaskId(kind + " " + taskId)
                 .setNumber(number)
+                .setStage(kind.equals(Task.Kind.REDUCE.name()) ? TaskStage.TASK_STAGE_REDUCE : TaskStage.TASK_STAGE_MAP)
                 .build();
     }
 

@@ -17,6 +17,7 @@ import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.LongWritable;
@@ -103,6 +104,12 @@ public final class EnvironmentJobs {
                 }
                 case "property" ->
                     context.write(new Text("is new: " + (System.setProperty("owner", "task") == null)), null);
+                case "move" -> {
+                    FileSystem files = FileSystem.get(context.getConfiguration());
+                    FileUtil.copy(
+                            files, new Path("/inbox"), files, new Path("/archive"), true, context.getConfiguration());
+                    File.createTempFile("values", ".tmp").delete();
+                }
                 case "close" -> {
                     Path marked = new Path("/marked-" + context.getTaskAttemptID());
                     try (FileSystem files = FileSystem.newInstance(context.getConfiguration())) {
