@@ -18,6 +18,8 @@ public final class ProcessStateGuard {
         REPLACES_STATE,
         /** It leaves something behind that only the end of the process removes, such as a thread. */
         OUTLIVES_TASK,
+        /** It may run job code on the common pool's threads; see {@link TaskLocal}. */
+        USES_COMMON_POOL,
         /** It may change data outside the cluster, so the task must not run twice. */
         WRITES_EXTERNALLY
     }
@@ -27,7 +29,7 @@ public final class ProcessStateGuard {
         void beforeOperation(String operation, Effect effect);
     }
 
-    private static final InheritableThreadLocal<@Nullable Listener> LISTENER = new InheritableThreadLocal<>();
+    private static final TaskLocal<Listener> LISTENER = new TaskLocal<>();
 
     private static final Pattern REPLACING_METHODS =
             Pattern.compile("java/util/(TimeZone|SimpleTimeZone|Locale)\\.setDefault"
@@ -38,7 +40,7 @@ public final class ProcessStateGuard {
             Pattern.compile("java/lang/(System|Runtime)\\.(load|loadLibrary|exit|halt)"
                     + "|java/lang/Thread(\\$Builder.*)?\\.start(VirtualThread)?"
                     + "|java/util/(Timer|concurrent/(\\w*ThreadPoolExecutor|ForkJoinPool))\\.<init>"
-                    + "|java/util/concurrent/(Executors\\.new.*|ForkJoinPool\\.commonPool)"
+                    + "|java/util/concurrent/Executors\\.new.*"
                     + "|java/sql/DriverManager\\.((de)?registerDriver|set.*)"
                     + "|java/security/Security\\.(set|add|insert|remove).*"
                     + "|java/time/zone/ZoneRulesProvider\\.registerProvider"
@@ -55,7 +57,16 @@ public final class ProcessStateGuard {
                     + "|javax?/net/(ssl/)?\\w*URLConnection\\.getOutputStream"
                     + "|java/net/http/HttpRequest\\$Builder\\.(POST|PUT|DELETE|method)");
 
+    private static final Pattern COMMON_POOL_METHODS = Pattern.compile(
+            "java/util/(stream/\\w+\\.parallel|Arrays\\.parallel(SetAll|Prefix))"
+                    + "|java/util/concurrent/(Complet\\w+\\.\\w+Async|ForkJoinPool\\.commonPool|ForkJoinTask\\.(fork|invokeAll))");
+
     private ProcessStateGuard() {}
+
+    /** Gives the common pool's threads the current thread's listener. */
+    public static void shareListenerWithPool() {
+        LISTENER.shareWithPool();
+    }
 
     /** Sets the listener of this thread and of those that it starts, and returns the previous one. */
     public static @Nullable Listener replaceListener(@Nullable Listener listener) {
@@ -69,10 +80,17 @@ public final class ProcessStateGuard {
     }
 
     static @Nullable Effect findEffect(String owner, String name) {
+        if (name.equals("parallelStream")) {
+            // The owner is any collection class, possibly the job's own.
+            return Effect.USES_COMMON_POOL;
+        }
         if (!owner.startsWith("java") && !owner.startsWith("org/apache/hadoop/")) {
             return null;
         }
         String method = owner + "." + name;
+        if (COMMON_POOL_METHODS.matcher(method).matches()) {
+            return Effect.USES_COMMON_POOL;
+        }
         if (REPLACING_METHODS.matcher(method).matches()) {
             return Effect.REPLACES_STATE;
         }

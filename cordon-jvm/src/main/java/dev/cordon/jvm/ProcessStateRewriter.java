@@ -16,7 +16,7 @@ public final class ProcessStateRewriter extends MethodVisitor implements Opcodes
     private boolean needsStack;
 
     public ProcessStateRewriter(MethodVisitor next) {
-        super(ASM9, next);
+        super(ASM9, PoolThreads.insertCalls(next));
     }
 
     /** Applies this rewrite to each method, after the one that {@code first} creates for the next visitor. */

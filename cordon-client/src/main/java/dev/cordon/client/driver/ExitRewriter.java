@@ -18,8 +18,8 @@ final class ExitRewriter extends MethodVisitor {
     static byte[] rewrite(byte[] bytecode) {
         return ProcessStateRewriter.rewriteClass(
                 bytecode,
-                next -> new StateLockRewriter(new AccessRewriter(new HandlerBypass(
-                        new ExitRewriter(DefaultResources.redirectCalls(PoolThreads.insertCalls(next)))))));
+                next -> new StateLockRewriter(
+                        new AccessRewriter(new HandlerBypass(new ExitRewriter(DefaultResources.redirectCalls(next))))));
     }
 
     @Override

@@ -24,6 +24,7 @@ import dev.cordon.storage.VersionConflictException;
 import dev.cordon.storage.hadoop.AccessListener;
 import dev.cordon.storage.hadoop.ClusterFileContext;
 import dev.cordon.storage.hadoop.CordonFileSystem;
+import dev.cordon.storage.hadoop.PendingFiles;
 import dev.cordon.storage.hadoop.ReadSet;
 import java.io.File;
 import java.io.FileNotFoundException;
@@ -119,7 +120,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         jobIdPrefix = Long.toUnsignedString(Hashing.sha256()
                 .hashUnencodedChars(runId.isEmpty() ? UUID.randomUUID().toString() : runId + driver.name())
                 .asLong());
-        files = CordonFileSystem.create(runner.getStorage(), this);
+        files = CordonFileSystem.create(runner.getStorage(), this).trackPendingFiles(new PendingFiles());
         readSet = new ReadSet(runner.getStorage().catalog());
         inputs = new DriverInputs(runner.getStorage().catalog(), versionsByPath);
         workingDirectory = files.getHomeDirectory();

@@ -248,8 +248,11 @@ final class StagedJob {
             jarPaths.add(
                     localJar.isPresent() ? uploader.uploadLocalJar(localJar.get()) : uploader.uploadJar(read(path)));
         }
-        for (String libraryJar : job.getStringCollection(MRJobConfig.CLASSPATH_FILES)) {
-            jarPaths.add(uploader.uploadJar(read(new Path(libraryJar))));
+        for (String entry : job.getStringCollection(MRJobConfig.CLASSPATH_FILES)) {
+            ByteSource content = read(new Path(entry));
+            if (ClassPathEntries.isJar(new Path(entry), content)) {
+                jarPaths.add(uploader.uploadJar(content));
+            }
         }
         for (String archive : job.getStringCollection(MRJobConfig.CLASSPATH_ARCHIVES)) {
             if (!archive.matches("(?i).*\\.(jar|zip)")) {
@@ -304,6 +307,7 @@ final class StagedJob {
         return session.getStaging().getContent(directory + "/" + name);
     }
 
+    /** A directory of the cluster is read as a jar of its files. */
     private ByteSource read(Path path) throws IOException {
         String absolutePath = path.toUri().getPath();
         if (isLocal(path)) {
@@ -313,7 +317,12 @@ final class StagedJob {
             return session.getStaging().getContent(absolutePath);
         }
         session.getInputs().recordTree(getClusterPath(session, path));
-        try (InputStream input = session.getRunner().getFiles().open(new Path(getClusterPath(session, path)))) {
+        FileSystem files = session.getRunner().getFiles();
+        Path clusterPath = new Path(getClusterPath(session, path));
+        if (files.getFileStatus(clusterPath).isDirectory()) {
+            return ClassPathEntries.packDirectory(files, clusterPath);
+        }
+        try (InputStream input = files.open(clusterPath)) {
             return ByteSource.wrap(input.readAllBytes());
         }
     }

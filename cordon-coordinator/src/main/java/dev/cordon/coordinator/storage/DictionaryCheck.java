@@ -21,23 +21,25 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Rebuilds the dictionary of a recovered catalog, if the lost history has merged or purged the files that it names. */
+/** Rebuilds the dictionary if files that it names are gone, as after a recovery whose lost history merged or purged them. */
 record DictionaryCheck(ReplicatedCatalog catalog, Transport transport, List<String> workerIds, StorageManager manager) {
     private static final Logger LOGGER = LoggerFactory.getLogger(DictionaryCheck.class);
     private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
 
     /** Blocks. A check that silent workers leave undecided stays due. */
     void runIfDue() {
-        if (catalog.getLeadingTerm() < 0
-                || catalog.readLocally(state -> state.getSetting(RecoverySettings.DICTIONARY_CHECK))
-                        .isEmpty()) {
+        if (catalog.getLeadingTerm() < 0) {
             return;
         }
         try {
-            if (checkState()) {
+            if (catalog.readLocally(state -> state.getSetting(RecoverySettings.DICTIONARY_CHECK))
+                    .isEmpty()) {
+                checkRemovedSegments();
+            } else if (checkState()) {
                 catalog.putSetting(RecoverySettings.DICTIONARY_CHECK, ByteString.EMPTY)
                         .join();
             }
@@ -46,9 +48,41 @@ record DictionaryCheck(ReplicatedCatalog catalog, Transport transport, List<Stri
         }
     }
 
-    /** Returns whether each file of the dictionary's state has a replica. */
+    /** No merge can subtract a segment that has no replica. The remaining segments give the same dictionary. */
+    private void checkRemovedSegments() {
+        List<FileEntry> removed = listFiles(DictionaryPaths.REMOVED);
+        if (!removed.isEmpty() && lacksAnyBlock(removed, askAllWorkers(removed))) {
+            List<FileEntry> segments = listFiles(DictionaryPaths.CONTENTS);
+            if (listUnconfirmedFiles(segments, askAllWorkers(segments)).isEmpty()
+                    && listFiles(DictionaryPaths.REMOVED).equals(removed)) {
+                rebuildDictionary(List.of());
+            }
+        }
+    }
+
+    private boolean lacksAnyBlock(List<FileEntry> files, ReplicaAnswers answers) {
+        return files.stream()
+                .flatMap(file -> file.getBlocksList().stream())
+                .anyMatch(block ->
+                        answers.listConfirmingWorkers(listAllWorkers(block)).isEmpty()
+                                && !answers.listLackingWorkers(block).isEmpty());
+    }
+
+    private void rebuildDictionary(List<String> lostPaths) {
+        catalog.appendRecord(LogRecord.newBuilder()
+                        .setRebuildDictionary(RebuildDictionary.newBuilder().addAllLostSegmentPaths(lostPaths)))
+                .join();
+        LOGGER.warn(
+                "The dictionary is rebuilt from its segments, without {} that every worker has deleted: {}",
+                lostPaths.size(),
+                lostPaths);
+    }
+
+    /** Returns whether each file of the dictionary's state, and each segment, has a replica. */
     private boolean checkState() {
-        List<FileEntry> files = listFiles(DictionaryPaths.STATE);
+        List<FileEntry> files = Stream.of(DictionaryPaths.STATE, DictionaryPaths.CONTENTS)
+                .flatMap(directory -> listFiles(directory).stream())
+                .toList();
         ReplicaAnswers answers = askAllWorkers(files);
         List<FileEntry> unconfirmedFiles = listUnconfirmedFiles(files, answers);
         if (unconfirmedFiles.isEmpty()) {
@@ -56,20 +90,12 @@ record DictionaryCheck(ReplicatedCatalog catalog, Transport transport, List<Stri
         }
         List<String> lostPaths = answers.hasSilentWorker() || hasNewDisks() ? List.of() : listLostSegmentPaths();
         // The segments hold every entry of the merged file, so replacing that needs no proof of its loss.
-        boolean lacksMergeFile = unconfirmedFiles.stream()
-                .filter(file -> !DictionaryPaths.isIn(DictionaryPaths.ADDED, file.getPath()))
-                .flatMap(file -> file.getBlocksList().stream())
-                .anyMatch(block ->
-                        answers.listConfirmingWorkers(listAllWorkers(block)).isEmpty()
-                                && !answers.listLackingWorkers(block).isEmpty());
-        if (lacksMergeFile || !lostPaths.isEmpty()) {
-            catalog.appendRecord(LogRecord.newBuilder()
-                            .setRebuildDictionary(RebuildDictionary.newBuilder().addAllLostSegmentPaths(lostPaths)))
-                    .join();
-            LOGGER.warn(
-                    "The dictionary is rebuilt from its segments, without {} that every worker has deleted: {}",
-                    lostPaths.size(),
-                    lostPaths);
+        List<FileEntry> mergeFiles = unconfirmedFiles.stream()
+                .filter(file -> DictionaryPaths.isIn(DictionaryPaths.STATE, file.getPath())
+                        && !DictionaryPaths.isIn(DictionaryPaths.ADDED, file.getPath()))
+                .toList();
+        if (lacksAnyBlock(mergeFiles, answers) || !lostPaths.isEmpty()) {
+            rebuildDictionary(lostPaths);
         }
         return false;
     }

@@ -1,6 +1,7 @@
 package dev.cordon.runtime.hadoop;
 
 import dev.cordon.jvm.ProcessStateGuard;
+import dev.cordon.jvm.TaskLocal;
 import dev.cordon.protocol.task.Isolation;
 import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.runtime.HeapShortageException;
@@ -31,7 +32,7 @@ public final class JobExecution implements ProcessStateGuard.Listener {
     /** Most executions end within this time by themselves, which spares all job code a deoptimization. */
     private static final long CANCELLATION_GRACE_MILLIS = 300;
 
-    private static final InheritableThreadLocal<@Nullable JobExecution> CURRENT = new InheritableThreadLocal<>();
+    private static final TaskLocal<JobExecution> CURRENT = new TaskLocal<>();
 
     private static final long INITIALIZER_GRACE_NANOS = 2_000_000_000L;
 
@@ -51,6 +52,7 @@ public final class JobExecution implements ProcessStateGuard.Listener {
     private final Queue<Process> subprocesses = new ConcurrentLinkedQueue<>();
     private volatile Consumer<String> externalWriteListener = _ -> {};
     private volatile Consumer<Throwable> caughtFailureListener = _ -> {};
+    private volatile Runnable commonPoolListener = () -> {};
     private volatile boolean cancelled;
     private volatile long cancelledNanos;
     private volatile @Nullable RuntimeException outcome;
@@ -178,12 +180,22 @@ public final class JobExecution implements ProcessStateGuard.Listener {
             externalWriteListener.accept(operation);
             return;
         }
-        Isolation needed = effect == ProcessStateGuard.Effect.REPLACES_STATE
-                ? Isolation.ISOLATION_EXCLUSIVE
-                : Isolation.ISOLATION_PROCESS;
+        Isolation needed = effect == ProcessStateGuard.Effect.OUTLIVES_TASK
+                ? Isolation.ISOLATION_PROCESS
+                : Isolation.ISOLATION_EXCLUSIVE;
         if (requireIsolation(needed, "its code calls " + operation)) {
             throw new Termination("The job needs a process of its own");
         }
+        if (effect == ProcessStateGuard.Effect.USES_COMMON_POOL) {
+            CURRENT.shareWithPool();
+            ProcessStateGuard.shareListenerWithPool();
+            commonPoolListener.run();
+        }
+    }
+
+    /** Call before {@link #call}. {@code listener} runs before job code gives work to the common pool. */
+    public void setCommonPoolListener(Runnable listener) {
+        commonPoolListener = listener;
     }
 
     /** Call before {@link #call}. {@code listener} gets each operation that may write outside the cluster, and throws to prevent it. */

@@ -18,6 +18,7 @@ import java.net.URI;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
@@ -28,6 +29,7 @@ import org.apache.hadoop.fs.FsStatus;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.util.functional.RemoteIterators;
@@ -54,6 +56,9 @@ public class CordonFileSystem extends ClusterFileSystem {
     private @Nullable Installation ownInstallation;
     private @Nullable AttemptWriter attempt;
 
+    /** By default an instance serves unrelated writers, so each stream is tracked alone. */
+    private Supplier<PendingFiles> pendingFiles = PendingFiles::new;
+
     private record Installation(StorageClient storage, AccessListener listener) {}
 
     /** The task attempt that uses files. It throws instead once it is aborted. */
@@ -68,6 +73,12 @@ public class CordonFileSystem extends ClusterFileSystem {
         view.ownInstallation = ownInstallation;
         view.attempt = writer;
         return view;
+    }
+
+    /** Makes this instance's lookups, renames and deletions apply to the open streams in {@code files}, and adds its own. */
+    public CordonFileSystem trackPendingFiles(PendingFiles files) {
+        pendingFiles = () -> files;
+        return this;
     }
 
     /** Returns a file system that needs no {@link #install}, with a listener of its own. */
@@ -129,7 +140,20 @@ public class CordonFileSystem extends ClusterFileSystem {
 
     @Override
     public FileStatus getFileStatus(Path path) throws IOException {
-        return convertStatus(getCatalog().getStatus(resolveCatalogPath(path), false));
+        try {
+            return convertStatus(getCatalog().getStatus(resolveCatalogPath(path), false));
+        } catch (FileNotFoundException e) {
+            if (!pendingFiles.get().containsFile(resolveCatalogPath(path))) {
+                throw e;
+            }
+            return new FileStatus(
+                    0,
+                    false,
+                    Replication.TARGET_REPLICA_COUNT,
+                    BLOCK_SIZE,
+                    System.currentTimeMillis(),
+                    makeQualified(path));
+        }
     }
 
     @Override
@@ -207,12 +231,14 @@ public class CordonFileSystem extends ClusterFileSystem {
         StorageClient storage = getInstallation().storage;
         String catalogPath = resolveCatalogPath(path);
         Optional<PathStatus> existing = getCatalog().findStatus(catalogPath);
-        if (existing.isPresent() && (!overwrite || existing.get().getDirectory())) {
+        PendingFiles pending = pendingFiles.get();
+        if (overwrite
+                ? existing.filter(PathStatus::getDirectory).isPresent()
+                : existing.isPresent() || pending.containsFile(catalogPath)) {
             throw new FileAlreadyExistsException(catalogPath + " already exists");
         }
-        ExistingFileRule rule =
-                overwrite ? ExistingFileRule.EXISTING_FILE_RULE_REPLACE : ExistingFileRule.EXISTING_FILE_RULE_FAIL;
         BlobOutputStream blobs = storage.getJobView(jobId).createBlobStream();
+        pending.addStream(blobs, new PendingFiles.Target(catalogPath, overwrite));
         return new FSDataOutputStream(
                 new FilterOutputStream(blobs) {
                     private boolean closed;
@@ -227,18 +253,28 @@ public class CordonFileSystem extends ClusterFileSystem {
                         if (!closed) {
                             closed = true;
                             try (blobs) {
-                                getCatalog()
-                                        .publishFiles(
-                                                List.of(blobs.finishFile(catalogPath).toBuilder()
-                                                        .setCreator(creator)
-                                                        .build()),
-                                                rule);
-                                getInstallation().listener.onPathChanged(catalogPath);
+                                if (pending.removeStream(blobs) instanceof PendingFiles.Target target) {
+                                    publishFile(
+                                            blobs.finishFile(target.path()).toBuilder()
+                                                    .setCreator(creator)
+                                                    .build(),
+                                            target.overwrite());
+                                }
                             }
                         }
                     }
                 },
                 statistics);
+    }
+
+    private void publishFile(FileEntry file, boolean overwrite) throws IOException {
+        getCatalog()
+                .publishFiles(
+                        List.of(file),
+                        overwrite
+                                ? ExistingFileRule.EXISTING_FILE_RULE_REPLACE
+                                : ExistingFileRule.EXISTING_FILE_RULE_FAIL);
+        getInstallation().listener.onPathChanged(file.getPath());
     }
 
     /** As on HDFS: a source moves into an existing target directory, and a conflict returns false. */
@@ -271,19 +307,37 @@ public class CordonFileSystem extends ClusterFileSystem {
     }
 
     private void renamePath(String source, String target, boolean replace) throws IOException {
-        getCatalog().renamePath(source, target, replace);
+        PendingFiles pending = pendingFiles.get();
+        boolean isUnpublished = pending.containsFileWithin(source)
+                && getCatalog().findStatus(source).isEmpty();
+        if (!replace
+                && !source.equals(target)
+                && (pending.containsFile(target)
+                        || (isUnpublished && getCatalog().findStatus(target).isPresent()))) {
+            throw new FileAlreadyExistsException(target + " already exists");
+        }
+        if (!isUnpublished) {
+            getCatalog().renamePath(source, target, replace);
+        }
+        pending.moveFiles(source, target, replace);
         getInstallation().listener.onPathChanged(source);
         getInstallation().listener.onPathChanged(target);
     }
 
     @Override
     public boolean delete(Path path, boolean recursive) throws IOException {
+        String catalogPath = resolveCatalogPath(path);
+        PendingFiles pending = pendingFiles.get();
+        if (!recursive && pending.containsFileWithin(catalogPath) && !pending.containsFile(catalogPath)) {
+            throw new PathIsNotEmptyDirectoryException(catalogPath);
+        }
         try {
-            getCatalog().deletePath(resolveCatalogPath(path), recursive);
-            getInstallation().listener.onPathChanged(resolveCatalogPath(path));
+            getCatalog().deletePath(catalogPath, recursive);
+            pending.discardFiles(catalogPath);
+            getInstallation().listener.onPathChanged(catalogPath);
             return true;
         } catch (FileNotFoundException e) {
-            return false;
+            return pending.discardFiles(catalogPath);
         }
     }
 

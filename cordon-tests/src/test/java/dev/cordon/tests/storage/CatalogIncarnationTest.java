@@ -195,6 +195,30 @@ class CatalogIncarnationTest {
         }
     }
 
+    @Test
+    void purgeOfAMergedSegmentWithoutReplicasRebuildsTheDictionary() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 1, 2)) {
+            ingestFiles(cluster, "/lost", 1, _ -> "Firstname,x\n");
+            String blobId = cluster.catalog
+                    .listFiles(DictionaryPaths.CONTENTS)
+                    .getFirst()
+                    .getBlocks(0)
+                    .getBlobId();
+            ingestFiles(cluster, "/kept", 32, index -> "QX9000" + index + ",x\n");
+            assertThat(cluster.catalog.listFilePaths(DictionaryPaths.MERGED)).hasSize(1);
+            for (String id : cluster.listIds(Role.TRUSTED_WORKER)) {
+                Files.delete(cluster.getReplicaPath(id, blobId));
+            }
+
+            cluster.catalog.purgePath("/lost");
+            waitUntil(
+                    "the dictionary is rebuilt",
+                    () -> cluster.catalog.findStatus(DictionaryPaths.REMOVED).isEmpty());
+            assertThat(cluster.catalog.listFilePaths(DictionaryPaths.ADDED)).hasSize(32);
+            ingestFiles(cluster, "/later", 1, _ -> "Secondname,x\n");
+        }
+    }
+
     /** An upgrade replaces the segments that the backup for a downgrade names. */
     @Test
     void retainedDictionaryFilesLastUntilAPurge() throws Exception {

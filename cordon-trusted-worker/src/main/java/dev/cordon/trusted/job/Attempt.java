@@ -2,11 +2,13 @@ package dev.cordon.trusted.job;
 
 import dev.cordon.jvm.OpenFiles;
 import dev.cordon.jvm.ProcessStateGuard;
+import dev.cordon.jvm.TaskLocal;
 import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.catalog.TaskStage;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.runtime.hadoop.JobClassLoader;
 import dev.cordon.runtime.hadoop.JobExecution;
+import dev.cordon.storage.hadoop.PendingFiles;
 import dev.cordon.trusted.NodeFaults;
 import dev.cordon.trusted.TaskException;
 import java.io.Closeable;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One job's part of a task. Everything that may call the job's code runs in {@link #call}. */
 public final class Attempt {
-    private static final InheritableThreadLocal<@Nullable Attempt> CURRENT = new InheritableThreadLocal<>();
+    private static final TaskLocal<Attempt> CURRENT = new TaskLocal<>();
 
     private final WorkerJob job;
     private final JobResources resources;
@@ -28,6 +30,7 @@ public final class Attempt {
     private final JobExecution execution;
 
     private final AtomicReference<@Nullable TaskException> abortReason = new AtomicReference<>();
+    private final PendingFiles pendingFiles = new PendingFiles();
     private volatile OpenFiles openFiles = new OpenFiles();
     private volatile boolean runsNestedTask;
     private volatile long number;
@@ -48,6 +51,7 @@ public final class Attempt {
         execution = new JobExecution(resources.getJob().configuration().getClassLoader(), job.getLog());
         execution.setExternalWriteListener(this::beforeExternalWrite);
         execution.setCaughtFailureListener(this::inspectCaughtFailure);
+        execution.setCommonPoolListener(CURRENT::shareWithPool);
     }
 
     /** The attempt whose job code runs on this thread, or started it. */
@@ -143,6 +147,10 @@ public final class Attempt {
             abort(TaskException.forUnexplainedError("The job's code caught a failure of a local file: " + error));
             execution.recordProgress();
         }
+    }
+
+    PendingFiles getPendingFiles() {
+        return pendingFiles;
     }
 
     OpenFiles getOpenFiles() {

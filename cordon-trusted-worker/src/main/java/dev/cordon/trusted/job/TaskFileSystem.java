@@ -75,7 +75,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
         }
         cluster = attempt.getResources().getClusterFileSystem();
         if (cluster instanceof CordonFileSystem files) {
-            cluster = files.getAttemptView(attempt::identifyAttempt);
+            cluster = files.getAttemptView(attempt::identifyAttempt).trackPendingFiles(attempt.getPendingFiles());
         }
         barrier = new FaultBarrier(attempt);
         output = attempt.getOutput();

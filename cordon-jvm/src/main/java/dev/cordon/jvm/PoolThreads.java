@@ -1,4 +1,4 @@
-package dev.cordon.client.driver;
+package dev.cordon.jvm;
 
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.regex.Pattern;
@@ -7,7 +7,7 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
 /**
- * Hadoop finds a driver's site settings through the context class loader, which a thread of the common pool does not
+ * Hadoop finds a driver's or a task's site settings through the context class loader, which a thread of the common pool does not
  * inherit. Without them, paths would lead to the local disk.
  */
 public final class PoolThreads {

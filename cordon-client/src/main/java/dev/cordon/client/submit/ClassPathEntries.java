@@ -1,0 +1,46 @@
+package dev.cordon.client.submit;
+
+import com.google.common.io.ByteSource;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.LocalDateTime;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+
+/** Converts the entries of a job's class path to jars, which are all that a worker loads classes from. */
+final class ClassPathEntries {
+    /** A constant, so that equal directories give equal jars. */
+    private static final LocalDateTime ENTRY_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
+
+    private ClassPathEntries() {}
+
+    /** A JVM ignores any other file on its class path. A damaged file that is named as a jar fails the job. */
+    static boolean isJar(Path path, ByteSource content) throws IOException {
+        try (ZipInputStream input = new ZipInputStream(content.openStream())) {
+            return path.getName().endsWith(".jar") || input.getNextEntry() != null;
+        }
+    }
+
+    static ByteSource packDirectory(FileSystem files, Path directory) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (ZipOutputStream output = new ZipOutputStream(bytes)) {
+            for (var statuses = files.listFiles(directory, true); statuses.hasNext(); ) {
+                Path file = statuses.next().getPath();
+                ZipEntry entry = new ZipEntry(files.makeQualified(directory)
+                        .toUri()
+                        .relativize(file.toUri())
+                        .getPath());
+                entry.setTimeLocal(ENTRY_TIME);
+                output.putNextEntry(entry);
+                try (InputStream input = files.open(file)) {
+                    input.transferTo(output);
+                }
+            }
+        }
+        return ByteSource.wrap(bytes.toByteArray());
+    }
+}
