@@ -1,5 +1,7 @@
 package dev.cordon.gateway;
 
+import java.util.function.Supplier;
+import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import dev.cordon.protocol.audit.LinkAuditRecord;
 import dev.cordon.protocol.audit.PayloadKind;
@@ -33,8 +35,11 @@ final class BlockUploader {
     private final int capacityBytes;
     private final Semaphore freeBytes;
 
-    /** @param timeout from the first frame until the block is replicated */
-    record Destination(Channel channel, String workerId, long epoch, long uploadNumber, Duration timeout) {}
+    /**
+     * @param transferStarter returns the upload's number, or nothing if it has been cancelled
+     * @param timeout from the first frame until the block is replicated
+     */
+    record Destination(Channel channel, String workerId, long epoch, Supplier<OptionalLong> transferStarter, Duration timeout) {}
 
     BlockUploader(BlockSource source, Provenance provenance, AuditLog auditLog, int capacityBytes) {
         this.source = source;
@@ -90,6 +95,10 @@ final class BlockUploader {
     private static CompletableFuture<Status> sendBlock(
             Outbound.Block block, Destination destination, BooleanSupplier isCancelled)
             throws InterruptedException, StatusException {
+        OptionalLong uploadNumber = destination.transferStarter().get();
+        if (uploadNumber.isEmpty()) {
+            return CompletableFuture.completedFuture(Status.CANCELLED);
+        }
         BlockingClientCall<UploadFrame, UploadResponse> call = LinkServiceGrpc.newBlockingV2Stub(destination.channel())
                 .withDeadlineAfter(destination.timeout())
                 .withOnReadyThreshold(STREAM_BUFFER_BYTES)
@@ -99,7 +108,7 @@ final class BlockUploader {
             ByteString content = block.getContent();
             UploadFrame.Builder frame = UploadFrame.newBuilder()
                     .setEpoch(destination.epoch())
-                    .setUploadNumber(destination.uploadNumber())
+                    .setUploadNumber(uploadNumber.getAsLong())
                     .setSanitizedId(block.getSanitizedId());
             for (int offset = 0; offset < content.size(); offset += LinkLimits.FRAME_DATA_BYTES) {
                 if (isCancelled.getAsBoolean()) {

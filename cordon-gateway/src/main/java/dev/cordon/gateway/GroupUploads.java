@@ -1,5 +1,6 @@
 package dev.cordon.gateway;
 
+import java.util.OptionalLong;
 import com.google.common.collect.Lists;
 import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.node.Member;
@@ -67,7 +68,7 @@ final class GroupUploads {
     private record Connection(int memberIndex, int connectionIndex) {}
 
     GroupUploads(
-            GatewayResources resources,
+            BlockUploader uploader, long minSpreadBytesPerSecond,
             WorkerGroup group,
             long epoch,
             LinkConnections connections,
@@ -77,8 +78,8 @@ final class GroupUploads {
         this.connections = connections;
         this.onFinished = onFinished;
 
-        uploader = resources.uploader();
-        router = new UploadRouter(group.getSize(), resources.minSpreadBytesPerSecond());
+        this.uploader = uploader;
+        router = new UploadRouter(group.getSize(), minSpreadBytesPerSecond);
     }
 
     void addUpload(BlockUpload upload) {
@@ -121,14 +122,18 @@ final class GroupUploads {
         connections.closeChannel(channel.shutdownNow());
     }
 
-    private synchronized Transfer startTransfer(BlockUpload upload, Connection connection) {
-        ManagedChannel channel = channels.computeIfAbsent(
+    private synchronized ManagedChannel openChannel(Connection connection) {
+        return channels.computeIfAbsent(
                 connection, _ -> connections.openChannel(group.members().get(connection.memberIndex()), true));
-        Transfer transfer = new Transfer(channel, ++lastUploadNumber);
-        if (uploadsById.get(upload.getBlock().getSanitizedId()) == upload) {
-            transfersById.put(upload.getBlock().getSanitizedId(), transfer);
+    }
+
+    /** Only a block that is sent gets a number, since a gap would count the blocks that a later label has stopped. */
+    private synchronized OptionalLong startTransfer(BlockUpload upload, ManagedChannel channel) {
+        if (uploadsById.get(upload.getBlock().getSanitizedId()) != upload) {
+            return OptionalLong.empty();
         }
-        return transfer;
+        transfersById.put(upload.getBlock().getSanitizedId(), new Transfer(channel, ++lastUploadNumber));
+        return OptionalLong.of(lastUploadNumber);
     }
 
     void excludeMember(int memberIndex) {
@@ -143,15 +148,14 @@ final class GroupUploads {
             int memberIndex = router.startUpload(senderIndex, leaderIndex, liveMembers.getAsLong(), startNanos);
             boolean isLeader = memberIndex == leaderIndex;
             Member member = group.members().get(memberIndex);
-            Transfer transfer = startTransfer(
-                    upload, new Connection(memberIndex, isLeader ? senderIndex % LEADER_CONNECTION_COUNT : 0));
+            ManagedChannel channel = openChannel(new Connection(memberIndex, isLeader ? senderIndex % LEADER_CONNECTION_COUNT : 0));
             sendUpload(
                     upload,
                     new BlockUploader.Destination(
-                            transfer.channel(),
+channel,
                             member.id(),
                             epoch,
-                            transfer.uploadNumber(),
+                            () -> startTransfer(upload, channel),
                             isLeader
                                     ? LEADER_TIMEOUT
                                     : router.isFull(leaderIndex) ? SUBSTITUTE_TIMEOUT : MEMBER_TIMEOUT),

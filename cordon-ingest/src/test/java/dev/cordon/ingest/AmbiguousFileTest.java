@@ -193,7 +193,7 @@ class AmbiguousFileTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"csv, ''", "csv, '\uFEFF'", "tsv, /", "jsonl, ''", "jsonl, //"})
+    @CsvSource({"csv, ''", "csv, '\uFEFF'", "tsv, /", "jsonl, ''", "jsonl, //", "text, ''"})
     void aFileWithoutRecordsHasNoRows(String format, String lines) throws IOException {
         byte[] file = formatLines(lines).getBytes(UTF_8);
         MemoryIngest.IngestedFile ingested =

@@ -153,6 +153,16 @@ class DictionaryChangeTest {
         assertThat(isInDictionary("Later Patient")).isTrue();
     }
 
+    @Test
+    void aCorrectionKeepsThePrefixesThatARemovedValueSharesWithALabeledOne() throws IOException {
+        ingest("/prefixes", STRICT, "name,ward\nMeadow Brooker,Meadow Brook\n");
+
+        relabel("/prefixes", NAMES);
+
+        assertThat(isInDictionary("Meadow Brook")).isFalse();
+        assertThat(isInDictionary("Meadow Brooker")).isTrue();
+    }
+
     @ParameterizedTest
     @CsvSource({"Rhea Relabeled, true", "Rolf Replaced, false"})
     void aCorrectionKeepsAValueThatAnEarlierVersionHeldInASensitiveColumn(String name, boolean usesRelabel)

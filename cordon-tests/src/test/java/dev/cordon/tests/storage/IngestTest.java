@@ -300,6 +300,11 @@ class IngestTest {
 
         assertThat(readWithheldNotes("/corrected/a.csv")).isEmpty();
         assertThat(readWithheldNotes("/affected/a.csv")).containsExactly(0, 2);
+
+        cluster.catalog.purgePath("/corrected");
+        ingest("/corrected/a.csv", "Kept Person,today phrase\n", PLAIN);
+        ingester.relabelFiles("/affected", null);
+        assertThat(readWithheldNotes("/affected/a.csv")).containsExactly(2);
     }
 
     @Test

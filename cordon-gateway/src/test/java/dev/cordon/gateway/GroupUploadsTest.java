@@ -1,0 +1,111 @@
+package dev.cordon.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.cordon.format.SanitizedBlock;
+import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.link.LinkServiceGrpc;
+import dev.cordon.protocol.link.UploadFrame;
+import dev.cordon.protocol.link.UploadResponse;
+import dev.cordon.protocol.link.WorkerGroup;
+import dev.cordon.protocol.node.Provenance;
+import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.pool.BlockUpload;
+import dev.cordon.protocol.records.AuditReplicator;
+import dev.cordon.protocol.transport.GuardedService;
+import dev.cordon.protocol.transport.Transport;
+import dev.cordon.provision.ClusterDirectory;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class GroupUploadsTest {
+    private final Provenance provenance = new Provenance(new byte[Provenance.KEY_BYTES]);
+    private final Map<String, ByteString> contentsById = new HashMap<>();
+    private final BlockingQueue<UploadFrame> frames = new LinkedBlockingQueue<>();
+
+    /** Records the frames, and never answers. */
+    private final class RecordingWorker extends LinkServiceGrpc.LinkServiceImplBase implements StreamObserver<UploadFrame> {
+        @Override
+        public StreamObserver<UploadFrame> uploadBlock(StreamObserver<UploadResponse> response) {
+            return this;
+        }
+
+        @Override
+        public void onNext(UploadFrame frame) {
+            frames.add(frame);
+        }
+
+        @Override
+        public void onError(Throwable failure) {}
+
+        @Override
+        public void onCompleted() {}
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void uploadNumbersDoNotCountTheBlocksThatShowALabeledValue(int outdatedCount, @TempDir Path directory) throws Exception {
+        ClusterDirectory cluster = ClusterDirectory.provisionLoopback(directory.resolve("cluster"), 1, 1, 1, 1);
+        try (Transport worker = cluster.openNodeTransport("untrusted-1");
+                Transport gateway = cluster.openNodeTransport("gateway-1");
+                AuditLog log = new AuditLog(directory, "gateway-1", new AuditReplicator(List.of()));
+                LinkConnections connections = new LinkConnections(gateway, new LinkMeter(directory), 1)) {
+            worker.startServer(List.of(GuardedService.allow(new RecordingWorker(), Role.GATEWAY)));
+            GroupUploads uploads = new GroupUploads(
+                    new BlockUploader((_, upload) -> readBlock(upload), provenance, log, 1 << 20),
+                    0,
+                    WorkerGroup.listGroups(gateway.getConfig()).sequencedValues().getFirst(),
+                    1,
+                    connections,
+                    _ -> {});
+            addUpload(uploads, "first");
+            for (int index = 0; index < outdatedCount; index++) {
+                addUpload(uploads, "outdated " + index);
+                assertThat(uploads.cancelUploads(List.of(addUpload(uploads, "withdrawn " + index)))).isEmpty();
+            }
+            addUpload(uploads, "last");
+            FutureTask<Void> sender = new FutureTask<>(() -> {
+                uploads.sendUploads(0, 0, () -> 1);
+                return null;
+            });
+            Thread.startVirtualThread(sender);
+            try {
+                assertThat(List.of(frames.take(), frames.take())).map(UploadFrame::getUploadNumber).containsExactlyInAnyOrder(1L, 2L);
+            } finally {
+                sender.cancel(true);
+            }
+        }
+    }
+
+    private String addUpload(GroupUploads uploads, String text) {
+        ByteString content = ByteString.copyFromUtf8(text);
+        String sanitizedId = SanitizedBlock.computeId(content.toByteArray());
+        contentsById.put(sanitizedId, content);
+        uploads.addUpload(BlockUpload.newBuilder()
+                .setBlock(Block.newBuilder().setSanitizedId(sanitizedId).addReplicas("trusted-1"))
+                .build());
+        return sanitizedId;
+    }
+
+    private BlockSource.SealedBlock readBlock(BlockUpload upload) throws IOException {
+        ByteString content = Objects.requireNonNull(contentsById.get(upload.getBlock().getSanitizedId()));
+        if (content.toStringUtf8().startsWith("outdated")) {
+            throw new BlockSource.OutdatedBlockException();
+        }
+        return new BlockSource.SealedBlock(content, provenance.seal(Provenance.Kind.SANITIZED_BLOCK, content));
+    }
+}
