@@ -6,8 +6,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 ## Possible leaks
 
 - `FilterSearch` still has no proof for a column that data selects without a branch; see `bug-probe-clears-shared-comparison.md`.
-- A second header with no known name is found only if it moves a column's shape. The header rules were tuned on the
-  random tables that also tested them.
+- A second header with no known name is found only if it moves a column's shape or its recurring values.
 - Not tried against the fixes: Parquet, labels under kills and pauses, `relabel` racing `--hold`.
 
 ## Possible wrong answers and loss

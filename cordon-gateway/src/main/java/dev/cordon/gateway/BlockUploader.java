@@ -1,7 +1,5 @@
 package dev.cordon.gateway;
 
-import java.util.function.Supplier;
-import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import dev.cordon.protocol.audit.LinkAuditRecord;
 import dev.cordon.protocol.audit.PayloadKind;
@@ -20,9 +18,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Reads a block from a trusted worker, verifies it, audits it and sends it. Thread-safe, in bounded memory. */
 final class BlockUploader {
@@ -39,7 +39,8 @@ final class BlockUploader {
      * @param transferStarter returns the upload's number, or nothing if it has been cancelled
      * @param timeout from the first frame until the block is replicated
      */
-    record Destination(Channel channel, String workerId, long epoch, Supplier<OptionalLong> transferStarter, Duration timeout) {}
+    record Destination(
+            Channel channel, String workerId, long epoch, Supplier<OptionalLong> transferStarter, Duration timeout) {}
 
     BlockUploader(BlockSource source, Provenance provenance, AuditLog auditLog, int capacityBytes) {
         this.source = source;

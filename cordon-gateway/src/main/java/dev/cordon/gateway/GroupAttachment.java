@@ -88,7 +88,9 @@ final class GroupAttachment {
         this.connections = new LinkConnections(resources.transport(), resources.meter(), epoch);
         this.commands = new CommandSender(resources.auditLog(), resources.meter());
         this.tasks = new TaskTable(resources.results());
-        this.uploads = new GroupUploads(resources.uploader(), resources.minSpreadBytesPerSecond(),
+        this.uploads = new GroupUploads(
+                resources.uploader(),
+                resources.minSpreadBytesPerSecond(),
                 group,
                 epoch,
                 connections,

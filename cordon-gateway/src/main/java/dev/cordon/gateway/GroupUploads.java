@@ -1,6 +1,5 @@
 package dev.cordon.gateway;
 
-import java.util.OptionalLong;
 import com.google.common.collect.Lists;
 import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.node.Member;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -68,7 +68,8 @@ final class GroupUploads {
     private record Connection(int memberIndex, int connectionIndex) {}
 
     GroupUploads(
-            BlockUploader uploader, long minSpreadBytesPerSecond,
+            BlockUploader uploader,
+            long minSpreadBytesPerSecond,
             WorkerGroup group,
             long epoch,
             LinkConnections connections,
@@ -148,11 +149,12 @@ final class GroupUploads {
             int memberIndex = router.startUpload(senderIndex, leaderIndex, liveMembers.getAsLong(), startNanos);
             boolean isLeader = memberIndex == leaderIndex;
             Member member = group.members().get(memberIndex);
-            ManagedChannel channel = openChannel(new Connection(memberIndex, isLeader ? senderIndex % LEADER_CONNECTION_COUNT : 0));
+            ManagedChannel channel =
+                    openChannel(new Connection(memberIndex, isLeader ? senderIndex % LEADER_CONNECTION_COUNT : 0));
             sendUpload(
                     upload,
                     new BlockUploader.Destination(
-channel,
+                            channel,
                             member.id(),
                             epoch,
                             () -> startTransfer(upload, channel),

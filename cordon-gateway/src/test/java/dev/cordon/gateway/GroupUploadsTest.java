@@ -38,7 +38,8 @@ class GroupUploadsTest {
     private final BlockingQueue<UploadFrame> frames = new LinkedBlockingQueue<>();
 
     /** Records the frames, and never answers. */
-    private final class RecordingWorker extends LinkServiceGrpc.LinkServiceImplBase implements StreamObserver<UploadFrame> {
+    private final class RecordingWorker extends LinkServiceGrpc.LinkServiceImplBase
+            implements StreamObserver<UploadFrame> {
         @Override
         public StreamObserver<UploadFrame> uploadBlock(StreamObserver<UploadResponse> response) {
             return this;
@@ -58,7 +59,8 @@ class GroupUploadsTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 3})
-    void uploadNumbersDoNotCountTheBlocksThatShowALabeledValue(int outdatedCount, @TempDir Path directory) throws Exception {
+    void uploadNumbersDoNotCountTheBlocksThatShowALabeledValue(int outdatedCount, @TempDir Path directory)
+            throws Exception {
         ClusterDirectory cluster = ClusterDirectory.provisionLoopback(directory.resolve("cluster"), 1, 1, 1, 1);
         try (Transport worker = cluster.openNodeTransport("untrusted-1");
                 Transport gateway = cluster.openNodeTransport("gateway-1");
@@ -68,14 +70,17 @@ class GroupUploadsTest {
             GroupUploads uploads = new GroupUploads(
                     new BlockUploader((_, upload) -> readBlock(upload), provenance, log, 1 << 20),
                     0,
-                    WorkerGroup.listGroups(gateway.getConfig()).sequencedValues().getFirst(),
+                    WorkerGroup.listGroups(gateway.getConfig())
+                            .sequencedValues()
+                            .getFirst(),
                     1,
                     connections,
                     _ -> {});
             addUpload(uploads, "first");
             for (int index = 0; index < outdatedCount; index++) {
                 addUpload(uploads, "outdated " + index);
-                assertThat(uploads.cancelUploads(List.of(addUpload(uploads, "withdrawn " + index)))).isEmpty();
+                assertThat(uploads.cancelUploads(List.of(addUpload(uploads, "withdrawn " + index))))
+                        .isEmpty();
             }
             addUpload(uploads, "last");
             FutureTask<Void> sender = new FutureTask<>(() -> {
@@ -84,7 +89,9 @@ class GroupUploadsTest {
             });
             Thread.startVirtualThread(sender);
             try {
-                assertThat(List.of(frames.take(), frames.take())).map(UploadFrame::getUploadNumber).containsExactlyInAnyOrder(1L, 2L);
+                assertThat(List.of(frames.take(), frames.take()))
+                        .map(UploadFrame::getUploadNumber)
+                        .containsExactlyInAnyOrder(1L, 2L);
             } finally {
                 sender.cancel(true);
             }
@@ -102,7 +109,8 @@ class GroupUploadsTest {
     }
 
     private BlockSource.SealedBlock readBlock(BlockUpload upload) throws IOException {
-        ByteString content = Objects.requireNonNull(contentsById.get(upload.getBlock().getSanitizedId()));
+        ByteString content =
+                Objects.requireNonNull(contentsById.get(upload.getBlock().getSanitizedId()));
         if (content.toStringUtf8().startsWith("outdated")) {
             throw new BlockSource.OutdatedBlockException();
         }

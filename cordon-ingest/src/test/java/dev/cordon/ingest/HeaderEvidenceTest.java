@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -67,5 +68,17 @@ class HeaderEvidenceTest {
     void refusesAHeaderOfOtherNames(String lines, String expectedMessage) {
         assertThatThrownBy(() -> sanitize("{format: csv, columns: {ward: public}}", lines.replace('/', '\n')))
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void refusesAHeaderOfOtherNamesThatSwapsColumnsOfWords() throws IOException {
+        String policy = "{format: csv, columns: {visit: public, ward: public}}";
+        String firstExport = "visit,name,ward\n10,Ada,East\n11,Bo,West\n12,Cy,East\n";
+
+        assertThatThrownBy(() ->
+                        sanitize(policy, firstExport + "encounter,unit,patient\n13,West,Secret\n14,East,Hidden\n"))
+                .hasMessageContaining("a second header");
+        assertThat(sanitize(policy, firstExport + "pending,Di,North\n13,West,South\n14,Eve,South\n"))
+                .hasSize(6);
     }
 }

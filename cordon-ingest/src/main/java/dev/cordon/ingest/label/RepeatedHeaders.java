@@ -7,6 +7,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.table.FieldKinds;
 import dev.cordon.ingest.table.RecordParser;
@@ -14,8 +15,10 @@ import dev.cordon.ingest.table.RecordParser.Status;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,6 +35,7 @@ final class RepeatedHeaders {
 
     private static final int MAX_NAME_BYTES = 256;
     private static final int SAMPLE_RECORDS = 2_000;
+    private static final int MOVED_RECORDS = 3;
 
     enum Kind {
         NONE,
@@ -52,6 +56,12 @@ final class RepeatedHeaders {
     private int referenceStart = -1;
     /** The distinct lines of a sample that have a column's name as a value, by that field's index and that column. */
     private @Nullable SetMultimap<List<Integer>, List<String>> linesByNamedField;
+
+    /** Of the first {@code sampledCount} records, which end at {@code sampledEnd}. */
+    private final SetMultimap<String, Integer> columnsByValue = HashMultimap.create();
+
+    private int sampledCount;
+    private int sampledEnd;
 
     RepeatedHeaders(Records records) {
         this.records = records;
@@ -78,7 +88,10 @@ final class RepeatedHeaders {
         if (nameCount >= (hasNumber ? Math.min(2, nameKeys.getSize()) : 1) || record.getStatus() == Status.MISALIGNED) {
             kind = compareNames(record);
         }
-        if (kind == Kind.NONE && !hasNumber && previousStart >= 0 && separatesSwappedColumns(previousStart, record)) {
+        if (kind == Kind.NONE
+                && !hasNumber
+                && previousStart >= 0
+                && (separatesSwappedColumns(previousStart, record) || precedesMovedValues(record))) {
             kind = Kind.DIFFERENT;
         }
         structuredStart = hasNumber || hasStructuredField(record) ? record.getRecordStart() : -1;
@@ -325,6 +338,57 @@ final class RepeatedHeaders {
                 .anyMatch(source -> changed.stream()
                         .anyMatch(
                                 target -> !schema.getColumn(target).isSensitive() && after[target] == before[source]));
+    }
+
+    /**
+     * As {@link #separatesSwappedColumns}, for columns of one shape: in each of the next records, a sensitive column has an
+     * earlier value of a column that may leave, and that column has a new one.
+     */
+    private boolean precedesMovedValues(RecordParser line) {
+        int columnCount = schema.getColumnCount();
+        if (line.getFieldCount() != columnCount
+                || IntStream.range(1, columnCount).anyMatch(field -> line.getFieldLength(field) == 0)) {
+            return false;
+        }
+        RecordParser earlier = schema.createParser(
+                records.bytes(), Math.max(sampledEnd, records.preambleBytes()), line.getRecordStart());
+        for (; sampledCount < SAMPLE_RECORDS && earlier.parseNextRecord(); sampledCount++) {
+            sampledEnd = earlier.getRecordEnd();
+            for (int field = 0; earlier.getStatus() == Status.WELL_FORMED && field < columnCount; field++) {
+                columnsByValue.put(earlier.getFieldText(field), field);
+            }
+        }
+        RecordParser later = schema.createParser(records.bytes(), line.getRecordEnd(), records.length());
+        Set<List<Integer>> moves = Set.of();
+        int recordCount = 0;
+        while (recordCount < MOVED_RECORDS && later.parseNextRecord() && later.getStatus() == Status.WELL_FORMED) {
+            moves = recordCount++ == 0 ? listMoves(later) : Sets.intersection(moves, listMoves(later));
+            if (moves.isEmpty()) {
+                return false;
+            }
+        }
+        return recordCount >= 2;
+    }
+
+    /** The pairs of a column that may leave, and a sensitive one that has its value in {@code record}. */
+    private Set<List<Integer>> listMoves(RecordParser record) {
+        Set<List<Integer>> moves = new HashSet<>();
+        for (int target = 0; target < schema.getColumnCount(); target++) {
+            Set<Integer> sources = columnsByValue.get(record.getFieldText(target));
+            if (!schema.getColumn(target).isSensitive()
+                    || record.getFieldText(target).isBlank()
+                    || FieldKinds.isNumeric(record.getFieldText(target))
+                    || sources.contains(target)) {
+                continue;
+            }
+            for (int source : sources) {
+                if (!schema.getColumn(source).isSensitive()
+                        && !columnsByValue.containsEntry(record.getFieldText(source), source)) {
+                    moves.add(List.of(source, target));
+                }
+            }
+        }
+        return moves;
     }
 
     /** Empty unless a well-formed record starts at {@code offset}. */
