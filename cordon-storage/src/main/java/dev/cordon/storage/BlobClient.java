@@ -40,17 +40,17 @@ public final class BlobClient {
 
     private final Transport transport;
     private final CatalogClient catalog;
-    private final Duration writeTimeout;
+    private final Duration retryTimeout;
     private final @Nullable Worker worker;
     private final List<String> remoteWorkerIds;
-    private final WorkerHealth health = new WorkerHealth();
+    private final WorkerHealth health;
 
     /** What the client can use when it runs on a trusted worker. */
     public record Worker(LocalBlobStore store, BlockDecoder decoder) {}
 
-    /** A write that reaches too few workers is repeated for at least {@code writeTimeout}. */
-    BlobClient(Transport transport, CatalogClient catalog, @Nullable Worker worker, Duration writeTimeout) {
-        this.writeTimeout = writeTimeout;
+    /** A read or write that reaches too few workers is repeated for at least {@code retryTimeout}. */
+    BlobClient(Transport transport, CatalogClient catalog, @Nullable Worker worker, Duration retryTimeout) {
+        this.retryTimeout = retryTimeout;
         this.transport = transport;
         this.catalog = catalog;
         this.worker = worker;
@@ -58,6 +58,16 @@ public final class BlobClient {
                 .map(Member::id)
                 .filter(id -> worker == null || !id.equals(transport.getConfig().id()))
                 .toList();
+        health = new WorkerHealth();
+    }
+
+    BlobClient(BlobClient shared, CatalogClient catalog) {
+        this.catalog = catalog;
+        retryTimeout = shared.retryTimeout;
+        transport = shared.transport;
+        worker = shared.worker;
+        remoteWorkerIds = shared.remoteWorkerIds;
+        health = shared.health;
     }
 
     /**
@@ -89,7 +99,7 @@ public final class BlobClient {
             try {
                 return writeReplicas(content, writerTag, placementKey);
             } catch (InsufficientReplicasException e) {
-                if (attemptCount >= WRITE_ATTEMPT_COUNT && System.nanoTime() - startNanos >= writeTimeout.toNanos()) {
+                if (attemptCount >= WRITE_ATTEMPT_COUNT && System.nanoTime() - startNanos >= retryTimeout.toNanos()) {
                     throw catalog.reportUnavailability(e);
                 }
                 waitForReconnection();
@@ -188,7 +198,11 @@ public final class BlobClient {
     private ByteBuffer fetchFromAnyReplica(Block block, boolean decoded) throws IOException {
         List<String> failures = new ArrayList<>();
         List<String> replicas = block.getReplicasList();
-        for (int round = 0; round < SILENCE_TIMEOUT_SECONDS.size(); round++) {
+        long startNanos = System.nanoTime();
+        boolean hasUnreachableWorker = false;
+        for (int round = 0; round < SILENCE_TIMEOUT_SECONDS.size() || (hasUnreachableWorker && System.nanoTime() - startNanos < retryTimeout.toNanos()); round++) {
+            hasUnreachableWorker = false;
+            int timeoutSeconds = SILENCE_TIMEOUT_SECONDS.get(Math.min(round, SILENCE_TIMEOUT_SECONDS.size() - 1));
             if (round > 0) {
                 waitForReconnection();
                 replicas = resolveReplicas(block);
@@ -196,7 +210,7 @@ public final class BlobClient {
             }
             for (String workerId : sortByHealth(replicas)) {
                 try {
-                    return fetchFromWorker(workerId, block, decoded, SILENCE_TIMEOUT_SECONDS.get(round));
+                    return fetchFromWorker(workerId, block, decoded, timeoutSeconds);
                 } catch (StatusException e) {
                     Status.Code code = e.getStatus().getCode();
                     if (code == Status.Code.PERMISSION_DENIED || code == Status.Code.UNAUTHENTICATED) {
@@ -205,6 +219,7 @@ public final class BlobClient {
                     if (code != Status.Code.NOT_FOUND) {
                         health.recordFailure(workerId);
                     }
+                    hasUnreachableWorker |= code != Status.Code.NOT_FOUND && code != Status.Code.DATA_LOSS;
                     failures.add(workerId + ": " + e.getMessage());
                 }
             }

@@ -1,5 +1,6 @@
 package dev.cordon.storage;
 
+import java.util.concurrent.atomic.AtomicReference;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -91,7 +92,8 @@ public final class CatalogClient {
     private final CoordinatorCaller coordinator;
     private final Supplier<Duration> leaderTimeout;
     private final LeaseRenewer leaseRenewer;
-    private final AtomicBoolean unavailabilityReported;
+    private final AtomicReference<ClusterUnavailableException> unavailability;
+    private final boolean isFailStop;
     /** The fields that name this client's job and writer in each change. */
     private final Change writer;
 
@@ -104,15 +106,21 @@ public final class CatalogClient {
         this.leaderTimeout = leaderTimeout;
         this.coordinator = coordinator;
         leaseRenewer = new LeaseRenewer(coordinator);
-        unavailabilityReported = new AtomicBoolean();
+        unavailability = new AtomicReference<>();
+        isFailStop = false;
         writer = Change.getDefaultInstance();
     }
 
     private CatalogClient(CatalogClient shared, Change.Builder writer) {
+        this(shared, writer, shared.unavailability, shared.isFailStop);
+    }
+
+    private CatalogClient(CatalogClient shared, Change.Builder writer, AtomicReference<ClusterUnavailableException> unavailability, boolean isFailStop) {
         coordinator = shared.coordinator;
         leaderTimeout = shared.leaderTimeout;
         leaseRenewer = shared.leaseRenewer;
-        unavailabilityReported = shared.unavailabilityReported;
+        this.unavailability = unavailability;
+        this.isFailStop = isFailStop;
         this.writer = writer.build();
     }
 
@@ -421,11 +429,22 @@ public final class CatalogClient {
 
     /** Whether this client or its blob client has thrown a {@link ClusterUnavailableException}, for callers behind code that swallows exceptions. */
     public boolean hasReportedUnavailability() {
-        return unavailabilityReported.get();
+        return unavailability.get() != null;
+    }
+
+    /** Throws if {@link #hasReportedUnavailability} holds. */
+    public void rethrowUnavailability() throws ClusterUnavailableException {
+        if (unavailability.get() instanceof ClusterUnavailableException failure) {
+            throw new ClusterUnavailableException(String.valueOf(failure.getMessage()), failure);
+        }
+    }
+
+    CatalogClient createFailStopView() {
+        return new CatalogClient(this, writer.toBuilder(), new AtomicReference<>(), true);
     }
 
     ClusterUnavailableException reportUnavailability(ClusterUnavailableException failure) {
-        unavailabilityReported.set(true);
+        unavailability.set(failure);
         return failure;
     }
 
@@ -438,6 +457,9 @@ public final class CatalogClient {
     }
 
     private ChangeResult applyChange(Change.Builder builder) throws IOException {
+        if (isFailStop) {
+            rethrowUnavailability();
+        }
         if (builder.getRequestId().isEmpty()) {
             builder.setRequestId(UUID.randomUUID().toString());
         }

@@ -18,11 +18,17 @@ public record StorageClient(CatalogClient catalog, BlobClient blobs) {
         return new StorageClient(catalog, new BlobClient(transport, catalog, worker, Duration.ZERO));
     }
 
-    /** For job drivers, whose listings and writes wait out a failover as their submissions do. */
+    /** For job drivers, whose listings, reads and writes wait out a failover as their submissions do. */
     public static StorageClient createForDrivers(Transport transport) {
         CatalogClient catalog =
                 new CatalogClient(transport.getCoordinator(), transport.getCoordinator()::getDriverTimeout);
         return new StorageClient(catalog, new BlobClient(transport, catalog, null, CoordinatorCaller.FAILOVER_TIMEOUT));
+    }
+
+    /** For code that may catch an outage and go on with incomplete data: the view changes no file after one. */
+    public StorageClient createFailStopView() {
+        CatalogClient view = catalog.createFailStopView();
+        return new StorageClient(view, new BlobClient(blobs, view));
     }
 
     /** For the tasks of a running job, or for job 0; see {@link CatalogClient#getJobView}. */

@@ -1,5 +1,6 @@
 package dev.cordon.client.submit;
 
+import dev.cordon.storage.StorageClient;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import dev.cordon.client.driver.BundledServices;
@@ -79,6 +80,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     private static final long OWNERSHIP_CHECK_INTERVAL_NANOS = 200_000_000;
 
     private final ClusterRunner runner;
+    private final StorageClient storage;
     private final Driver driver;
     private final CordonFileSystem files;
     private final DriverInputs inputs;
@@ -120,7 +122,8 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         jobIdPrefix = Long.toUnsignedString(Hashing.sha256()
                 .hashUnencodedChars(runId.isEmpty() ? UUID.randomUUID().toString() : runId + driver.name())
                 .asLong());
-        files = CordonFileSystem.create(runner.getStorage(), this).trackPendingFiles(new PendingFiles());
+        storage = runner.getStorage().createFailStopView();
+        files = CordonFileSystem.create(storage, this).trackPendingFiles(new PendingFiles());
         readSet = new ReadSet(runner.getStorage().catalog());
         inputs = new DriverInputs(runner.getStorage().catalog(), versionsByPath);
         workingDirectory = files.getHomeDirectory();
@@ -166,6 +169,8 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         if (hasEnded) {
             throw new IOException("Driver " + driver.name() + " has ended, so its threads cannot use the cluster");
         }
+        // A driver that has caught an outage may go on with incomplete data.
+        storage.catalog().rethrowUnavailability();
     }
 
     /** The catalog cannot refuse a change of another system, but it refuses this update once the run was resumed elsewhere. */
@@ -511,6 +516,11 @@ final class DriverSession implements DriverEnvironment, AccessListener {
 
     /** Waits for the jobs that a successful driver left running, and lets a job's failure override its result. */
     private DriverResult waitForJobs(DriverResult driverResult) throws IOException {
+        try {
+            storage.catalog().rethrowUnavailability();
+        } catch (ClusterUnavailableException e) {
+            return DriverResult.fromException(e);
+        }
         ClusterUnavailableException outage = unavailability;
         if (outage != null && !driverResult.isSuccess()) {
             return DriverResult.fromException(outage);

@@ -221,6 +221,37 @@ class ReplicaRecoveryTest {
     }
 
     @Test
+    void driverWaitsForAReplicaAndChangesNothingAfterALostOne() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root, 1, 2)) {
+            Block block = cluster.writeFile("/file", CONTENT).getBlocks(0);
+            List<String> workerIds = cluster.listIds(Role.TRUSTED_WORKER);
+            workerIds.forEach(cluster::stopNode);
+            StorageClient shared = StorageClient.createForDrivers(cluster.transport);
+            StorageClient driver = shared.createFailStopView();
+            FutureTask<ByteBuffer> read = new FutureTask<>(() -> driver.blobs().readBlob(block));
+            Thread.ofPlatform().daemon().start(read);
+            for (int index = 0; index < 2; index++) {
+                assertThatThrownBy(() -> cluster.storage.blobs().readBlob(block)).isInstanceOf(ClusterUnavailableException.class);
+            }
+            for (String id : workerIds) {
+                cluster.startNode(id);
+            }
+            assertThat(read.get()).isEqualTo(ByteBuffer.wrap(CONTENT));
+
+            for (String id : workerIds) {
+                cluster.stopNode(id);
+                Files.delete(cluster.getReplicaPath(id, block.getBlobId()));
+            }
+            for (String id : workerIds) {
+                cluster.startNode(id);
+            }
+            assertThatThrownBy(() -> driver.blobs().readBlob(block)).isInstanceOf(ClusterUnavailableException.class);
+            assertThatThrownBy(() -> driver.catalog().deletePath("/file", false)).isInstanceOf(ClusterUnavailableException.class);
+            shared.catalog().deletePath("/file", false);
+        }
+    }
+
+    @Test
     void collectsOnlyBlobsThatCanNoLongerBePublishedOrRead() throws Exception {
         try (EmbeddedCluster cluster = new EmbeddedCluster(root, 1, 2)) {
             FileEntry replaced = cluster.writeFile("/file", CONTENT);
