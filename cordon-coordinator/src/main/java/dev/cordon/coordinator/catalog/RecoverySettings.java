@@ -1,5 +1,7 @@
 package dev.cordon.coordinator.catalog;
 
+import java.util.Objects;
+import com.google.common.primitives.Longs;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -23,6 +25,9 @@ public final class RecoverySettings {
     /** The IDs of the incarnations after the first, oldest first and separated by commas. */
     private static final String INCARNATIONS = "recovery.incarnations";
 
+    /** The log indices at which recoveries began an incarnation, oldest first and separated by commas. */
+    private static final String RECOVERY_INDICES = "recovery.indices";
+
     /** The incarnation that the latest restore began. */
     private static final String RESTORE = "recovery.restore";
 
@@ -36,6 +41,14 @@ public final class RecoverySettings {
         return Splitter.on(',')
                 .omitEmptyStrings()
                 .splitToList(getValue(INCARNATIONS).toStringUtf8());
+    }
+
+    public List<Long> listRecoveryIndices() {
+        return Splitter.on(',').splitToStream(getValue(RECOVERY_INDICES).toStringUtf8()).map(Longs::tryParse).filter(Objects::nonNull).toList();
+    }
+
+    public void addRecoveryIndex(long logIndex) {
+        putValue(RECOVERY_INDICES, getValue(RECOVERY_INDICES).concat(ByteString.copyFromUtf8(logIndex + ",")));
     }
 
     /** Empty for a catalog that was never restored. */

@@ -15,6 +15,7 @@ final class CatalogHistory {
     private final Set<String> knownRecoveryIds = ConcurrentHashMap.newKeySet();
     private volatile Set<String> appliedRecoveryIds = Set.of();
     private volatile String restoreId = "";
+    private volatile List<Long> recoveryIndices = List.of();
 
     CatalogHistory(Incarnation incarnation) {
         this.incarnation = incarnation;
@@ -24,6 +25,7 @@ final class CatalogHistory {
     /** Needs the catalog's lock. */
     void readCatalog(Catalog catalog) {
         List<String> ids = catalog.getRecoverySettings().listIncarnationIds();
+        recoveryIndices = catalog.getRecoverySettings().listRecoveryIndices();
         restoreId = catalog.getRecoverySettings().getRestoreId();
         incarnation.setId(catalog.getCatalogId().isEmpty() || ids.isEmpty() ? catalog.getCatalogId() : ids.getLast());
         appliedRecoveryIds = Set.copyOf(ids);
@@ -35,6 +37,10 @@ final class CatalogHistory {
 
     String getRestoreId() {
         return restoreId;
+    }
+
+    List<Long> getRecoveryIndices() {
+        return recoveryIndices;
     }
 
     void addRecoveryIds(Collection<String> ids) {

@@ -273,6 +273,9 @@ final class CatalogStateMachine extends BaseStateMachine {
         LogResult result;
         synchronized (lock) {
             result = catalog.applyRecord(record);
+            if (record.hasBeginIncarnationId()) {
+                catalog.getRecoverySettings().addRecoveryIndex(entry.getIndex());
+            }
             if (record.hasInitializeCatalogId() || record.hasBeginIncarnationId()) {
                 history.readCatalog(catalog);
             }

@@ -81,7 +81,7 @@ public final class RaftMember {
     private final Transport transport;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong callCount = new AtomicLong();
-    private final WorkerContacts workerContacts = new WorkerContacts();
+    private final WorkerContacts workerContacts;
     private final NodeConfig config;
     private final Runnable onFailure;
     private final CatalogDirectory directory;
@@ -108,6 +108,7 @@ public final class RaftMember {
                 .map(Member::id)
                 .toList();
         this.transport = transport;
+        workerContacts = new WorkerContacts(transport);
         history = new CatalogHistory(transport.getIncarnation());
         logDirectory = new LogDirectory(directory.getGroupDirectory().resolve("current"));
         stateMachine = new CatalogStateMachine(history, logDirectory);
@@ -506,6 +507,7 @@ public final class RaftMember {
         RaftLog log = division.getRaftLog();
         CoordinatorState.Builder state = CoordinatorState.newBuilder()
                 .setRestoreId(history.getRestoreId())
+.addAllRecoveryIndices(history.getRecoveryIndices())
                 .setKnownPosition(getPosition(log.getTermIndex(log.getLastCommittedIndex())))
                 .setOwnPosition(getPosition(log.getLastEntryTermIndex()));
         RaftConfiguration configuration = division.getRaftConf();

@@ -49,6 +49,7 @@ final class RestartGuard {
     private volatile RaftPosition reportedCommit = ElectionRule.EMPTY_POSITION;
     private volatile boolean caughtUp;
     private volatile boolean isForced;
+    private volatile boolean hasLostHistory;
     private long lastVoteRequestTerm;
     private volatile Set<String> lastSilentIds = Set.of();
     private volatile Set<String> lastForeignIds = Set.of();
@@ -71,6 +72,9 @@ final class RestartGuard {
     /** What this member waits for until it has caught up. */
     String describeWait(RaftPosition own) {
         RaftPosition ownFloor = floor;
+        if (hasLostHistory) {
+            return "its catalog holds changes that a recovery has dropped; stop it, and move its catalog directory away";
+        }
         if (ownFloor == null && !lastForeignIds.isEmpty()) {
             return "the catalogs of " + String.join(", ", new TreeSet<>(lastForeignIds))
                     + " start from another restore than this or another coordinator's; move the outdated catalog directories away";
@@ -201,6 +205,10 @@ final class RestartGuard {
         Map<String, CoordinatorState> answers =
                 prober.probeMembers(peerIds, GetCoordinatorStateRequest.getDefaultInstance());
         CoordinatorState own = raftState.get();
+        hasLostHistory = answers.values().stream().anyMatch(answer -> hasMissedRecovery(own, answer));
+        if (hasLostHistory) {
+            return null;
+        }
         // The positions of two histories cannot be compared, so a member of another one counts as silent.
         Set<String> foreignIds = Set.copyOf(Maps.filterValues(
                         answers,
@@ -252,6 +260,14 @@ final class RestartGuard {
         return Stream.of(latest.getVoterIdsList(), latest.getPreviousVoterIdsList())
                 .allMatch(voterIds -> voterIds.stream().allMatch(id -> id.equals(selfId) || reports.containsKey(id))
                         || ElectionRule.intersectsEveryMajority(voterIds, selfId, caughtUpIds));
+    }
+
+    /** Whether {@code own} has committed another entry at the index of a recovery. Ratis cannot undo that. */
+    private static boolean hasMissedRecovery(CoordinatorState own, CoordinatorState peer) {
+        return peer.getRestoreId().equals(own.getRestoreId())
+                && peer.getRecoveryIndicesList().stream()
+                        .anyMatch(index -> index <= own.getKnownPosition().getLastEntryIndex()
+                                && !own.getRecoveryIndicesList().contains(index));
     }
 
     private static boolean haveOtherRestores(CoordinatorState first, CoordinatorState second) {

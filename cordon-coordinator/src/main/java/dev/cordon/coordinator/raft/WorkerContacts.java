@@ -1,21 +1,33 @@
 package dev.cordon.coordinator.raft;
 
+import dev.cordon.protocol.transport.Transport;
+import dev.cordon.protocol.transport.StreamReceiver;
+import dev.cordon.protocol.blob.GetWorkerStatusRequest;
+import dev.cordon.protocol.blob.BlobServiceGrpc;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/**
- * The trusted workers that have sent this coordinator a heartbeat lately. A worker tries a follower only when the leader has
- * not answered it. Thread-safe.
- */
+/** The trusted workers that have lately called this coordinator, and answered its call in return. Thread-safe. */
 final class WorkerContacts {
     /** Longer than a worker's round over the coordinators when one of them is silent. */
     private static final Duration WINDOW = Duration.ofSeconds(5);
 
+    private final Transport transport;
     private final Map<String, Long> contactNanosByWorker = new ConcurrentHashMap<>();
 
+    WorkerContacts(Transport transport) {
+        this.transport = transport;
+    }
+
+    /** A leader needs both directions, since it asks the workers before each publication. */
     void recordContact(String workerId) {
-        contactNanosByWorker.put(workerId, System.nanoTime());
+        BlobServiceGrpc.newStub(transport.getChannel(workerId))
+                .withWaitForReady()
+                .withDeadlineAfter(WINDOW)
+                .getWorkerStatus(
+                        GetWorkerStatusRequest.getDefaultInstance(),
+                        new StreamReceiver<>(_ -> contactNanosByWorker.put(workerId, System.nanoTime()), _ -> {}));
     }
 
     int countWorkers() {

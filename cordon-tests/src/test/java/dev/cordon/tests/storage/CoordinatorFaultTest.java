@@ -241,6 +241,45 @@ class CoordinatorFaultTest {
         cluster.waitUntilWorkersAreUp();
     }
 
+    /** Only one coordinator can call the worker, which reaches all three. */
+    @Test
+    void workerCountsOnlyForACoordinatorThatCanCallIt() throws Exception {
+        startCluster(3, 1);
+        for (String id : List.of(leader, followers.get(1))) {
+            cluster.stopNode(id);
+            cluster.startNodeWithout(id, "trusted-1");
+        }
+        waitUntilAllAreUp();
+
+        waitUntil("the coordinator that can call the worker leads", () -> cluster.getState(followers.get(0)).getLeader());
+        Waits.await().during(Duration.ofSeconds(2)).atMost(Duration.ofSeconds(20)).until(() -> cluster.getState(leader).getCallingWorkerCount() == 0);
+    }
+
+    @Test
+    void coordinatorWithASnapshotOfTheLostHistoryWaitsAndSaysWhy() throws Exception {
+        startCluster(3, 0);
+        cluster.copyCatalog(leader, root.resolve("old"));
+        for (int index = 0; index < 30; index++) {
+            cluster.catalog.makeDirectory("/lost" + index);
+        }
+        takeSnapshots(List.of(leader));
+        cluster.listIds(Role.COORDINATOR).forEach(cluster::stopNode);
+        for (String id : followers) {
+            deleteTree(cluster.getPath(id, "catalog"));
+            copyTree(root.resolve("old"), cluster.getPath(id, "catalog"));
+            Files.createFile(cluster.getPath(id, "catalog/force-recovery"));
+            cluster.startNode(id);
+        }
+        cluster.forgetIncarnation();
+        cluster.catalog.makeDirectory("/second");
+
+        Files.createFile(cluster.getPath(leader, "catalog/force-recovery"));
+        cluster.startNode(leader);
+
+        waitUntil("it names the cause", () -> cluster.getState(leader).getRecoveryReason().contains("a recovery has dropped"));
+        assertThat(cluster.getState(leader).hasFloor()).isFalse();
+    }
+
     private void retireVoter(String stoppedId) {
         cluster.stopNode(stoppedId);
         waitUntil(
