@@ -12,5 +12,5 @@ argument](old-disk-rule.md#a-restart-while-another-voter-is-down).
 leader when one of five never returned from a restart of all; it now starts that member unless enough others are current.
 10,000 seeds of each size passed.
 
-**Cost.** Availability: after a power loss of five coordinators, one that does not return needs a forced recovery. So do two
+**Cost.** Availability: after a power loss of five coordinators, one that does not return needs an empty replacement. So do two
 restarts while a third voter is down and not yet retired.

@@ -8,10 +8,10 @@ These came from testers (models) and were judged by reading, unless a test is na
 | `audit prune` may delete access records and then fail on a gateway | Nothing is lost, since the export is synced first. The command now says to keep it. |
 | An outdated auditor's directory skips added nodes | Real. `audit` and `audit prune` fail and name them (`ClusterMembers`). |
 | A purge of the old path misses a version that was deleted before its directory was renamed | Real and fixed: `PurgeAndReplaceTest.purgeOfTheOldPathErasesOnlyWhatWasDeletedThere`. |
-| A purge keeps the report of a job that opened the file itself | Fixed for a batch's successful jobs, whose reads are recorded. Open for others. |
+| A purge keeps the report of a job that opened the file itself | [Fixed](bug-purge-misses-undeclared-reads.md). |
 | `deploy` can retire every trusted worker at once | Real. It refuses more than one: `DeploymentTest.retiresOneTrustedWorkerAtATime`. |
-| An S3 rename of over 10 minutes fails | Real. The commit has no deadline, and a repetition completes it. |
-| File tasks have no deadline | Open: a read that hangs on a live worker blocks the command until it is interrupted. |
+| An S3 rename of over 10 minutes fails | Real. The commit's deadline grows with its size, and a repetition completes it. |
+| File tasks have no deadline | [Fixed](bug-stalled-file-task-hangs-command.md). |
 | A change has no audit record if the coordinator and the client both die | Open. |
 | A driver's common-pool thread gets no site settings | Real and fixed (`PoolThreads`): `TaskEnvironmentTest`. |
 | `context.getProgress()` differs from Hadoop's | Open: it is 0 on the cluster and on the reference. |

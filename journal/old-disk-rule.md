@@ -119,8 +119,8 @@ detector now waits for an empty file, or for 5 s without a temporary one.
 ## Retiring a silent voter
 
 Two voters need each other, as three with one dead do, so the retirement costs nothing while the third is away. It costs
-once that one returns: a second failure before the readmission stops a group that would have had a majority. So a voter that
-is only silent is retired when a restart would need its report, or when the number of voters is even. Ratis's listeners would have recorded who may
+once that one returns: a second failure before the readmission stops a group that would have had a majority. Every voter that
+is silent for 20 s is retired all the same, since a restart of all members needs its report. Ratis's listeners would have recorded who may
 return, but promoting one did not work in the survey of dependencies, so a catalog setting does.
 
 ## The simulation
@@ -148,8 +148,15 @@ refuses a connection. A wrong diagnosis is an ordinary change of the voters, and
 The same holds for five. Four members that restart without the fifth cannot tell a power loss from two rollbacks that hide an
 entry which only the fifth still holds. So a report counts only if its member has caught up, unless every voter reports.
 
+In detail: X commits an entry with A and B while C and D are down. X stops, and A and B return on copies of their disks from the
+moment at which C and D stopped. The four disks are then byte for byte those of a power loss at that moment, and X is silent in
+both executions. Clocks do not help, since a power loss may last any time. Nor does a mark of a clean shutdown, which a copy can
+hold too. Inode numbers would expose a copied directory, but not a restored volume. bfbe6e28 elected a leader in both executions,
+and so lost the entry in one. The operator's remedy loses nothing if the disks are intact: an empty replacement for X reports.
+
 ## Limits
 
 - With three members, a restart waits for both peers until one of them is retired: about a second after its process has stopped,
   and 20 s after its host has fallen silent.
+- With five, a restart of all waits for a voter that was lost during it, or in the 20 s before, until it is replaced.
 - A retired voter cannot help to elect a leader, although it may have returned.

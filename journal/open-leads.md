@@ -19,7 +19,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
   library swallows are not seen.
 - A resume does not see what tasks read outside the cluster, or what `-libjars` classes do in a driver. After a subprocess
   or an unrelated `DELETE`, a driver that had failed repeats its database job.
-- A restore still loses files that `fs -put -f` or other content replaced after the backup.
 - A mismatch is lost if its finder and the leader die together.
 - A driver's method near 64 KB may no longer fit after `AccessRewriter`.
 
@@ -32,9 +31,8 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 - A kill or timeout calls neither `abortJob` nor `abortTask`. `addDeprecation` and `setLoginUser` are shared between drivers.
 - A subprocess whose parent has exited survives `job kill`.
-- A refused trusted worker shows as `UP`. File tasks and fetches of map output have no deadline.
-- Nothing is collected if leaders change more often than every 5 minutes. `EntryTable` is memory-mapped.
-- A purge misses a job's undeclared reads, unless the job succeeded in a batch. An unwritable export target exits with 3.
+- A refused trusted worker shows as `UP`. Fetches of map output have no deadline.
+- A change has no audit record if its coordinator and its client both die.
 - Pig was never compared. Package versions and `getJar()` are null in tasks.
 
 ## Tests
@@ -42,11 +40,5 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - `ChaosTest.killChangesNoOutputAndLosesNoLinkBytes` missed its 3% by 0.3 points once, at a load average above 200. The
   gap equalled the bytes that the link had accepted and not delivered to the killed gateway. The guess is that their
   report took longer than the test's 1 s; the cause is not established.
-- `ReplicaRecoveryTest.workersKeepTheirBlobsUntilALostCatalogIsRestored` once found 0 replicas of a file written just after
-  the restore. The guess is that the workers refused every round of `ReplicaCheck` at once, so an undecided round now lasts
-  its whole timeout. The failure was not reproduced.
-- A second reader asks that `SimulatedGroup` assert that some five-member seeds leave the lost member down, that
-  `SimulatedMember` retire before it readmits, as `GroupSupervisor` does, and that a restore's test assert that earlier job
-  logs are gone.
 - Many new tests were not run without their fixes; each bug's file says so. There is no real-process test of a read-only or
   stalled worker disk.

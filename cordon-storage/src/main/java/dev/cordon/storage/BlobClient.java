@@ -200,7 +200,10 @@ public final class BlobClient {
         List<String> replicas = block.getReplicasList();
         long startNanos = System.nanoTime();
         boolean hasUnreachableWorker = false;
-        for (int round = 0; round < SILENCE_TIMEOUT_SECONDS.size() || (hasUnreachableWorker && System.nanoTime() - startNanos < retryTimeout.toNanos()); round++) {
+        for (int round = 0;
+                round < SILENCE_TIMEOUT_SECONDS.size()
+                        || (hasUnreachableWorker && System.nanoTime() - startNanos < retryTimeout.toNanos());
+                round++) {
             hasUnreachableWorker = false;
             int timeoutSeconds = SILENCE_TIMEOUT_SECONDS.get(Math.min(round, SILENCE_TIMEOUT_SECONDS.size() - 1));
             if (round > 0) {

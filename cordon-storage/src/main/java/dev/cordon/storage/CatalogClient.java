@@ -1,6 +1,5 @@
 package dev.cordon.storage;
 
-import java.util.concurrent.atomic.AtomicReference;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -72,7 +71,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
@@ -115,7 +114,11 @@ public final class CatalogClient {
         this(shared, writer, shared.unavailability, shared.isFailStop);
     }
 
-    private CatalogClient(CatalogClient shared, Change.Builder writer, AtomicReference<ClusterUnavailableException> unavailability, boolean isFailStop) {
+    private CatalogClient(
+            CatalogClient shared,
+            Change.Builder writer,
+            AtomicReference<ClusterUnavailableException> unavailability,
+            boolean isFailStop) {
         coordinator = shared.coordinator;
         leaderTimeout = shared.leaderTimeout;
         leaseRenewer = shared.leaseRenewer;

@@ -1,6 +1,5 @@
 package dev.cordon.client.submit;
 
-import dev.cordon.storage.StorageClient;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import dev.cordon.client.driver.BundledServices;
@@ -21,6 +20,7 @@ import dev.cordon.protocol.job.OutputRule;
 import dev.cordon.protocol.run.Run;
 import dev.cordon.protocol.transport.ClusterUnavailableException;
 import dev.cordon.protocol.transport.Failures;
+import dev.cordon.storage.StorageClient;
 import dev.cordon.storage.VersionConflictException;
 import dev.cordon.storage.hadoop.AccessListener;
 import dev.cordon.storage.hadoop.ClusterFileContext;

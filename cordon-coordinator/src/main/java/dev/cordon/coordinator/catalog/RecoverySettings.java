@@ -1,8 +1,7 @@
 package dev.cordon.coordinator.catalog;
 
-import java.util.Objects;
-import com.google.common.primitives.Longs;
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.cordon.protocol.catalog.ClusterSetting;
@@ -10,6 +9,7 @@ import dev.cordon.protocol.cataloglog.SnapshotHeader;
 import dev.cordon.protocol.pool.PoolMode;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** The catalog's settings that a backup, a restore or a forced recovery writes. */
 public final class RecoverySettings {
@@ -44,7 +44,11 @@ public final class RecoverySettings {
     }
 
     public List<Long> listRecoveryIndices() {
-        return Splitter.on(',').splitToStream(getValue(RECOVERY_INDICES).toStringUtf8()).map(Longs::tryParse).filter(Objects::nonNull).toList();
+        return Splitter.on(',')
+                .splitToStream(getValue(RECOVERY_INDICES).toStringUtf8())
+                .map(Longs::tryParse)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     public void addRecoveryIndex(long logIndex) {

@@ -507,7 +507,7 @@ public final class RaftMember {
         RaftLog log = division.getRaftLog();
         CoordinatorState.Builder state = CoordinatorState.newBuilder()
                 .setRestoreId(history.getRestoreId())
-.addAllRecoveryIndices(history.getRecoveryIndices())
+                .addAllRecoveryIndices(history.getRecoveryIndices())
                 .setKnownPosition(getPosition(log.getTermIndex(log.getLastCommittedIndex())))
                 .setOwnPosition(getPosition(log.getLastEntryTermIndex()));
         RaftConfiguration configuration = division.getRaftConf();

@@ -1,9 +1,9 @@
 package dev.cordon.coordinator.raft;
 
-import dev.cordon.protocol.transport.Transport;
-import dev.cordon.protocol.transport.StreamReceiver;
-import dev.cordon.protocol.blob.GetWorkerStatusRequest;
 import dev.cordon.protocol.blob.BlobServiceGrpc;
+import dev.cordon.protocol.blob.GetWorkerStatusRequest;
+import dev.cordon.protocol.transport.StreamReceiver;
+import dev.cordon.protocol.transport.Transport;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

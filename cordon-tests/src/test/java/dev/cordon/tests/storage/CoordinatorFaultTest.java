@@ -251,8 +251,13 @@ class CoordinatorFaultTest {
         }
         waitUntilAllAreUp();
 
-        waitUntil("the coordinator that can call the worker leads", () -> cluster.getState(followers.get(0)).getLeader());
-        Waits.await().during(Duration.ofSeconds(2)).atMost(Duration.ofSeconds(20)).until(() -> cluster.getState(leader).getCallingWorkerCount() == 0);
+        waitUntil(
+                "the coordinator that can call the worker leads",
+                () -> cluster.getState(followers.get(0)).getLeader());
+        Waits.await()
+                .during(Duration.ofSeconds(2))
+                .atMost(Duration.ofSeconds(20))
+                .until(() -> cluster.getState(leader).getCallingWorkerCount() == 0);
     }
 
     @Test
@@ -276,7 +281,9 @@ class CoordinatorFaultTest {
         Files.createFile(cluster.getPath(leader, "catalog/force-recovery"));
         cluster.startNode(leader);
 
-        waitUntil("it names the cause", () -> cluster.getState(leader).getRecoveryReason().contains("a recovery has dropped"));
+        waitUntil(
+                "it names the cause",
+                () -> cluster.getState(leader).getRecoveryReason().contains("a recovery has dropped"));
         assertThat(cluster.getState(leader).hasFloor()).isFalse();
     }
 

@@ -231,7 +231,8 @@ class ReplicaRecoveryTest {
             FutureTask<ByteBuffer> read = new FutureTask<>(() -> driver.blobs().readBlob(block));
             Thread.ofPlatform().daemon().start(read);
             for (int index = 0; index < 2; index++) {
-                assertThatThrownBy(() -> cluster.storage.blobs().readBlob(block)).isInstanceOf(ClusterUnavailableException.class);
+                assertThatThrownBy(() -> cluster.storage.blobs().readBlob(block))
+                        .isInstanceOf(ClusterUnavailableException.class);
             }
             for (String id : workerIds) {
                 cluster.startNode(id);
@@ -246,7 +247,8 @@ class ReplicaRecoveryTest {
                 cluster.startNode(id);
             }
             assertThatThrownBy(() -> driver.blobs().readBlob(block)).isInstanceOf(ClusterUnavailableException.class);
-            assertThatThrownBy(() -> driver.catalog().deletePath("/file", false)).isInstanceOf(ClusterUnavailableException.class);
+            assertThatThrownBy(() -> driver.catalog().deletePath("/file", false))
+                    .isInstanceOf(ClusterUnavailableException.class);
             shared.catalog().deletePath("/file", false);
         }
     }

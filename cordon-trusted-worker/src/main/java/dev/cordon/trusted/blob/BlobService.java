@@ -59,7 +59,11 @@ public final class BlobService extends BlobServiceGrpc.BlobServiceImplBase {
                 .withMethodRoles(BlobServiceGrpc.getCollectOrphansMethod(), Role.ADMINISTRATOR)
                 .withMethodRoles(BlobServiceGrpc.getFindMissingReplicasMethod(), Role.COORDINATOR, Role.TRUSTED_WORKER)
                 .withMethodRoles(
-                        BlobServiceGrpc.getGetWorkerStatusMethod(), Role.COORDINATOR, Role.ADMINISTRATOR, Role.ANALYST, Role.AUDITOR));
+                        BlobServiceGrpc.getGetWorkerStatusMethod(),
+                        Role.COORDINATOR,
+                        Role.ADMINISTRATOR,
+                        Role.ANALYST,
+                        Role.AUDITOR));
         context.addStartAction(maintenance::start);
         context.addStopAction(maintenance::stop);
     }
