@@ -394,9 +394,9 @@ final class LibraryCalls {
         }
     }
 
-    /** An ArrayWritable keeps the array that it is given. */
+    /** An ArrayWritable and a DataInputBuffer keep the array that they are given. */
     private void linkArrays(Call call, HeapObject receiver) {
-        if (call.owner().endsWith("/ArrayWritable")) {
+        if (call.owner().endsWith("/ArrayWritable") || call.owner().endsWith("/DataInputBuffer")) {
             call.getParameters().forEach(parameter -> linkView(receiver, parameter.getObjects()));
         }
     }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.Timeout;
+import dev.cordon.tests.wiring.jobs.CounterFile;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Mappers that reach what no rule covers, in a few rows of a block that is not the first. */
@@ -34,7 +35,7 @@ class UnprovenCodeTest {
     @BeforeAll
     static void startCluster() throws IOException {
         cordon = TestCluster.start(directory, 2, 1);
-        jar = TestJars.writeJar(directory.resolve("unproven.jar"), UnprovenJobs.class);
+        jar = TestJars.writeJar(directory.resolve("unproven.jar"), UnprovenJobs.class, CounterFile.class);
         input = Files.createDirectory(directory.resolve("input"));
         Files.writeString(
                 input.resolve("visits.csv"),
@@ -58,6 +59,7 @@ class UnprovenCodeTest {
                 .add("state", jar, JOBS, "UnlistedStateMapper IN OUT")
                 .add("messages", jar, JOBS, "ExceptionMessageMapper IN OUT")
                 .add("levels", jar, JOBS, "LogLevelMapper IN OUT")
+                .add("counters", jar, JOBS, "LogLevelMapper IN OUT counters")
                 .run(cordon, input, "/input");
         // The reference could have the same defect, so Hadoop's default level is also stated here.
         assertThat(cordon.run("fs", "-cat", "/expected*/levels/part*").output()).contains("true true true false\t40\n");

@@ -326,6 +326,9 @@ final class Calls {
         }
         Map<Cell, Term> before = Map.copyOf(memory.cells);
         for (Term part : memory.findReachable(call.getParameters())) {
+            if (mayHideJobObject(part)) {
+                throw UnprovenException.forUnsupported("logs an object whose toString is not known");
+            }
             if (hasCallbacks(part)
                     && classes.findAnalyzedMethod(part.getType().getInternalName(), "toString", "()") != null) {
                 convertToText(part);
@@ -389,18 +392,25 @@ final class Calls {
 
     /** Whether printing or serializing {@code term} may run job code. */
     boolean mayHoldJobObject(Term term) {
-        return memory.findReachable(List.of(term)).stream()
-                .anyMatch(part -> hasCallbacks(part)
-                        // The elements of a collection are not all cells.
-                        || (ModeledMethods.isCollection(part.getType().getInternalName())
-                                && !HeapObject.hasOrigin(part, HeapObject.Origin.ITERATION))
-                        || (part != Terms.NULL
-                                && part.getKind() != Term.Kind.OBJECT
-                                && part.getType().getSort() == Type.OBJECT
-                                && !classes.isJobClass(part.getType().getInternalName())
-                                && !classes.isSubtype(part.getType().getInternalName(), "java/lang/Throwable")
-                                && !LibraryCalls.isImmutable(part.getType())
-                                && !LibraryRules.isLeaf(part.getType().getInternalName())));
+        return memory.findReachable(List.of(term)).stream().anyMatch(part -> hasCallbacks(part) || mayHideJobObject(part));
+    }
+
+    /** Whether {@code term} may be, or hold, an object of the job that neither its type nor a cell shows. */
+    private boolean mayHideJobObject(Term term) {
+        boolean isArray = term.getType().getSort() == Type.ARRAY;
+        Type type = isArray ? term.getType().getElementType() : term.getType();
+        String className = type.getInternalName();
+        if (type.getSort() != Type.OBJECT
+                || term.isEvaluable()
+                || LibraryCalls.isImmutable(type)
+                || LibraryRules.isLeaf(className)
+                || classes.isSubtype(className, "java/lang/Throwable")) {
+            return false;
+        }
+        return term.getKind() == Term.Kind.OBJECT
+                ? (isArray || ModeledMethods.isCollection(className))
+                        && !HeapObject.hasOrigin(term, HeapObject.Origin.ITERATION)
+                : isArray || !classes.isJobClass(className);
     }
 
     /** The field has the name that the JDK gives it. */

@@ -166,8 +166,7 @@ public final class CollectionCalls {
             return true;
         }
         if (ModeledMethods.isCollection(call.owner())) {
-            return (kind != Term.Kind.OBJECT && kind != Term.Kind.STATE && code.mayObserveLookups())
-                    || (call.name().equals("toString") && path.calls.mayHoldJobObject(call.getReceiver()));
+            return kind != Term.Kind.OBJECT && kind != Term.Kind.STATE && code.mayObserveLookups();
         }
         return (call.name().equals("parse") && code.mayParseTimeZones())
                 || (LibraryRules.isDateFormat(call.owner()) && code.mayObserveFormats());

@@ -123,6 +123,11 @@ public final class LibraryCalls {
         if (stream != null) {
             return ValueReader.readStream(path, call, stream);
         }
+        if (memory.phase == Phase.IN_LOOP
+                && call.name().matches("format|formatted|join|toString")
+                && call.arguments().stream().anyMatch(path.calls::mayHoldJobObject)) {
+            throw call.createUnsupported();
+        }
         if (arrays.invoke(call) instanceof Term result) {
             return result;
         }

@@ -13,9 +13,10 @@ import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.reduce.LongSumReducer;
 import org.slf4j.Logger;
+import org.apache.hadoop.mapreduce.TaskCounter;
 import org.slf4j.LoggerFactory;
 
-/** Jobs whose mappers leave the proven code for a few rows. Arguments: a mapper, the input and the output. */
+/** Jobs whose mappers leave the proven code for a few rows. Arguments: a mapper, the input, the output, and optionally "counters". */
 public final class UnprovenJobs {
     private UnprovenJobs() {}
 
@@ -98,16 +99,29 @@ public final class UnprovenJobs {
         }
     }
 
+    /** Adds to a counter that the engine also maintains. */
+    public static final class CountingReducer extends LongSumReducer<Text> {
+        @Override
+        protected void setup(Context context) {
+            context.getCounter(TaskCounter.REDUCE_INPUT_RECORDS).increment(7);
+        }
+    }
+
     public static void main(String[] arguments) throws Exception {
         Job job = Job.getInstance();
         job.setJarByClass(UnprovenJobs.class);
         job.setMapperClass(
                 Class.forName(UnprovenJobs.class.getName() + "$" + arguments[0]).asSubclass(KeyMapper.class));
-        job.setReducerClass(LongSumReducer.class);
+        boolean comparesCounters = arguments.length > 3;
+        job.setReducerClass(comparesCounters ? CountingReducer.class : LongSumReducer.class);
         job.setOutputKeyClass(Text.class);
         job.setOutputValueClass(LongWritable.class);
         FileInputFormat.addInputPath(job, new Path(arguments[1]));
         FileOutputFormat.setOutputPath(job, new Path(arguments[2]));
-        System.exit(job.waitForCompletion(false) ? 0 : 1);
+        boolean succeeded = job.waitForCompletion(false);
+        if (comparesCounters) {
+            CounterFile.write(job.getCounters(), job.getConfiguration(), new Path(arguments[2]));
+        }
+        System.exit(succeeded ? 0 : 1);
     }
 }
