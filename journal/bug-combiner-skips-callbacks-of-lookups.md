@@ -10,4 +10,5 @@
   `printf` may throw unless its constant format accepts its arguments' classes.
 - **Test:** LookupCallsComparator, LookupInViewOfJobMap, PrintsListOfCountingObjects, ConcatenatesListOfCountingObjects and
   LogsWithWrongFormat in `reducers.txt`. Each failed without the fix.
+  So did FormatsCountingObject, PrintsArrayOfCountingObjects and LogsListOfCountingObjects, for `String.format`, arrays and loggers.
 - **Cost:** None among the benchmark's, the clinic's and the report sets' reducers.

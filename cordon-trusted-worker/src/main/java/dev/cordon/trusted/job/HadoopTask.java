@@ -249,7 +249,7 @@ public final class HadoopTask extends TaskReporter {
         return new RecordSink(attempt, getCounter(recordCounter), consumer, closer);
     }
 
-    /** Makes job code that reads the counter {@code name} see {@code value}, which changes too often to be copied. */
+    /** Adds {@code value}, which changes too often to be copied, to what job code sees of the counter {@code name}. */
     public void supplyCounter(Enum<?> name, LongSupplier value) {
         Counters.Counter stored = counters.findCounter(name);
         liveCounters = new IdentityHashMap<>();
@@ -261,7 +261,17 @@ public final class HadoopTask extends TaskReporter {
 
             @Override
             public long getValue() {
-                return value.getAsLong();
+                return stored.getValue() + value.getAsLong();
+            }
+
+            @Override
+            public void setValue(long newValue) {
+                stored.setValue(newValue - value.getAsLong());
+            }
+
+            @Override
+            public void increment(long amount) {
+                stored.increment(amount);
             }
 
             @Override

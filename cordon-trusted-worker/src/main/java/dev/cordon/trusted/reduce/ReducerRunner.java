@@ -49,7 +49,8 @@ final class ReducerRunner extends TaskInputOutputContextImpl<Object, Object, Obj
                     }
                 }
             }
-            runner.recordCounter.setValue(input.getRecordCount());
+            runner.recordCounter.increment(input.getRecordCount());
+            task.supplyCounter(TaskCounter.REDUCE_INPUT_RECORDS, () -> 0);
             output.markComplete();
         }
     }

@@ -404,6 +404,7 @@ final class Calls {
                 || term.isEvaluable()
                 || LibraryCalls.isImmutable(type)
                 || LibraryRules.isLeaf(className)
+                || className.startsWith("java/text/")
                 || classes.isSubtype(className, "java/lang/Throwable")) {
             return false;
         }
