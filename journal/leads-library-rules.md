@@ -4,8 +4,8 @@
 
 - **Library calls.** `library-methods.txt` lists about 3,300 methods by owner, name and parameter types, with their effect on the
   receiver and their written parameters. Any other call is unproven. The overloads were expanded by reflection from a hand-written
-  list of names, and those with mutable parameters were reviewed from their documented behavior, not line by line against the
-  libraries' sources. `LibraryMethodsTest` checks that each entry exists, and that no supertype's entry hides a subtype's write.
+  list of names, and those with mutable parameters were reviewed from their documented behavior, and later
+  [by running them](#the-list-against-the-libraries). `LibraryMethodsTest` checks that each entry exists, and that no supertype's entry hides a subtype's write.
   Reads of the clock and of files are still recognized by patterns in `LibraryRules`.
 - **Omitted methods** are traps, and **handlers** report what they catch. `CaughtExceptions` decides by the exception's class, so a
   defect of a model that throws a listed class, such as `IndexOutOfBoundsException`, would still pass as an input error.
@@ -16,6 +16,24 @@
 The new tests were run against the earlier main sources, and failed there, except for their controls. `LibraryMethodsTest` and the
 two tests of the comparisons need the new classes, so they were not. `UnprovenCodeTest` failed there at its log levels and its
 interned strings, before it compared its other jobs.
+
+## The list against the libraries
+
+A model read all entries for views, kept operands and callbacks. A throwaway program then called each entry 60 times for each
+owner, on random sample objects, and compared reflective snapshots of the receiver and the arguments before and after. It
+also searched the receiver and each supposed copy for references to the operands. Of 3,085 entries, 2,965 returned
+normally at least once; the other 120, and those for logging and Cordon's own models, were only read. The libraries' source text
+was not read line by line, and the snapshots omit static fields.
+
+| Difference from the list | Outcome |
+|---|---|
+| Cached views, hash codes and texts of collections, `URI`, `Pattern`, `Date`, `StringBuffer` and `Text` | No listed method shows them. |
+| A `Collator` that is used as a `Comparator` changes its buffers | Its `compare` is synchronized, and resets them. |
+| `StringJoiner.merge` compacts its argument; `DataInputBuffer.reset` keeps its array | The first is now written, the second a view. No wrong answer is known. |
+| Commons CSV consumes a `Reader` that it prints; a `JsonNode` shares its members | See `bug-copied-map-entry-hides-state.md`, which also has what the reading found. |
+
+Reused objects were also compared with new ones. In 1.5 million trials with calendars, only `set` of `ZONE_OFFSET` or `DST_OFFSET`
+survived `setTimeInMillis`. Seven date patterns and six number patterns showed no difference.
 
 ## What no longer leaves
 
@@ -36,7 +54,9 @@ The three report mappers that stay inside need a sensitive column, keep the line
 |---|---|
 | A `Stream.Builder` as a `Consumer` loses its elements' overrides | Fixed: `Stream.builder` is not listed, and a consumer is written (`mappers.txt`). |
 | `LineReader.readLine(Text)` counts as read-only | Real, and fixed by its entry (`mappers.txt`). |
-| A mapper's own increments of `MAP_OUTPUT_RECORDS` are overwritten | Fixed for splits that are mapped from columns (`RewrittenCodeTest`). Not for a replayed mapper, which can reach that counter only by its name as a string. |
+| A mapper's own increments of `MAP_OUTPUT_RECORDS` are overwritten | Fixed for splits that are mapped from columns (`RewrittenCodeTest`). For a replayed mapper and for reducers, see `bug-own-increments-of-record-counters-are-lost.md`. |
 | Exception messages in compiled code have no test | Not real: every JVM runs without `OmitStackTraceInFastThrow` and without code details in messages. `UnprovenCodeTest` now compares such messages. |
 | A `CSVParser` in a field of type `Iterable` is consumed unnoticed | Found while writing the list, and fixed (`mappers.txt`). |
 | `StreamSupport.stream(spliterator, true)` is parallel | Likewise. |
+| Upgrades of a bundled opencsv or Gson reuse stale blocks | Not since their classes are part of the key (`SetupInputsTest`). |
+| `intern()` shows what another task of the job has interned | Not fixed. The pool holds its strings weakly, so the reference's own result depends on garbage collection, and a Hadoop cluster, with one JVM for each task, gives yet another. `docs/jobs.md` lists it as unspecified. |

@@ -24,9 +24,8 @@ After the fixes, their author compared 169 more hand-written reducers with order
 | A callback before the loop replaced an accumulator, or changed the key | CallbackReplacesAccumulator |
 | Under a grouping comparator, the key was read before `next` | ReadsKeyBeforeNext |
 
-One still differs in that harness: a loop that catches a failed static initializer for each value. The combiner now keeps
-a value that triggers the failure, and a worker restarts a job that catches one without a combiner. That was not run on a
-cluster. Also not covered: a static initializer, triggered by the loop, that changes one of its accumulators.
+A loop that may catch a failed static initializer, or trigger one that uses its accumulators, gets no combiner; see
+`bug-combiner-ignores-class-initializer.md`.
 
 ## What no longer combines
 

@@ -11,10 +11,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## Possible wrong answers and loss
 
-- `library-methods.txt` was reviewed by documented behavior, and not line by line against the libraries' sources.
-- A reducer's loop that catches a failed static initializer for each value differs in-process; the worker's guard
-  should restart the job, which was not run. An initializer that the loop triggers and that changes an accumulator.
-- A replayed mapper's own increments of `MAP_OUTPUT_RECORDS`; `intern()` among one job's tasks on a worker.
+- `intern()` among one job's tasks on a worker; `leads-library-rules.md` says why it has no single right result.
 - Tasks' writes to local files or raw sockets are not recognized, and can repeat. Disk errors that `Formatter` or a shared
   library swallows are not seen.
 - A resume does not see what tasks read outside the cluster, or what `-libjars` classes do in a driver. After a subprocess

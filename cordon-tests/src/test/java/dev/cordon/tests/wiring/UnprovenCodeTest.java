@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cordon.tests.TestCluster;
 import dev.cordon.tests.TestJars;
+import dev.cordon.tests.wiring.jobs.CounterFile;
 import dev.cordon.tests.wiring.jobs.UnprovenJobs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +18,6 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.Timeout;
-import dev.cordon.tests.wiring.jobs.CounterFile;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Mappers that reach what no rule covers, in a few rows of a block that is not the first. */

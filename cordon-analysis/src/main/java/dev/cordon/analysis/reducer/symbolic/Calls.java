@@ -392,7 +392,8 @@ final class Calls {
 
     /** Whether printing or serializing {@code term} may run job code. */
     boolean mayHoldJobObject(Term term) {
-        return memory.findReachable(List.of(term)).stream().anyMatch(part -> hasCallbacks(part) || mayHideJobObject(part));
+        return memory.findReachable(List.of(term)).stream()
+                .anyMatch(part -> hasCallbacks(part) || mayHideJobObject(part));
     }
 
     /** Whether {@code term} may be, or hold, an object of the job that neither its type nor a cell shows. */

@@ -9,11 +9,11 @@ import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapreduce.Job;
 import org.apache.hadoop.mapreduce.Mapper;
+import org.apache.hadoop.mapreduce.TaskCounter;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.reduce.LongSumReducer;
 import org.slf4j.Logger;
-import org.apache.hadoop.mapreduce.TaskCounter;
 import org.slf4j.LoggerFactory;
 
 /** Jobs whose mappers leave the proven code for a few rows. Arguments: a mapper, the input, the output, and optionally "counters". */
