@@ -16,3 +16,7 @@ the fields outside `sensitive` columns, and of the rows that lose such a field.
 
 The other tables lose nothing, before or after. The wide profile's notes are withheld for an own value in 6.4% of the rows,
 against 3.9%, because short labeled numbers now count.
+
+The later rules for lost letters, literals, lists, instants and JSON keys changed no figure of `ingest --dry-run` on any table of
+the three profiles, at 20,000 rows and with each table labeled against its own values. That was compared before a last change
+that labels fewer JSON keys. The generated data has few such spellings, so this says little about real exports.

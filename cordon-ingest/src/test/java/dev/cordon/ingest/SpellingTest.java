@@ -335,6 +335,7 @@ class SpellingTest {
             Zelda Quill; Tobiah Pell ! met Tobiah Pell ! true ! true
             asthma; sleep apnea ! has sleep apnea ! true ! false
             {"name": "Vornquist", "active": true} ! the true name ! false ! false
+            {"ICD10": "Q87.41"} ! coded in ICD-10 ! false ! false
             18 Mill Rd, Apt 4, Salem ! in Salem ! false ! false
             1,234,567.50 ! bed 234 ! false ! false
             """)

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cordon.ingest.label.Fragments.Fragment;
 import dev.cordon.ingest.policy.Policy;
+import dev.cordon.ingest.table.FieldKinds;
 import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.RecordParser.Status;
 import dev.cordon.ingest.table.Records;
@@ -69,17 +70,15 @@ final class BatchValues {
                 Schema.Column column = schema.getValueColumn(record, field);
                 text.setValue(record, field);
                 do {
-                    boolean isFoundEverywhere = (!record.isMapKey(field) || !isOneWord()) && addDictionaryValue(column);
+                    boolean isFoundEverywhere =
+                            (!record.isMapKey(field) || !FieldKinds.isPropertyName(text.getSpelling()))
+                                    && addDictionaryValue(column);
                     for (long subjectKey : subjectKeys) {
                         addSubjectValues(column, subjectKey, isFoundEverywhere);
                     }
                 } while (text.decodeEscapes());
             }
         }
-    }
-
-    private boolean isOneWord() {
-        return text.getTokenCount() == 1 && !text.isNumber(0);
     }
 
     /** Whether the value is long enough for the dictionary. */

@@ -190,7 +190,12 @@ final class Escapes {
         if (!text.contains("?") && CharMatcher.ascii().matchesAllOf(text)) {
             return Optional.empty();
         }
-        String lowerCase = Normalizer.normalize(text, Normalizer.Form.NFC).toLowerCase(Locale.ROOT);
+        // String.toLowerCase takes quadratic time in the number of letters that expand.
+        String lowerCase = Normalizer.normalize(text, Normalizer.Form.NFC)
+                .codePoints()
+                .map(Character::toLowerCase)
+                .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                .toString();
         String masked = replaceMatches(
                 WORD,
                 lowerCase,

@@ -1,6 +1,7 @@
 package dev.cordon.ingest.label;
 
 import com.google.common.base.Splitter;
+import dev.cordon.ingest.table.FieldKinds;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.HexFormat;
@@ -96,7 +97,9 @@ final class PossibleValues {
                 .orElseThrow()
                 .strip();
         if (element.group("colon") != null) {
-            return isCodeOrName(text) ? Stream.of(new Reading(text, false)) : Stream.of();
+            return isCodeOrName(text) && !FieldKinds.isPropertyName(text)
+                    ? Stream.of(new Reading(text, false))
+                    : Stream.of();
         }
         return Stream.of(new Reading(text, !isCodeOrName(text) && text.chars().noneMatch(Character::isUpperCase)));
     }

@@ -8,6 +8,8 @@ import java.util.regex.Pattern;
 public final class FieldKinds {
     private static final Pattern SHORT_NUMBER = Pattern.compile("\\s*\\d{1,4}\\s*");
 
+    private static final Pattern PROPERTY_NAME = Pattern.compile("(?!.*\\d{3})[_@$#]*+[A-Za-z][\\w-]*+");
+
     private FieldKinds() {}
 
     /** Whether the field has more digits than letters, as an ID, a date or an amount has, and a name such as dx1 lacks. */
@@ -27,5 +29,10 @@ public final class FieldKinds {
     /** Such a number, for example a year, is also a usual column name. */
     public static boolean isShortNumber(String field) {
         return SHORT_NUMBER.matcher(field).matches();
+    }
+
+    /** Whether {@code text} is spelled like postalCode, FIRST_NAME or ICD10, and unlike an ID. */
+    public static boolean isPropertyName(String text) {
+        return PROPERTY_NAME.matcher(text).matches() && (text.length() < 3 || !Character.isDigit(text.charAt(1)));
     }
 }

@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 
 /**
  * One JSON object on each line. A field is a member's unescaped text, and is empty for a null or absent member. The
@@ -24,9 +23,6 @@ import java.util.regex.Pattern;
  */
 final class JsonLinesParser extends LineParser {
     static final JsonFactory JSON = new JsonFactory();
-
-    /** A member's name as programs spell it. Any other may be the key of a map, and so a part of the data. */
-    private static final Pattern PROPERTY_NAME = Pattern.compile("[_@$#]*[a-z][A-Za-z_-]*(?:(?<=.{4})\\d{1,2})?");
 
     private final Schema schema;
     private final int labelColumn;
@@ -196,13 +192,17 @@ final class JsonLinesParser extends LineParser {
                 values.add(parser.getText());
             } else if (token == JsonToken.FIELD_NAME
                     && (column < 0 || column != labelColumn)
-                    && !PROPERTY_NAME.matcher(parser.getText()).matches()) {
+                    && mayBeMapKey(parser.getText())) {
                 mapKeysByColumn.put(column, parser.getText());
             }
             if (depth == 0) {
                 return values;
             }
         }
+    }
+
+    private static boolean mayBeMapKey(String name) {
+        return !FieldKinds.isPropertyName(name) || Character.isUpperCase(name.charAt(0));
     }
 
     /** Returns the offset of the appended text. */
