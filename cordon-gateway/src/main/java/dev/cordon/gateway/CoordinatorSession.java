@@ -1,5 +1,6 @@
 package dev.cordon.gateway;
 
+import java.util.function.Supplier;
 import dev.cordon.protocol.ProtocolVersion;
 import dev.cordon.protocol.link.FailedTask;
 import dev.cordon.protocol.link.WorkerGroup;
@@ -47,17 +48,18 @@ final class CoordinatorSession {
                 .openGatewaySession(new StreamReceiver<>(commands::add, _ -> commands.add(END_OF_STREAM)));
     }
 
-    /** Applies commands until the session breaks, then detaches every group. */
-    void run() throws InterruptedException {
+    /** Applies commands until the session breaks, then detaches every group. {@code health} starts each heartbeat. */
+    void run(Supplier<GatewayHeartbeat.Builder> health) throws InterruptedException {
         try {
             resources.meter().markAllJobsChanged();
             long lastCommandNanos = System.nanoTime();
             long nextHeartbeatNanos = lastCommandNanos;
+            boolean lacksEpochReports = true;
             while (true) {
                 if (System.nanoTime() >= nextHeartbeatNanos) {
                     nextHeartbeatNanos = System.nanoTime() + HEARTBEAT_INTERVAL.toNanos();
                     sendEvent(GatewayEvent.newBuilder()
-                            .setHeartbeat(GatewayHeartbeat.newBuilder()
+                            .setHeartbeat(health.get().setLacksEpochReports(lacksEpochReports)
                                     .setProtocolVersion(ProtocolVersion.CURRENT)
                                     .setIncarnation(resources.meter().getIncarnation())
                                     .setUsage(resources.meter().getUsage())));
@@ -69,6 +71,8 @@ final class CoordinatorSession {
                 if (command != null) {
                     lastCommandNanos = System.nanoTime();
                     applyCommand(command);
+                    // The stored reports precede the coordinator's first heartbeat.
+                    lacksEpochReports &= !command.hasHeartbeat();
                 }
             }
         } finally {

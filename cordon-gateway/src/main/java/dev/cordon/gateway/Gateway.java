@@ -1,5 +1,8 @@
 package dev.cordon.gateway;
 
+import dev.cordon.protocol.transport.Failures;
+import dev.cordon.storage.DiskMonitor;
+import dev.cordon.protocol.pool.GatewayHeartbeat;
 import dev.cordon.protocol.link.LinkLimits;
 import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.node.NodeConfig;
@@ -33,9 +36,11 @@ public final class Gateway implements AutoCloseable {
 
     private final GatewayResources resources;
     private final AuditRepair auditRepair;
+    private final WorkerReachability reachability;
+    private final DiskMonitor disk;
     private final Map<Integer, WorkerGroup> groups;
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
-            3, Thread.ofPlatform().daemon().name("gateway-", 0).factory());
+            4, Thread.ofPlatform().daemon().name("gateway-", 0).factory());
 
     /**
      * Starts the services on {@code transport}, which the caller closes.
@@ -58,11 +63,16 @@ public final class Gateway implements AutoCloseable {
                 new ResultBuffer(bufferBytes),
                 new BlockUploader(blockSource, provenance, auditLog, bufferBytes),
                 minSpreadBytesPerSecond);
+        reachability = new WorkerReachability(transport);
+        disk = new DiskMonitor(List.of(config.directory()));
         transport.startServer(List.of(
+                GuardedService.allow(reachability, Role.TRUSTED_WORKER),
                 GuardedService.allow(resources.results(), Role.TRUSTED_WORKER),
                 LinkAuditEndpoint.createService(auditLog)));
         auditRepair = new AuditRepair(transport).addLinkLog(auditLog);
         auditRepair.start();
+        disk.start();
+        threads.scheduleWithFixedDelay(NodeProcess.reportFailures(reachability::probeWorkers), 0, WorkerReachability.PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         threads.scheduleWithFixedDelay(
                 NodeProcess.reportFailures(this::runSession), 0, RECONNECT_DELAY.toMillis(), TimeUnit.MILLISECONDS);
         threads.scheduleWithFixedDelay(
@@ -76,6 +86,7 @@ public final class Gateway implements AutoCloseable {
         auditRepair.close();
         threads.shutdownNow();
         threads.close();
+        disk.close();
         syncLinkTotals();
         resources.auditLog().close();
     }
@@ -88,13 +99,21 @@ public final class Gateway implements AutoCloseable {
         CoordinatorCaller coordinator = resources.transport().getCoordinator();
         Channel channel = coordinator.getLeaderChannel();
         try {
-            new CoordinatorSession(resources, groups, channel).run();
+            new CoordinatorSession(resources, groups, channel).run(this::describeHealth);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } catch (RuntimeException | Error e) {
             LOGGER.error("The coordinator session failed", e);
         }
         coordinator.reportFailure(channel);
+    }
+
+    private GatewayHeartbeat.Builder describeHealth() {
+        return GatewayHeartbeat.newBuilder()
+                .setUnreachableWorkerCount(reachability.countUnreachableWorkers())
+                .setDiskFault(disk.isStalled()
+                        ? "its disk has completed no write for " + DiskMonitor.STALL_SECONDS + " s"
+                        : disk.findFailure().map(Failures::describe).orElse(""));
     }
 
     private void syncLinkTotals() {

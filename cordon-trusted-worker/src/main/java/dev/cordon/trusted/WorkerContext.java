@@ -1,5 +1,7 @@
 package dev.cordon.trusted;
 
+import io.grpc.Status;
+import dev.cordon.protocol.blob.BlobServiceGrpc;
 import dev.cordon.protocol.catalog.PurgeState;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.transport.GuardedService;
@@ -132,7 +134,11 @@ public final class WorkerContext implements AutoCloseable {
         return current.decodeBlock(blob);
     }
 
+    /** While the disk is stalled, the worker serves only its status and its blobs, which may have no other replica. */
     public void start() throws IOException {
+        transport.setAvailabilityCheck(method -> isDiskStalled() && !BlobServiceGrpc.SERVICE_NAME.equals(method.getServiceName())
+                ? Status.UNAVAILABLE.withDescription("The disk of " + getConfig().id() + " is stalled")
+                : Status.OK);
         transport.startServer(services);
         startActions.forEach(Runnable::run);
     }

@@ -11,11 +11,11 @@ import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 
 /** Packs a class of this module for processes that do not have the module. */
-final class ClassJars {
+public final class ClassJars {
     private ClassJars() {}
 
     /** The jar has {@code type} and its nested classes. */
-    static Path writeJar(Path directory, Class<?> type, Map<String, String> attributes) throws IOException {
+    public static Path writeJar(Path directory, Class<?> type, Map<String, String> attributes) throws IOException {
         Manifest manifest = new Manifest();
         manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
         attributes.forEach(manifest.getMainAttributes()::putValue);

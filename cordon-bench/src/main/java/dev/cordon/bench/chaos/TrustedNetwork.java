@@ -24,14 +24,14 @@ import java.util.concurrent.ThreadLocalRandom;
  * Relays the connections between trusted nodes, so that any pair can be cut. The nodes know each other by name, and each has
  * its own hosts file, in which the other names resolve to a loopback address of its relays. Clients connect directly.
  */
-final class TrustedNetwork implements Closeable {
+public final class TrustedNetwork implements Closeable {
     private static final String HOSTS_FILE = "hosts";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final int BUFFER_BYTES = 64 << 10;
     private static final int BACKLOG = 256;
 
     /** One direction between two nodes, whichever of them has dialed. */
-    record Direction(String senderId, String receiverId) {}
+    public record Direction(String senderId, String receiverId) {}
 
     private final LocalCluster cluster;
     private final List<Member> members;
@@ -39,7 +39,7 @@ final class TrustedNetwork implements Closeable {
     private volatile Set<Direction> cutDirections = Set.of();
 
     /** Rewrites the configurations of the nodes, which must not run yet. */
-    TrustedNetwork(LocalCluster cluster) throws IOException {
+    public TrustedNetwork(LocalCluster cluster) throws IOException {
         this.cluster = cluster;
         members = cluster.getConfig().members().stream()
                 .filter(member -> member.pool() == Pool.TRUSTED)
@@ -69,7 +69,7 @@ final class TrustedNetwork implements Closeable {
         return members.stream().map(Member::id).toList();
     }
 
-    void configureProcess(String nodeId, ProcessBuilder process) {
+    public void configureProcess(String nodeId, ProcessBuilder process) {
         if (listNodeIds().contains(nodeId)) {
             process.environment()
                     .put(
@@ -80,7 +80,7 @@ final class TrustedNetwork implements Closeable {
     }
 
     /** Replaces the previous cut. As with lost packets, the senders notice nothing, and their bytes arrive after the cut. */
-    void setCut(Set<Direction> directions) {
+    public void setCut(Set<Direction> directions) {
         cutDirections = directions;
     }
 

@@ -517,7 +517,7 @@ public final class Scheduler implements UntrustedPool.Listener {
         session.plannedJobIds.addAll(hello.getPlannedJobIdsList());
         sessions.put(session.workerId, session);
         releaseReservations(session.workerId);
-        hello.getFaultyWorkerIdsList().forEach(outcomes::excludeWorker);
+        outcomes.onMismatchesReported(hello);
         jobs.getAll().forEach(job -> lifecycle.adoptStore(session, job));
         reuse.onSessionOpened(session);
         session.connection.send(HEARTBEAT);

@@ -1,5 +1,8 @@
 package dev.cordon.coordinator.schedule;
 
+import dev.cordon.protocol.task.WorkerHello;
+import java.util.HashSet;
+import java.util.Set;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.protocol.job.JobExplanation;
 import dev.cordon.protocol.job.JobState;
@@ -34,6 +37,8 @@ final class TaskOutcomes {
     private final UntrustedPool pool;
     private final WorkerGroups groups;
     private final Scheduler.Environment environment;
+    /** The jobs whose rewritten classes a worker's hello has reported as wrong. They may not be planned yet. */
+    private final Set<Long> mismatchedJobIds = new HashSet<>();
 
     TaskOutcomes(
             JobQueue jobs,
@@ -101,6 +106,7 @@ final class TaskOutcomes {
                 job.recordProgress();
                 job.failures.recordSuccess(plan.getKey(), session.workerId);
                 lifecycle.start(job, finished.getPlan());
+                restartIfMismatched(job);
             }
         }
     }
@@ -174,6 +180,21 @@ final class TaskOutcomes {
             reuse.revokeWorker(untrustedWorkerId);
         }
         discardResultsOf(untrustedWorkerId);
+    }
+
+    void onMismatchesReported(WorkerHello hello) {
+        hello.getFaultyWorkerIdsList().forEach(this::excludeWorker);
+        if (mismatchedJobIds.addAll(hello.getMismatchedJobIdsList())) {
+            List.copyOf(jobs.getAll()).forEach(this::restartIfMismatched);
+        }
+    }
+
+    private void restartIfMismatched(ScheduledJob job) {
+        if (mismatchedJobIds.contains(job.id)
+                && job.phase == ScheduledJob.Phase.RUNNING
+                && (job.untrustedCode != null || job.plan.getRewriteMapper())) {
+            onMismatch(job, FailureKind.FAILURE_KIND_REWRITE_MISMATCH, "");
+        }
     }
 
     /** Adopts the revocations that a worker has stored, if their leader failed before the catalog had them. */

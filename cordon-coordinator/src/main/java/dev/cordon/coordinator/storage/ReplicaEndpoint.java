@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.storage;
 
+import dev.cordon.protocol.ProtocolVersion;
 import static dev.cordon.coordinator.storage.Responses.sendResponse;
 import static dev.cordon.coordinator.storage.Responses.sendResponses;
 
@@ -74,6 +75,10 @@ final class ReplicaEndpoint extends ReplicaServiceGrpc.ReplicaServiceImplBase {
             WorkerStatus.Builder status = heartbeat.getStatus().toBuilder().setWorkerId(workerId);
             if (!heartbeat.getIncarnationId().equals(catalog.getIncarnationId())) {
                 status.setState(NodeState.NODE_STATE_RECOVERING);
+            }
+            if (heartbeat.getProtocolVersion() != ProtocolVersion.CURRENT) {
+                status.setState(NodeState.NODE_STATE_RECOVERING)
+                        .setRecoveryReason(ProtocolVersion.describeMismatch(workerId, heartbeat.getProtocolVersion()));
             }
             leader.recordHeartbeat(status.build());
             WorkerView workers = leader.getWorkers();

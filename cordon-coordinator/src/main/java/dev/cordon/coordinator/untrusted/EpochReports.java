@@ -13,7 +13,8 @@ import java.util.SequencedSet;
  * applies a report at most once, and workers repeat theirs in each epoch, so nothing here needs to survive a failover.
  */
 final class EpochReports {
-    private static final int MAX_REPORTS_PER_WORKER = 8;
+    /** An unsteady link ends many epochs while a gateway is down. */
+    private static final int MAX_REPORTS_PER_WORKER = 256;
 
     private final Map<String, SequencedSet<WorkerEpochBytes>> reportsByWorker = new HashMap<>();
 

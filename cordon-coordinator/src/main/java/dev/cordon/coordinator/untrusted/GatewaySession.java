@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 final class GatewaySession {
     final String gatewayId;
     final Set<Long> definedJobIds = new HashSet<>();
+    final GatewayHealth health = new GatewayHealth();
     long lastMessageNanos;
 
     private final Consumer<GatewayCommand> commands;

@@ -327,6 +327,7 @@ final class PoolState {
         jobBytes.recordEvent(session.gatewayId, event);
         if (event.hasHeartbeat()) {
             usageByGateway.put(session.gatewayId, event.getHeartbeat().getUsage());
+            session.health.recordHeartbeat(event.getHeartbeat(), gateways.values(), clock.getNanos());
             session.send(GatewayCommand.newBuilder().setHeartbeat(true));
             return;
         }
@@ -346,6 +347,11 @@ final class PoolState {
         List.copyOf(gateways.values()).stream()
                 .filter(session -> nowNanos - session.lastMessageNanos > SESSION_TIMEOUT_NANOS)
                 .forEach(this::closeSession);
+        if (!gateways.values().stream().allMatch(gateway -> gateway.health.hasFault())) {
+            groups.values().stream()
+                    .filter(group -> group.attachment != null && !group.attachment.detaching && group.attachment.gateway.health.hasFault())
+                    .forEach(this::requestDetach);
+        }
         if (isLinkEnabled() && (gateways.size() == gatewayIds.size() || nowNanos - startNanos > GATEWAY_WAIT_NANOS)) {
             groups.values().stream()
                     .filter(group -> group.attachment == null && nowNanos >= group.nextAttachNanos)
@@ -375,6 +381,9 @@ final class PoolState {
         if (gateways.isEmpty()) {
             return "no gateway is running";
         }
+        if (gateways.values().stream().allMatch(gateway -> gateway.health.hasFault())) {
+            return "no gateway is up; `cordon cluster status` gives the cause";
+        }
         if (groups.values().stream().noneMatch(GroupState::isReachable)) {
             return "no untrusted worker is reachable";
         }
@@ -399,6 +408,9 @@ final class PoolState {
                         .streamDrainingAttachments(clock.getNanos())
                         .filter(attachment -> attachment.hasRevokedCode
                                 || attachment.uploads.hasUpload(id -> !residency.isExpected(id)))));
+        gateways.values().stream()
+                .filter(gateway -> !gateway.health.getRecoveryReason().isEmpty())
+                .forEach(gateway -> status.putRecoveryReasonsByGateway(gateway.gatewayId, gateway.health.getRecoveryReason()));
         if (clock.getNanos() - startNanos < SESSION_TIMEOUT_NANOS) {
             // They may still serve the previous leader.
             gatewayIds.stream().filter(id -> !confirmations.isConfirmed(id)).forEach(status::addWithdrawingGatewayIds);
@@ -454,10 +466,10 @@ final class PoolState {
         return Math.clamp(mode.getResumedMillis() + graceMillis - clock.getCurrentMillis(), 0, graceMillis);
     }
 
-    /** Prefers another gateway than the last, whose route may be at fault, and then the least loaded. */
+    /** Prefers a gateway without a fault, then another than the last, whose route may be at fault, and then the least loaded. */
     private void attach(GroupState group) {
         gateways.values().stream()
-                .min(Comparator.comparing((GatewaySession gateway) -> gateway.gatewayId.equals(group.previousGatewayId))
+                .min(Comparator.comparing((GatewaySession gateway) -> gateway.health.hasFault()).thenComparing(gateway -> gateway.gatewayId.equals(group.previousGatewayId))
                         .thenComparingLong(this::countAttachments))
                 .ifPresent(gateway -> {
                     group.attachment = new Attachment(gateway, ++lastEpoch);

@@ -374,6 +374,24 @@ class ExactRecoveryTest {
         return completion.command().getMap().getJobs(0).getVerify();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rewriteMismatchWhoseAnswerWasLostRestartsItsJobUnmodified(boolean losesLeader) {
+        cluster.plan.setSliceKind(SliceKind.SLICE_KIND_BLOCK).setRewriteMapper(true);
+        long jobId = startReducers();
+        ScriptedCluster.Worker finder = cluster.workers.getFirst();
+        finder.hello.addMismatchedJobIds(jobId);
+        finder.kill(1);
+        if (losesLeader) {
+            cluster.failOver();
+        }
+        cluster.intercepts = _ -> false;
+        cluster.runFor(10);
+
+        assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+        assertThat(cluster.endedJobs.get(jobId).getPlacementReasonsList()).anyMatch(reason -> reason.contains("rewritten classes differed"));
+    }
+
     private void reportFaultyWorker() {
         cluster.workers.getFirst().hello.clearFaultyWorkerIds().addFaultyWorkerIds("u1");
         cluster.failOver();

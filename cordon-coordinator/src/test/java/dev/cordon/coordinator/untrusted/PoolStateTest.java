@@ -51,6 +51,7 @@ class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
     private final List<String> calls = new ArrayList<>();
     private final List<String> uploadedIds = new ArrayList<>();
     private final List<Runnable> heldImports = new ArrayList<>();
+    private final Map<String, GatewayHeartbeat.Builder> heartbeatsByGateway = new HashMap<>();
     private boolean holdsImports;
     private boolean failsImports;
     private int importCount;
@@ -98,6 +99,49 @@ class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
         assertThat(BLOCKS.subList(0, 300))
                 .allMatch(
                         block -> disks.get(state.findGroup(block.sanitizedId())).contains(block.sanitizedId()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void movesGroupOfGatewayWithLastingFault(boolean isDiskFault) {
+        heartbeatsByGateway.put(
+                "gateway-1",
+                isDiskFault ? GatewayHeartbeat.newBuilder().setDiskFault("full") : GatewayHeartbeat.newBuilder().setUnreachableWorkerCount(1));
+        runFor(12);
+        List.copyOf(attachments.keySet()).forEach(this::detach);
+        runFor(1);
+
+        assertThat(state.getStatus().getWorkersList()).allMatch(worker -> worker.getGatewayId().equals("gateway-2"));
+        assertThat(state.getStatus().getRecoveryReasonsByGatewayMap()).containsOnlyKeys("gateway-1");
+
+        heartbeatsByGateway.clear();
+        runFor(1);
+        assertThat(state.getStatus().getRecoveryReasonsByGatewayMap()).isEmpty();
+    }
+
+    @Test
+    void workerThatEveryGatewayLosesMovesNoGroup() {
+        Set<Long> epochs = Set.copyOf(attachments.keySet());
+        heartbeatsByGateway.put("gateway-1", GatewayHeartbeat.newBuilder().setUnreachableWorkerCount(1));
+        runFor(7);
+        heartbeatsByGateway.put("gateway-2", GatewayHeartbeat.newBuilder().setUnreachableWorkerCount(1));
+        runFor(60);
+
+        assertThat(attachments).containsOnlyKeys(epochs);
+    }
+
+    @Test
+    void restartedGatewayGetsTheReportOfItsEpochAfterManyOthers() {
+        long epoch = attachments.keySet().iterator().next();
+        for (long endedEpoch = 1; endedEpoch <= 50; endedEpoch++) {
+            GatewayEvent.Builder event = GatewayEvent.newBuilder();
+            event.getEndedEpochBuilder().setWorkerId("worker-00").getBytesBuilder().setEpoch(endedEpoch);
+            sendEvent(epoch, event);
+        }
+        List<GatewayCommand> commands = new ArrayList<>();
+        state.openSession(new GatewaySession("gateway-1", commands::add, () -> {}));
+
+        assertThat(commands).anyMatch(command -> command.getEndedEpoch().getBytes().getEpoch() == 1);
     }
 
     @Test
@@ -438,12 +482,9 @@ class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
     }
 
     private void runFor(long seconds) {
-        GatewayEvent heartbeat = GatewayEvent.newBuilder()
-                .setHeartbeat(GatewayHeartbeat.getDefaultInstance())
-                .build();
         for (int tick = 0; tick < seconds * 10; tick++) {
             nowNanos += SECOND / 10;
-            gateways.values().forEach(gateway -> state.onGatewayEvent(gateway, heartbeat));
+            gateways.values().forEach(gateway -> state.onGatewayEvent(gateway, GatewayEvent.newBuilder().setHeartbeat(heartbeatsByGateway.getOrDefault(gateway.gatewayId, GatewayHeartbeat.newBuilder())).build()));
             state.tick();
             if (!holdsImports) {
                 heldImports.forEach(Runnable::run);

@@ -1,5 +1,7 @@
 package dev.cordon.protocol.transport;
 
+import io.grpc.Status;
+import java.util.function.Function;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.net.HostAndPort;
@@ -87,6 +89,7 @@ public final class Transport implements AutoCloseable {
     private final ChannelGroup acceptedSockets = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
     private final CoordinatorCaller coordinator;
     private final Incarnation incarnation;
+    private Function<MethodDescriptor<?, ?>, Status> availabilityCheck = _ -> Status.OK;
 
     public Transport(NodeConfig config) throws IOException {
         this.config = config;
@@ -121,6 +124,14 @@ public final class Transport implements AutoCloseable {
         return coordinator;
     }
 
+    /**
+     * Call before a server starts. While {@code check} returns a failure for a method, its new calls are refused with that
+     * status, and its open calls end with it, even if their handlers are blocked.
+     */
+    public void setAvailabilityCheck(Function<MethodDescriptor<?, ?>, Status> check) {
+        availabilityCheck = check;
+    }
+
     /** Serves {@code services} on this node's configured address until the server or the transport is closed. */
     public Server startServer(List<GuardedService> services) throws IOException {
         return startServer(services, _ -> {});
@@ -147,7 +158,7 @@ public final class Transport implements AutoCloseable {
                         self.pool() == Pool.TRUSTED ? KEEPALIVE_SECONDS : LINK_KEEPALIVE_TIMEOUT_SECONDS, SECONDS)
                 .permitKeepAliveTime(1, SECONDS)
                 .permitKeepAliveWithoutCalls(true);
-        OpenCalls openCalls = new OpenCalls(credentials);
+        OpenCalls openCalls = new OpenCalls(credentials, availabilityCheck);
         for (GuardedService service : services) {
             builder.addService(ServerInterceptors.intercept(
                     service.getDefinition(),
@@ -158,7 +169,7 @@ public final class Transport implements AutoCloseable {
         servers.add(server);
         var unused = eventLoops.scheduleWithFixedDelay(
                 NodeProcess.retryAfterOutOfMemory(
-                        () -> executor.execute(NodeProcess.retryAfterOutOfMemory(openCalls::endRevokedCalls))),
+                        () -> executor.execute(NodeProcess.retryAfterOutOfMemory(openCalls::endRevokedAndUnavailableCalls))),
                 REVOCATION_CHECK_SECONDS,
                 REVOCATION_CHECK_SECONDS,
                 SECONDS);

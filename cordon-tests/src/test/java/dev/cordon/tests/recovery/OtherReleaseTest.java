@@ -1,5 +1,12 @@
 package dev.cordon.tests.recovery;
 
+import dev.cordon.protocol.blob.GetWorkerStatusRequest;
+import dev.cordon.protocol.catalog.NodeState;
+import dev.cordon.protocol.catalog.WorkerStatus;
+import dev.cordon.protocol.blob.BlobServiceGrpc;
+import dev.cordon.local.ClusterStatus;
+import dev.cordon.protocol.catalog.ReplicaServiceGrpc;
+import dev.cordon.protocol.catalog.WorkerHeartbeat;
 import static dev.cordon.tests.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,6 +81,19 @@ class OtherReleaseTest {
                                 .build());
                 assertThat(end.join().getCode()).isEqualTo(Status.Code.UNAVAILABLE);
             }
+            cluster.killNode("trusted-2");
+            try (Transport worker = Transport.open(cluster.getNodeDirectory("trusted-2"))) {
+                worker.startServer(List.of(GuardedService.allow(new EarlierWorker(), Role.ADMINISTRATOR)));
+                WorkerHeartbeat.Builder heartbeat = WorkerHeartbeat.newBuilder().setStatus(EarlierWorker.STATUS);
+                waitUntil(() -> {
+                    heartbeat.setIncarnationId(worker.getCoordinator()
+                            .call(channel -> ReplicaServiceGrpc.newBlockingStub(channel).sendHeartbeat(heartbeat.build()))
+                            .getIncarnationId());
+                    return cluster.getStatus().nodes().stream()
+                            .anyMatch(node -> node.state() == ClusterStatus.State.RECOVERING
+                                    && String.valueOf(node.reason()).contains("trusted-2 runs another release"));
+                });
+            }
             assertThat(cluster.getNodeDirectory(leaderId).resolve(NodeProcess.LOG_FILE))
                     .content()
                     .contains("trusted-1 runs another release");
@@ -86,6 +106,16 @@ class OtherReleaseTest {
                                 .build());
                 assertThat(end.join().getDescription()).contains("gateway-1 runs another release");
             }
+        }
+    }
+
+    private static final class EarlierWorker extends BlobServiceGrpc.BlobServiceImplBase {
+        static final WorkerStatus STATUS = WorkerStatus.newBuilder().setState(NodeState.NODE_STATE_UP).build();
+
+        @Override
+        public void getWorkerStatus(GetWorkerStatusRequest request, StreamObserver<WorkerStatus> response) {
+            response.onNext(STATUS);
+            response.onCompleted();
         }
     }
 

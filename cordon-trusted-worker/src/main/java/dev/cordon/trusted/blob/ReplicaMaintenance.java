@@ -1,5 +1,7 @@
 package dev.cordon.trusted.blob;
 
+import dev.cordon.protocol.ProtocolVersion;
+import com.google.common.collect.Iterables;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.cordon.protocol.catalog.NodeState;
@@ -88,7 +90,7 @@ final class ReplicaMaintenance {
     void start() {
         disk.start();
         executor.scheduleWithFixedDelay(
-                NodeProcess.reportFailures(this::contactCoordinators), 0, HEARTBEAT_PERIOD.toMillis(), MILLISECONDS);
+                NodeProcess.reportFailures(this::contactCoordinatorsAndGateways), 0, HEARTBEAT_PERIOD.toMillis(), MILLISECONDS);
         executor.scheduleWithFixedDelay(
                 NodeProcess.reportFailures(this::sendHeartbeat), 0, HEARTBEAT_PERIOD.toMillis(), MILLISECONDS);
         executor.scheduleWithFixedDelay(
@@ -120,17 +122,17 @@ final class ReplicaMaintenance {
         return context.getTransport().getIncarnation().getId();
     }
 
-    /** A follower that more workers reach takes over from the leader. */
-    private void contactCoordinators() {
+    /** A follower that more workers reach takes over from the leader, and such a gateway from the others. */
+    private void contactCoordinatorsAndGateways() {
         try {
-            for (Member member : context.getConfig().getMembers(Role.COORDINATOR)) {
+            for (Member member : Iterables.concat(context.getConfig().getMembers(Role.COORDINATOR), context.getConfig().getMembers(Role.GATEWAY))) {
                 var unused = ReplicaServiceGrpc.newFutureStub(
                                 context.getTransport().getChannel(member.id()))
                         .withDeadlineAfter(HEARTBEAT_TIMEOUT)
                         .recordContact(RecordContactRequest.getDefaultInstance());
             }
         } catch (RuntimeException | OutOfMemoryError e) {
-            logFailure("The contact with the coordinators", e);
+            logFailure("The contact with the coordinators and gateways", e);
         }
     }
 
@@ -140,7 +142,7 @@ final class ReplicaMaintenance {
             return;
         }
         try {
-            WorkerHeartbeat heartbeat = WorkerHeartbeat.newBuilder()
+            WorkerHeartbeat heartbeat = WorkerHeartbeat.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT)
                     .setIncarnationId(getIncarnationId())
                     .setStatus(getStatus().toBuilder()
                             .setUsableBytes(disk.findFailure().isPresent() ? 0 : store.getUsableBytes()))

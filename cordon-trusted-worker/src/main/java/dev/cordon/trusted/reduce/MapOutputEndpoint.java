@@ -28,6 +28,7 @@ public final class MapOutputEndpoint extends MapOutputServiceGrpc.MapOutputServi
     private static final int CHUNK_BYTES = 256 << 10;
     private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(1);
 
+    private final FetchThreads threads = new FetchThreads();
     private final JobTable jobs;
     private final OtherProcesses otherProcesses;
 
@@ -49,6 +50,10 @@ public final class MapOutputEndpoint extends MapOutputServiceGrpc.MapOutputServi
         chunks.sendLastChunk(writePartition(request, chunks));
     }
 
+    public boolean hasAbandonedThread() {
+ return threads.hasAbandonedThread();
+}
+
     /** Whether the store is in this JVM. */
     boolean holdsStore(StoreReference store) {
         return jobs.findJob(store.getJobId()) instanceof WorkerJob job && job.findStore(store.getStoreId()) != null;
@@ -56,7 +61,6 @@ public final class MapOutputEndpoint extends MapOutputServiceGrpc.MapOutputServi
 
     /** Reports any failure in the summary. */
     public MapOutputSummary writePartition(FetchMapOutputRequest request, OutputStream output) {
-        long startNanos = ThreadCpuTime.readNanos();
         StoreReference reference = request.getStore();
         try {
             if (otherProcesses.tryWritePartition(request, output) instanceof MapOutputSummary summary) {
@@ -70,7 +74,8 @@ public final class MapOutputEndpoint extends MapOutputServiceGrpc.MapOutputServi
                         List.of(reference));
             }
             Attempt attempt = new Attempt(job, null);
-            return attempt.call(() -> {
+            return threads.callAttempt(attempt, () -> {
+ long startNanos = ThreadCpuTime.readNanos();
                 MapOutputSummary.Builder summary = store.writePartition(
                         attempt.getResources().findStoreShuffle(store.getKind()), request.getQuery(), output);
                 return summary.setCpuNanos(ThreadCpuTime.readNanos() - startNanos)

@@ -1,5 +1,6 @@
 package dev.cordon.trusted.task;
 
+import dev.cordon.protocol.transport.OutOfMemoryMonitor;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.cordon.format.NativeLibraries;
@@ -72,7 +73,9 @@ public final class JobProcessMain {
             ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
             Runtime.getRuntime().halt(0);
         });
-        JobHost host = createHost(Transport.open(Path.of(arguments[0])), Isolation.valueOf(arguments[1]));
+        Transport transport = Transport.open(Path.of(arguments[0]));
+JobHost host = createHost(transport, Isolation.valueOf(arguments[1]));
+OutOfMemoryMonitor.start(transport, true);
         ServerSocketChannel commands = listen(COMMAND_SOCKET);
         ServerSocketChannel fetches = listen(FETCH_SOCKET);
         Files.createFile(Path.of(READY_FILE));

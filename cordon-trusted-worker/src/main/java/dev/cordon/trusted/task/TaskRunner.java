@@ -46,7 +46,7 @@ public final class TaskRunner implements AutoCloseable {
     private final JobHost host;
     private final JobProcesses processes;
     private final Thread sessionThread;
-    private final Set<String> faultyWorkerIds = ConcurrentHashMap.newKeySet();
+    private final MismatchLog mismatches;
     private final Map<Long, Planning.KeptPlan> plansByJobId = new ConcurrentHashMap<>();
     private final long incarnation = ThreadLocalRandom.current().nextLong();
     private BooleanSupplier isDiskStalled = () -> false;
@@ -56,6 +56,7 @@ public final class TaskRunner implements AutoCloseable {
         this.planner = planner;
         NodeConfig config = transport.getConfig();
         Path scratch = config.directory().toAbsolutePath().resolve("tasks");
+        mismatches = new MismatchLog(config.directory().resolve("mismatches"));
         processes = new JobProcesses(config, scratch);
         host = new JobHost(transport, files, scratch, new TaskQueue(config.threadCount(), null), processes);
         services = host.services;
@@ -85,6 +86,7 @@ public final class TaskRunner implements AutoCloseable {
 
     private void eraseAllJobs() throws IOException {
         plansByJobId.clear();
+        mismatches.clear();
         host.jobs.releaseAll();
         processes.stopReleasedJobs(host.jobs);
         services.logs().deleteLogs(_ -> true);
@@ -131,13 +133,12 @@ public final class TaskRunner implements AutoCloseable {
     private void runSession() throws InterruptedException {
         host.queue.cancelAll();
         processes.stopAll();
-        WorkerHello hello = WorkerHello.newBuilder()
+        WorkerHello hello = mismatches.createHello()
                 .setProtocolVersion(ProtocolVersion.CURRENT)
                 .setIncarnation(incarnation)
                 .setHeapShortageCount(HeapGuard.getShortageCount())
                 .setThreadCount(services.transport().getConfig().threadCount())
                 .addAllStores(host.jobs.listIntactStores())
-                .addAllFaultyWorkerIds(faultyWorkerIds)
                 .addAllPlannedJobIds(plansByJobId.keySet())
                 .build();
         Channel channel = services.transport().getCoordinator().getLeaderChannel();
@@ -152,11 +153,12 @@ public final class TaskRunner implements AutoCloseable {
 
     private void handleCommand(LeaderSession session, WorkerCommand command) {
         Consumer<WorkerEvent> sender = event -> {
-            if (!event.getMapFinished().getFaultyWorkerId().isEmpty()) {
-                faultyWorkerIds.add(event.getMapFinished().getFaultyWorkerId());
-            }
+            mismatches.recordAnswer(command.getMap(), event.getMapFinished());
             session.send(event);
         };
+        if (command.hasHeartbeat() && host.jobs.isEmpty()) {
+            mismatches.onIdleHeartbeat();
+        }
         if (command.hasReleaseJobId()) {
             plansByJobId.remove(command.getReleaseJobId());
         }
@@ -176,10 +178,7 @@ public final class TaskRunner implements AutoCloseable {
         Heartbeat heartbeat = host.monitorTasks();
         processes.killSilentProcesses(System.nanoTime());
         services.cache().evictIfDue();
-        if (host.jobs.isEmpty()) {
-            faultyWorkerIds.clear();
-        }
-        if (!host.queue.hasAbandonedThread() || !host.jobs.isEmpty()) {
+        if (!(host.queue.hasAbandonedThread() || host.mapOutput.hasAbandonedThread()) || !host.jobs.isEmpty()) {
             lastNeededNanos = System.nanoTime();
         } else if (System.nanoTime() - lastNeededNanos > IDLE_RESTART_DELAY.toNanos()) {
             NodeProcess.exitForRestart("The thread of an ended job cannot be stopped");

@@ -1,5 +1,6 @@
 package dev.cordon.trusted.task;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,6 +76,7 @@ class TaskRunnerTest {
     private final Session[] workers = new Session[2];
     private final SilentStores silentStores = new SilentStores();
     private final ScriptedResults results = new ScriptedResults();
+    private ClusterDirectory cluster;
     private Path input;
     private final AtomicInteger planCount = new AtomicInteger();
     private long jobId;
@@ -88,6 +90,16 @@ class TaskRunnerTest {
         public void fetchMapOutput(FetchMapOutputRequest request, StreamObserver<MapOutputChunk> response) {
             ((ServerCallStreamObserver<MapOutputChunk>) response).setOnCancelHandler(cancelledCalls::release);
             startedCalls.release();
+        }
+    }
+
+    /** While a test holds this class's lock, it ignores interrupts, as a loop in a library does. */
+    public static class BlockingComparator extends Text.Comparator {
+        @Override
+        public int compare(byte[] left, int leftStart, int leftLength, byte[] right, int rightStart, int rightLength) {
+            synchronized (BlockingComparator.class) {
+                return super.compare(left, leftStart, leftLength, right, rightStart, rightLength);
+            }
         }
     }
 
@@ -163,7 +175,7 @@ class TaskRunnerTest {
     @BeforeAll
     void startWorkers(@TempDir Path directory) throws Exception {
         input = Files.write(directory.resolve("input.txt"), CONTENT);
-        ClusterDirectory cluster = ClusterDirectory.provisionLoopback(directory.resolve("cluster"), 1, 1, 3, 0);
+        cluster = ClusterDirectory.provisionLoopback(directory.resolve("cluster"), 1, 1, 3, 0);
         Transport gateway = cluster.openNodeTransport("gateway-1");
         resources.add(gateway);
         gateway.startServer(List.of(GuardedService.allow(results, Role.TRUSTED_WORKER)));
@@ -174,6 +186,11 @@ class TaskRunnerTest {
         resources.add(coordinator);
         coordinator.startServer(List.of(GuardedService.allow(leader, Role.TRUSTED_WORKER)));
         for (int index = 0; index < workers.length; index++) {
+            startWorker(index);
+        }
+    }
+
+    private void startWorker(int index) throws Exception {
             Transport transport = cluster.openNodeTransport("trusted-" + (index + 1));
             TaskRunner runner = new TaskRunner(
                     transport,
@@ -185,7 +202,6 @@ class TaskRunnerTest {
             transport.startServer(runner.getServices());
             runner.start();
             workers[index] = leader.acceptSession("trusted-" + (index + 1));
-        }
     }
 
     @AfterAll
@@ -400,6 +416,37 @@ class TaskRunnerTest {
     }
 
     @ParameterizedTest
+    @EnumSource(names = {"WRONG", "UNSTABLE"})
+    void mismatchSurvivesTheRestartOfItsFinder(ScriptedResults.Kind kind, @TempDir Path directory) throws Exception {
+        workers[1].send(WorkerCommand.newBuilder().setDefineJob(results.prepareResults(directory, 1, List.of(kind)).setJobId(++jobId)));
+        MapTask.Builder task = results.createTask(files)
+                .addJobs(JobSlice.newBuilder().setJobId(jobId).setStoreId(1).setSliceIndex(1).setVerify(true));
+        workers[1].runTask(WorkerCommand.newBuilder().setMap(task));
+        // The last two are this worker's runner and transport.
+        resources.removeLast().close();
+        resources.removeLast().close();
+        startWorker(1);
+
+        if (kind == ScriptedResults.Kind.WRONG) {
+            assertThat(workers[1].hello.getFaultyWorkerIdsList()).containsExactly("untrusted-1");
+        } else {
+            assertThat(workers[1].hello.getMismatchedJobIdsList()).containsExactly(jobId);
+        }
+    }
+
+    /** The first reducer fetches from its own worker, and the second from another. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void fetchThatIgnoresTheTaskTimeoutFailsItsReader(int partition) throws Exception {
+        defineJob(BracketingMapper.class, SliceKind.SLICE_KIND_SPLIT, 2, CONTENT.length,
+                Map.of(MRJobConfig.KEY_COMPARATOR, BlockingComparator.class.getName(), MRJobConfig.TASK_TIMEOUT, "4000"));
+        assertThat(mapSplit(workers[0], 0, 1).getFailure().getMessage()).isEmpty();
+        synchronized (BlockingComparator.class) {
+            assertThat(reduce(partition, 1, workers[0]).getFailure().getMessage()).contains(MRJobConfig.TASK_TIMEOUT);
+        }
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "0, true, RIGHT, ", "0, true, UNSTABLE, FAILURE_KIND_REWRITE_MISMATCH", "1, true, UNSTABLE, ",
         "0, false, RIGHT, ", "0, false, UNSTABLE, FAILURE_KIND_REWRITE_MISMATCH", "1, false, UNSTABLE, "
@@ -432,7 +479,11 @@ class TaskRunnerTest {
 
     /** Returns the number of splits. */
     private int defineJob(Class<?> mapper, SliceKind sliceKind, int reduceCount, int splitSize) {
-        JobSpec.Builder spec = JobSpec.newBuilder()
+        return defineJob(mapper, sliceKind, reduceCount, splitSize, Map.of());
+    }
+
+    private int defineJob(Class<?> mapper, SliceKind sliceKind, int reduceCount, int splitSize, Map<String, String> settings) {
+        JobSpec.Builder spec = JobSpec.newBuilder().putAllSettings(settings)
                 .setReduceCount(reduceCount)
                 .setOutputPath("/output")
                 .putSettings("gate", input + ".gate")

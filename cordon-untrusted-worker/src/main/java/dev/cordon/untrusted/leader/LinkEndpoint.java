@@ -52,6 +52,10 @@ public final class LinkEndpoint extends LinkServiceGrpc.LinkServiceImplBase impl
 
     @Override
     public void probe(ProbeRequest request, StreamObserver<ProbeResponse> response) {
+        if (member.isDiskStalled()) {
+            response.onError(Status.UNAVAILABLE.asRuntimeException());
+            return;
+        }
         response.onNext(ProbeResponse.newBuilder()
                 .setProtocolVersion(ProtocolVersion.CURRENT)
                 .build());
@@ -147,6 +151,11 @@ public final class LinkEndpoint extends LinkServiceGrpc.LinkServiceImplBase impl
         }
 
         void onCommand(LeaderCommand command) {
+            if (member.isDiskStalled()) {
+                events.fail(Status.UNAVAILABLE);
+                end();
+                return;
+            }
             GroupLeader appointed = leader;
             if (appointed != null) {
                 appointed.onCommand(command);

@@ -35,6 +35,7 @@ public final class BlockStore {
 
     private static final Duration DELETION_RETRY_INTERVAL = Duration.ofSeconds(1);
 
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
     private static final Logger LOGGER = LoggerFactory.getLogger(BlockStore.class);
 
     /** Called under the store's lock, so in the order of the changes. */
@@ -52,6 +53,8 @@ public final class BlockStore {
 
     /** The blocks whose files could not be deleted yet. */
     private final Set<String> undeletedIds = new HashSet<>();
+
+    private final Map<Thread, Long> writeStartNanosByThread = new ConcurrentHashMap<>();
 
     private boolean isRetrying;
     private @Nullable Listener listener;
@@ -81,6 +84,21 @@ public final class BlockStore {
         if (!SanitizedBlock.computeId(content.asReadOnlyByteBufferList()).equals(blockId)) {
             throw new IOException("The received block does not match its hash");
         }
+        writeStartNanosByThread.put(Thread.currentThread(), System.nanoTime());
+        try {
+            writeFile(blockId, content);
+        } finally {
+            writeStartNanosByThread.remove(Thread.currentThread());
+        }
+    }
+
+    /** Whether the write of a block has lasted for longer than {@link #WRITE_TIMEOUT}, and has not ended. Never blocks. */
+    boolean isStalled() {
+        return writeStartNanosByThread.values().stream()
+                .anyMatch(startNanos -> System.nanoTime() - startNanos > WRITE_TIMEOUT.toNanos());
+    }
+
+    private void writeFile(String blockId, ByteString content) throws IOException {
         Path temporary = Files.createTempFile(directory, blockId, ".part");
         try {
             try (OutputStream output = Files.newOutputStream(temporary)) {

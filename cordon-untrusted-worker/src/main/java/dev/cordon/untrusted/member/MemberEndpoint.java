@@ -126,6 +126,11 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
         return session.reportUpload(blockId);
     }
 
+    /** While this holds, the worker neither follows nor leads, so that its uploads and copies go to other members. */
+    public boolean isDiskStalled() {
+        return store.isStalled();
+    }
+
     @Override
     public void close() {
         timer.shutdownNow();
@@ -165,6 +170,10 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
 
         void onCommand(MemberCommand command) {
             lastMessageNanos = System.nanoTime();
+            if (isDiskStalled()) {
+                end();
+                return;
+            }
             if (epoch != 0) {
                 applyCommand(command);
                 return;

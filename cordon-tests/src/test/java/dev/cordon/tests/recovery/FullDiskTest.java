@@ -1,0 +1,7 @@
+package dev.cordon.tests.recovery;
+
+class FullDiskTest extends LastingDiskFaults {
+    FullDiskTest() {
+        super(DiskFaultAgent.Fault.FULL);
+    }
+}

@@ -1,0 +1,7 @@
+package dev.cordon.tests.recovery;
+
+class ReadOnlyDiskTest extends LastingDiskFaults {
+    ReadOnlyDiskTest() {
+        super(DiskFaultAgent.Fault.READ_ONLY);
+    }
+}

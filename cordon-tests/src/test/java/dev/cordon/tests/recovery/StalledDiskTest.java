@@ -1,0 +1,7 @@
+package dev.cordon.tests.recovery;
+
+class StalledDiskTest extends LastingDiskFaults {
+    StalledDiskTest() {
+        super(DiskFaultAgent.Fault.STALLED);
+    }
+}
