@@ -50,9 +50,14 @@ record NodeFiles(String id, Path directory, Path processIdFile) {
         }
     }
 
-    /** A process counts only when its last argument is this directory, since IDs are reused and zombies have none. */
+    /** Of two overlapping starts, the one that fails on the node's lock may have written {@code processIdFile} last. */
     Optional<ProcessHandle> findProcess() {
-        return readProcessId(processIdFile)
+        return findProcess(processIdFile).or(() -> findProcess(directory.resolve(NodeProcess.READY_FILE)));
+    }
+
+    /** A process counts only when its last argument is this directory, since IDs are reused and zombies have none. */
+    private Optional<ProcessHandle> findProcess(Path file) {
+        return readProcessId(file)
                 .flatMap(ProcessHandle::of)
                 .filter(process -> process.info()
                         .arguments()

@@ -1,5 +1,7 @@
 package dev.cordon.provision;
 
+import java.util.concurrent.CompletableFuture;
+import io.grpc.Server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -69,6 +71,23 @@ class TransportTest {
         assertThat(caller.getDriverTimeout()).isEqualTo(CoordinatorCaller.DEFAULT_TIMEOUT);
         caller.call(TransportTest::getCaller);
         assertThat(caller.getDriverTimeout()).isEqualTo(CoordinatorCaller.FAILOVER_TIMEOUT);
+    }
+
+    /** A server ends the calls of a paused client in the same way, after a keepalive timeout. */
+    @Test
+    void repeatsACallThatTheServersTransportResets() throws IOException {
+        CompletableFuture<Server> server = new CompletableFuture<>();
+        JobServiceGrpc.JobServiceImplBase resetting = new JobServiceGrpc.JobServiceImplBase() {
+            @Override
+            public void getJob(GetJobRequest request, StreamObserver<JobReport> response) {
+                server.join().shutdownNow();
+            }
+        };
+        server.complete(open(cluster.getNodeDirectory("coordinator-1"))
+                .startServer(List.of(GuardedService.allow(resetting, Role.ADMINISTRATOR))));
+        startServer("coordinator-2", Role.ADMINISTRATOR);
+
+        assertThat(open(cluster.root()).getCoordinator().call(TransportTest::getCaller)).startsWith("admin");
     }
 
     @Test

@@ -68,6 +68,8 @@ public final class Failures {
         return switch (status.getCode()) {
             case UNAVAILABLE, DEADLINE_EXCEEDED -> true;
             case UNKNOWN -> status.getCause() instanceof IOException;
+            // The server's transport has reset the call, as it does when a paused client misses a keepalive.
+            case CANCELLED -> String.valueOf(status.getDescription()).startsWith("RST_STREAM");
             default -> false;
         };
     }

@@ -1,5 +1,6 @@
 package dev.cordon.untrusted.member;
 
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import dev.cordon.format.SanitizedBlock;
 import dev.cordon.protocol.link.SanitizedIds;
