@@ -5,13 +5,19 @@
 | A priority may be lost in a failover | Fixed: `job priority` returns once the catalog has it. No test of its own. |
 | A kill or a timeout commits partial JDBC rows | Fixed with [the cancelled reducer](bug-healthy-jdbc-reducer-commits-twice.md). |
 | An upgrade must empty the cache | Not real, by reading: the cache's `platform` digest covers the name, size and time of every jar. |
-| A mismatch is lost if its finder and the leader die together | It can be, until the catalog has the revocation. That equals a sample that was not drawn, and the next leader compares every worker again. Not changed. |
+| A mismatch is lost if its finder and the leader die together | [Fixed](bug-mismatch-lost-with-its-finder.md). |
 | A comparison that did not run counts as passed; a failed sample is never refunded | Fixed. `ExactRecoveryTest.workerIsComparedUntilAComparisonHasRunAndAgainAfterItsRestart` covers the first. |
 | `job kill` is ignored while a refused commit is retried | Fixed: `FaultContainmentTest.killEndsAJobWhoseCommitKeepsBeingRefused`. |
 | Another job's exhausted heap fails a plan | Fixed: `FaultContainmentTest.heapThatAnotherJobExhaustsDoesNotFailAPlan`. |
 | A hung job process has no watchdog | [Fixed](bug-paused-job-process-blocks-job.md). |
-| A reduce task's polling defeats the watchdog for blocked tasks | True. The known cause, a holder with a stalled disk, now loses its session (`WorkerHealthTest`). A fetch has no timeout of its own. |
+| A reduce task's polling defeats the watchdog for blocked tasks | A holder with a stalled disk loses its session (`WorkerHealthTest`), and one with blocked job code [fails the fetch](bug-blocked-fetch-ignores-task-timeout.md). |
 | Sealed code over 64 MiB detaches a group repeatedly | Code over 32 MiB stays inside: `FaultContainmentTest.codeThatExceedsAMessageOfTheLinkStaysInside`. |
 | A full disk during `SideFiles.unpackArchive` fails the job | Fixed: a disk fault is transient there. No test of its own. |
 | `KeyRanges.addSamples` stalls on huge keys | Sampling stops after 64 MiB of skipped keys. Not reproduced, and no test. |
-| Overlapping `cluster start-node` calls orphan a process; class loaders grow over 3,000 jobs | Not examined. |
+| Overlapping `cluster start-node` calls orphan a process | [Fixed](bug-overlapping-starts-orphan-node.md). |
+| A keepalive timeout's `CANCELLED` is not retried | [Fixed](bug-reset-call-is-not-repeated.md). |
+| A refused trusted worker shows as `UP` | [Fixed](bug-refused-trusted-worker-shown-up.md). |
+| The first call on a failed channel fails although the peer has restarted | True by reading, and costs a retry. Not changed: waiting for the connection would delay every call to a silent host by 5 s. |
+| Link bytes are miscounted when a group leader sends into a cut and never returns | True by reading. Only that worker has counted those bytes, and they never arrived. |
+| The projected finish is too long early in a night; class loaders grow over 3,000 jobs | Not examined. |
+| `ChaosTest` once missed its 3% by the bytes that a killed gateway never read | Not reproduced. Reading showed two ways to miss that epoch's report, and both are closed. The leader kept only 8 reports of a worker, which attachments that keep timing out would displace; it keeps 256 (`PoolStateTest.restartedGatewayGetsTheReportOfItsEpochAfterManyOthers`). A restarted gateway was `UP` before its totals included the reports; it is `RECOVERING` until then. |

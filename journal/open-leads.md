@@ -16,7 +16,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
   library swallows are not seen.
 - A resume does not see what tasks read outside the cluster, or what `-libjars` classes do in a driver. After a subprocess
   or an unrelated `DELETE`, a driver that had failed repeats its database job.
-- A mismatch is lost if its finder and the leader die together.
 - A driver's method near 64 KB may no longer fit after `AccessRewriter`.
 
 ## Labels and tasks, from the last reviews
@@ -28,14 +27,12 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 - A kill or timeout calls neither `abortJob` nor `abortTask`. `addDeprecation` and `setLoginUser` are shared between drivers.
 - A subprocess whose parent has exited survives `job kill`.
-- A refused trusted worker shows as `UP`. Fetches of map output have no deadline.
 - A change has no audit record if its coordinator and its client both die.
 - Pig was never compared. Package versions and `getJar()` are null in tasks.
 
 ## Tests
 
 - `ChaosTest.killChangesNoOutputAndLosesNoLinkBytes` missed its 3% by 0.3 points once, at a load average above 200. The
-  gap equalled the bytes that the link had accepted and not delivered to the killed gateway. The guess is that their
-  report took longer than the test's 1 s; the cause is not established.
-- Many new tests were not run without their fixes; each bug's file says so. There is no real-process test of a read-only or
-  stalled worker disk.
+  gap equalled the bytes that the link had accepted and not delivered to the killed gateway. Two possible causes
+  are [removed](leads-scheduling.md), but the failure was not reproduced.
+- Many new tests were not run without their fixes; each bug's file says so.

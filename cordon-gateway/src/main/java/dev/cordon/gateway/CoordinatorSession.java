@@ -1,6 +1,5 @@
 package dev.cordon.gateway;
 
-import java.util.function.Supplier;
 import dev.cordon.protocol.ProtocolVersion;
 import dev.cordon.protocol.link.FailedTask;
 import dev.cordon.protocol.link.WorkerGroup;
@@ -23,6 +22,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,7 +59,8 @@ final class CoordinatorSession {
                 if (System.nanoTime() >= nextHeartbeatNanos) {
                     nextHeartbeatNanos = System.nanoTime() + HEARTBEAT_INTERVAL.toNanos();
                     sendEvent(GatewayEvent.newBuilder()
-                            .setHeartbeat(health.get().setLacksEpochReports(lacksEpochReports)
+                            .setHeartbeat(health.get()
+                                    .setLacksEpochReports(lacksEpochReports)
                                     .setProtocolVersion(ProtocolVersion.CURRENT)
                                     .setIncarnation(resources.meter().getIncarnation())
                                     .setUsage(resources.meter().getUsage())));

@@ -1,20 +1,20 @@
 package dev.cordon.gateway;
 
-import dev.cordon.protocol.transport.Failures;
-import dev.cordon.storage.DiskMonitor;
-import dev.cordon.protocol.pool.GatewayHeartbeat;
 import dev.cordon.protocol.link.LinkLimits;
 import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Provenance;
 import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.pool.GatewayHeartbeat;
 import dev.cordon.protocol.records.AuditRepair;
 import dev.cordon.protocol.records.AuditReplicator;
 import dev.cordon.protocol.records.LinkAuditEndpoint;
 import dev.cordon.protocol.transport.CoordinatorCaller;
+import dev.cordon.protocol.transport.Failures;
 import dev.cordon.protocol.transport.GuardedService;
 import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.protocol.transport.Transport;
+import dev.cordon.storage.DiskMonitor;
 import io.grpc.Channel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -72,7 +72,11 @@ public final class Gateway implements AutoCloseable {
         auditRepair = new AuditRepair(transport).addLinkLog(auditLog);
         auditRepair.start();
         disk.start();
-        threads.scheduleWithFixedDelay(NodeProcess.reportFailures(reachability::probeWorkers), 0, WorkerReachability.PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        threads.scheduleWithFixedDelay(
+                NodeProcess.reportFailures(reachability::probeWorkers),
+                0,
+                WorkerReachability.PROBE_INTERVAL.toMillis(),
+                TimeUnit.MILLISECONDS);
         threads.scheduleWithFixedDelay(
                 NodeProcess.reportFailures(this::runSession), 0, RECONNECT_DELAY.toMillis(), TimeUnit.MILLISECONDS);
         threads.scheduleWithFixedDelay(
@@ -111,9 +115,10 @@ public final class Gateway implements AutoCloseable {
     private GatewayHeartbeat.Builder describeHealth() {
         return GatewayHeartbeat.newBuilder()
                 .setUnreachableWorkerCount(reachability.countUnreachableWorkers())
-                .setDiskFault(disk.isStalled()
-                        ? "its disk has completed no write for " + DiskMonitor.STALL_SECONDS + " s"
-                        : disk.findFailure().map(Failures::describe).orElse(""));
+                .setDiskFault(
+                        disk.isStalled()
+                                ? "its disk has completed no write for " + DiskMonitor.STALL_SECONDS + " s"
+                                : disk.findFailure().map(Failures::describe).orElse(""));
     }
 
     private void syncLinkTotals() {

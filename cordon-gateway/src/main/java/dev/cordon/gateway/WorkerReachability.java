@@ -1,16 +1,16 @@
 package dev.cordon.gateway;
 
-import dev.cordon.protocol.transport.StreamReceiver;
-import dev.cordon.protocol.blob.GetWorkerStatusRequest;
 import dev.cordon.protocol.blob.BlobServiceGrpc;
-import dev.cordon.protocol.node.Role;
-import dev.cordon.protocol.node.Member;
-import dev.cordon.protocol.transport.Identity;
-import io.grpc.stub.StreamObserver;
-import dev.cordon.protocol.catalog.RecordContactResponse;
+import dev.cordon.protocol.blob.GetWorkerStatusRequest;
 import dev.cordon.protocol.catalog.RecordContactRequest;
-import dev.cordon.protocol.transport.Transport;
+import dev.cordon.protocol.catalog.RecordContactResponse;
 import dev.cordon.protocol.catalog.ReplicaServiceGrpc;
+import dev.cordon.protocol.node.Member;
+import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.transport.Identity;
+import dev.cordon.protocol.transport.StreamReceiver;
+import dev.cordon.protocol.transport.Transport;
+import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,7 +45,8 @@ final class WorkerReachability extends ReplicaServiceGrpc.ReplicaServiceImplBase
                     .withDeadlineAfter(SILENCE_TIMEOUT)
                     .getWorkerStatus(
                             GetWorkerStatusRequest.getDefaultInstance(),
-                            new StreamReceiver<>(_ -> answerNanosByWorker.put(worker.id(), System.nanoTime()), _ -> {}));
+                            new StreamReceiver<>(
+                                    _ -> answerNanosByWorker.put(worker.id(), System.nanoTime()), _ -> {}));
         }
     }
 

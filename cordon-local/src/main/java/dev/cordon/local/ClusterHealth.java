@@ -94,7 +94,9 @@ public record ClusterHealth(
         pool.ifPresent(answer -> {
             answer.getLiveGatewayIdsList().forEach(id -> states.put(id, NodeState.NODE_STATE_UP));
             reasons.putAll(answer.getRecoveryReasonsByGatewayMap());
-            answer.getRecoveryReasonsByGatewayMap().keySet().forEach(id -> states.put(id, NodeState.NODE_STATE_RECOVERING));
+            answer.getRecoveryReasonsByGatewayMap()
+                    .keySet()
+                    .forEach(id -> states.put(id, NodeState.NODE_STATE_RECOVERING));
             answer.getWorkersList()
                     .forEach(worker -> states.put(
                             worker.getId(), worker.getLive() ? NodeState.NODE_STATE_UP : NodeState.NODE_STATE_DOWN));
@@ -201,7 +203,10 @@ public record ClusterHealth(
         WorkerStatus own = probeWorker(transport, reported.getWorkerId());
         return reported.toBuilder()
                 .setState(own.getState() == NodeState.NODE_STATE_UP ? reported.getState() : own.getState())
-                .setRecoveryReason(own.getState() == NodeState.NODE_STATE_UP ? reported.getRecoveryReason() : own.getRecoveryReason())
+                .setRecoveryReason(
+                        own.getState() == NodeState.NODE_STATE_UP
+                                ? reported.getRecoveryReason()
+                                : own.getRecoveryReason())
                 .setMissingBlockCount(own.getMissingBlockCount())
                 .build();
     }

@@ -17,9 +17,11 @@ class NodeFilesTest {
             assertThat(node.getInputStream().read()).isEqualTo('\n');
             Files.writeString(directory.resolve(NodeProcess.READY_FILE), Long.toString(node.pid()));
             Path processIdFile = Files.writeString(
-                    directory.resolve("node.pid"), Long.toString(ProcessHandle.current().pid()));
+                    directory.resolve("node.pid"),
+                    Long.toString(ProcessHandle.current().pid()));
 
-            assertThat(new NodeFiles("node", directory, processIdFile).findProcess()).contains(node.toHandle());
+            assertThat(new NodeFiles("node", directory, processIdFile).findProcess())
+                    .contains(node.toHandle());
         } finally {
             node.destroy();
         }

@@ -1,7 +1,5 @@
 package dev.cordon.provision;
 
-import java.util.concurrent.CompletableFuture;
-import io.grpc.Server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +22,7 @@ import dev.cordon.protocol.transport.Identity;
 import dev.cordon.protocol.transport.Transport;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
+import io.grpc.Server;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -33,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -87,7 +87,8 @@ class TransportTest {
                 .startServer(List.of(GuardedService.allow(resetting, Role.ADMINISTRATOR))));
         startServer("coordinator-2", Role.ADMINISTRATOR);
 
-        assertThat(open(cluster.root()).getCoordinator().call(TransportTest::getCaller)).startsWith("admin");
+        assertThat(open(cluster.root()).getCoordinator().call(TransportTest::getCaller))
+                .startsWith("admin");
     }
 
     @Test

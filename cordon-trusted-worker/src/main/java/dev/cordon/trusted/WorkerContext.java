@@ -1,6 +1,5 @@
 package dev.cordon.trusted;
 
-import io.grpc.Status;
 import dev.cordon.protocol.blob.BlobServiceGrpc;
 import dev.cordon.protocol.catalog.PurgeState;
 import dev.cordon.protocol.node.NodeConfig;
@@ -11,6 +10,7 @@ import dev.cordon.storage.BlockDecoder;
 import dev.cordon.storage.DiskMonitor;
 import dev.cordon.storage.LocalBlobStore;
 import dev.cordon.storage.StorageClient;
+import io.grpc.Status;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -136,9 +136,11 @@ public final class WorkerContext implements AutoCloseable {
 
     /** While the disk is stalled, the worker serves only its status and its blobs, which may have no other replica. */
     public void start() throws IOException {
-        transport.setAvailabilityCheck(method -> isDiskStalled() && !BlobServiceGrpc.SERVICE_NAME.equals(method.getServiceName())
-                ? Status.UNAVAILABLE.withDescription("The disk of " + getConfig().id() + " is stalled")
-                : Status.OK);
+        transport.setAvailabilityCheck(
+                method -> isDiskStalled() && !BlobServiceGrpc.SERVICE_NAME.equals(method.getServiceName())
+                        ? Status.UNAVAILABLE.withDescription(
+                                "The disk of " + getConfig().id() + " is stalled")
+                        : Status.OK);
         transport.startServer(services);
         startActions.forEach(Runnable::run);
     }

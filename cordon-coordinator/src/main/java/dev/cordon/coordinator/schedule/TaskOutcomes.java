@@ -1,8 +1,5 @@
 package dev.cordon.coordinator.schedule;
 
-import dev.cordon.protocol.task.WorkerHello;
-import java.util.HashSet;
-import java.util.Set;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.protocol.job.JobExplanation;
 import dev.cordon.protocol.job.JobState;
@@ -17,10 +14,13 @@ import dev.cordon.protocol.task.SliceKind;
 import dev.cordon.protocol.task.SliceOutcome;
 import dev.cordon.protocol.task.StoreReference;
 import dev.cordon.protocol.task.TaskFailure;
+import dev.cordon.protocol.task.WorkerHello;
 import io.grpc.Status;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,5 @@
 package dev.cordon.coordinator.storage;
 
-import dev.cordon.protocol.ProtocolVersion;
 import static dev.cordon.coordinator.storage.Responses.sendResponse;
 import static dev.cordon.coordinator.storage.Responses.sendResponses;
 
@@ -9,6 +8,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import dev.cordon.coordinator.catalog.Catalog;
 import dev.cordon.coordinator.raft.ReplicatedCatalog;
+import dev.cordon.protocol.ProtocolVersion;
 import dev.cordon.protocol.catalog.AddReplicasResponse;
 import dev.cordon.protocol.catalog.AssignedBlocks;
 import dev.cordon.protocol.catalog.BlobIds;

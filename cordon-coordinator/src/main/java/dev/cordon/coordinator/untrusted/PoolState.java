@@ -349,7 +349,9 @@ final class PoolState {
                 .forEach(this::closeSession);
         if (!gateways.values().stream().allMatch(gateway -> gateway.health.hasFault())) {
             groups.values().stream()
-                    .filter(group -> group.attachment != null && !group.attachment.detaching && group.attachment.gateway.health.hasFault())
+                    .filter(group -> group.attachment != null
+                            && !group.attachment.detaching
+                            && group.attachment.gateway.health.hasFault())
                     .forEach(this::requestDetach);
         }
         if (isLinkEnabled() && (gateways.size() == gatewayIds.size() || nowNanos - startNanos > GATEWAY_WAIT_NANOS)) {
@@ -410,7 +412,8 @@ final class PoolState {
                                 || attachment.uploads.hasUpload(id -> !residency.isExpected(id)))));
         gateways.values().stream()
                 .filter(gateway -> !gateway.health.getRecoveryReason().isEmpty())
-                .forEach(gateway -> status.putRecoveryReasonsByGateway(gateway.gatewayId, gateway.health.getRecoveryReason()));
+                .forEach(gateway ->
+                        status.putRecoveryReasonsByGateway(gateway.gatewayId, gateway.health.getRecoveryReason()));
         if (clock.getNanos() - startNanos < SESSION_TIMEOUT_NANOS) {
             // They may still serve the previous leader.
             gatewayIds.stream().filter(id -> !confirmations.isConfirmed(id)).forEach(status::addWithdrawingGatewayIds);
@@ -469,7 +472,8 @@ final class PoolState {
     /** Prefers a gateway without a fault, then another than the last, whose route may be at fault, and then the least loaded. */
     private void attach(GroupState group) {
         gateways.values().stream()
-                .min(Comparator.comparing((GatewaySession gateway) -> gateway.health.hasFault()).thenComparing(gateway -> gateway.gatewayId.equals(group.previousGatewayId))
+                .min(Comparator.comparing((GatewaySession gateway) -> gateway.health.hasFault())
+                        .thenComparing(gateway -> gateway.gatewayId.equals(group.previousGatewayId))
                         .thenComparingLong(this::countAttachments))
                 .ifPresent(gateway -> {
                     group.attachment = new Attachment(gateway, ++lastEpoch);

@@ -389,7 +389,8 @@ class ExactRecoveryTest {
         cluster.runFor(10);
 
         assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
-        assertThat(cluster.endedJobs.get(jobId).getPlacementReasonsList()).anyMatch(reason -> reason.contains("rewritten classes differed"));
+        assertThat(cluster.endedJobs.get(jobId).getPlacementReasonsList())
+                .anyMatch(reason -> reason.contains("rewritten classes differed"));
     }
 
     private void reportFaultyWorker() {

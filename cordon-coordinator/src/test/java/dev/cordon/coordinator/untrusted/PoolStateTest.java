@@ -106,12 +106,15 @@ class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
     void movesGroupOfGatewayWithLastingFault(boolean isDiskFault) {
         heartbeatsByGateway.put(
                 "gateway-1",
-                isDiskFault ? GatewayHeartbeat.newBuilder().setDiskFault("full") : GatewayHeartbeat.newBuilder().setUnreachableWorkerCount(1));
+                isDiskFault
+                        ? GatewayHeartbeat.newBuilder().setDiskFault("full")
+                        : GatewayHeartbeat.newBuilder().setUnreachableWorkerCount(1));
         runFor(12);
         List.copyOf(attachments.keySet()).forEach(this::detach);
         runFor(1);
 
-        assertThat(state.getStatus().getWorkersList()).allMatch(worker -> worker.getGatewayId().equals("gateway-2"));
+        assertThat(state.getStatus().getWorkersList())
+                .allMatch(worker -> worker.getGatewayId().equals("gateway-2"));
         assertThat(state.getStatus().getRecoveryReasonsByGatewayMap()).containsOnlyKeys("gateway-1");
 
         heartbeatsByGateway.clear();
@@ -135,13 +138,17 @@ class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
         long epoch = attachments.keySet().iterator().next();
         for (long endedEpoch = 1; endedEpoch <= 50; endedEpoch++) {
             GatewayEvent.Builder event = GatewayEvent.newBuilder();
-            event.getEndedEpochBuilder().setWorkerId("worker-00").getBytesBuilder().setEpoch(endedEpoch);
+            event.getEndedEpochBuilder()
+                    .setWorkerId("worker-00")
+                    .getBytesBuilder()
+                    .setEpoch(endedEpoch);
             sendEvent(epoch, event);
         }
         List<GatewayCommand> commands = new ArrayList<>();
         state.openSession(new GatewaySession("gateway-1", commands::add, () -> {}));
 
-        assertThat(commands).anyMatch(command -> command.getEndedEpoch().getBytes().getEpoch() == 1);
+        assertThat(commands)
+                .anyMatch(command -> command.getEndedEpoch().getBytes().getEpoch() == 1);
     }
 
     @Test
@@ -484,7 +491,13 @@ class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
     private void runFor(long seconds) {
         for (int tick = 0; tick < seconds * 10; tick++) {
             nowNanos += SECOND / 10;
-            gateways.values().forEach(gateway -> state.onGatewayEvent(gateway, GatewayEvent.newBuilder().setHeartbeat(heartbeatsByGateway.getOrDefault(gateway.gatewayId, GatewayHeartbeat.newBuilder())).build()));
+            gateways.values()
+                    .forEach(gateway -> state.onGatewayEvent(
+                            gateway,
+                            GatewayEvent.newBuilder()
+                                    .setHeartbeat(heartbeatsByGateway.getOrDefault(
+                                            gateway.gatewayId, GatewayHeartbeat.newBuilder()))
+                                    .build()));
             state.tick();
             if (!holdsImports) {
                 heldImports.forEach(Runnable::run);

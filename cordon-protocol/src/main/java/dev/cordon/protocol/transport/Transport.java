@@ -1,7 +1,5 @@
 package dev.cordon.protocol.transport;
 
-import io.grpc.Status;
-import java.util.function.Function;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.net.HostAndPort;
@@ -19,6 +17,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ProxiedSocketAddress;
 import io.grpc.Server;
 import io.grpc.ServerInterceptors;
+import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
@@ -52,6 +51,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -168,8 +168,8 @@ public final class Transport implements AutoCloseable {
         Server server = builder.build().start();
         servers.add(server);
         var unused = eventLoops.scheduleWithFixedDelay(
-                NodeProcess.retryAfterOutOfMemory(
-                        () -> executor.execute(NodeProcess.retryAfterOutOfMemory(openCalls::endRevokedAndUnavailableCalls))),
+                NodeProcess.retryAfterOutOfMemory(() ->
+                        executor.execute(NodeProcess.retryAfterOutOfMemory(openCalls::endRevokedAndUnavailableCalls))),
                 REVOCATION_CHECK_SECONDS,
                 REVOCATION_CHECK_SECONDS,
                 SECONDS);

@@ -43,7 +43,8 @@ public final class DiskFaultAgent implements ClassFileTransformer {
             "write|setLength",
             "java/io/File",
             "createNewFile");
-    private static final Set<String> METHODS_WITHOUT_ALLOCATION = Set.of("move", "implDelete", "truncate", "setLength", "force");
+    private static final Set<String> METHODS_WITHOUT_ALLOCATION =
+            Set.of("move", "implDelete", "truncate", "setLength", "force");
     private static final long POLL_NANOS = 50_000_000;
 
     enum Fault {
@@ -68,7 +69,8 @@ public final class DiskFaultAgent implements ClassFileTransformer {
     }
 
     /** The transformed methods call this first. {@code openOptions} is null unless the method opens a channel. */
-    public static void checkChange(String methodName, @Nullable Object path, @Nullable Object openOptions) throws IOException {
+    public static void checkChange(String methodName, @Nullable Object path, @Nullable Object openOptions)
+            throws IOException {
         if (path == null
                 || (openOptions instanceof Set<?> options
                         && !options.contains(StandardOpenOption.WRITE)
@@ -111,7 +113,8 @@ public final class DiskFaultAgent implements ClassFileTransformer {
             return null;
         }
         return ClassFile.of().transformClass(ClassFile.of().parse(bytecode), (type, member) -> {
-            if (member instanceof MethodModel method && method.methodName().stringValue().matches(pattern)) {
+            if (member instanceof MethodModel method
+                    && method.methodName().stringValue().matches(pattern)) {
                 type.transformMethod(method, (builder, element) -> {
                     if (element instanceof CodeModel body) {
                         builder.withCode(code -> {

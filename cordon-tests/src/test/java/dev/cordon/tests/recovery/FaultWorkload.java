@@ -1,16 +1,15 @@
 package dev.cordon.tests.recovery;
 
-import dev.cordon.local.ClusterStatus;
-import dev.cordon.protocol.pool.UntrustedWorkerStatus;
-import dev.cordon.client.JobClient;
-import dev.cordon.protocol.job.JobReport;
-import dev.cordon.protocol.node.Role;
-import java.util.Map;
 import static dev.cordon.tests.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cordon.client.JobClient;
+import dev.cordon.local.ClusterStatus;
 import dev.cordon.local.LaunchOptions;
 import dev.cordon.local.LocalCluster;
+import dev.cordon.protocol.job.JobReport;
+import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.pool.UntrustedWorkerStatus;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.tests.TestCluster;
 import dev.cordon.tests.TestCluster.RunningCommand;
@@ -20,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -38,7 +38,11 @@ final class FaultWorkload implements AutoCloseable {
     FaultWorkload(Path directory) throws IOException {
         this.directory = directory;
         LocalCluster.create(
-                directory.resolve("cluster"), 3, 3, 2, new LaunchOptions("768m", "", List.of("-XX:TieredStopAtLevel=1")));
+                directory.resolve("cluster"),
+                3,
+                3,
+                2,
+                new LaunchOptions("768m", "", List.of("-XX:TieredStopAtLevel=1")));
         cordon = TestCluster.open(directory);
         administrator = Transport.open(getCluster().getDirectory());
         TestJars.writeJar(directory.resolve("jobs.jar"), LineCounts.class);
@@ -59,7 +63,8 @@ final class FaultWorkload implements AutoCloseable {
                         Optional::isPresent)
                 .orElseThrow();
         return switch (role) {
-            case COORDINATOR -> Waits.await().until(() -> getCluster().getStatus().leaderId(), Objects::nonNull);
+            case COORDINATOR ->
+                Waits.await().until(() -> getCluster().getStatus().leaderId(), Objects::nonNull);
             case GATEWAY -> groupLeader.getGatewayId();
             case UNTRUSTED_WORKER -> groupLeader.getId();
             default -> "trusted-1";
@@ -99,12 +104,13 @@ final class FaultWorkload implements AutoCloseable {
         assertThat(files.keySet())
                 .contains("renamed/0.csv")
                 .noneMatch(name -> name.startsWith("killed/") || name.startsWith("before/"));
-        Map.of("kept", "/before", "later", "/during").forEach((output, input) ->
-            assertThat(files.entrySet().stream()
-                            .filter(file -> file.getKey().startsWith(output + "/"))
-                            .flatMap(file -> file.getValue().lines()))
-                    .containsExactlyInAnyOrderElementsOf(
-                            listKeys(root + input).stream().map(key -> key + "\t2").toList()));
+        Map.of("kept", "/before", "later", "/during")
+                .forEach((output, input) -> assertThat(files.entrySet().stream()
+                                .filter(file -> file.getKey().startsWith(output + "/"))
+                                .flatMap(file -> file.getValue().lines()))
+                        .containsExactlyInAnyOrderElementsOf(listKeys(root + input).stream()
+                                .map(key -> key + "\t2")
+                                .toList()));
         return getReport(root + "/later");
     }
 

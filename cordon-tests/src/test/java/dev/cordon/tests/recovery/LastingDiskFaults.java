@@ -1,11 +1,11 @@
 package dev.cordon.tests.recovery;
 
-import dev.cordon.protocol.job.JobReport;
-import dev.cordon.protocol.node.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cordon.bench.chaos.ClassJars;
 import dev.cordon.local.LocalCluster;
+import dev.cordon.protocol.job.JobReport;
+import dev.cordon.protocol.node.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +41,8 @@ abstract class LastingDiskFaults {
                         "Can-Retransform-Classes", "true"));
         // The command ends with the main class and the node's directory.
         workload.getCluster()
-                .setLaunchHook((_, process) -> process.command().add(process.command().size() - 2, "-javaagent:" + agentJar));
+                .setLaunchHook(
+                        (_, process) -> process.command().add(process.command().size() - 2, "-javaagent:" + agentJar));
     }
 
     @AfterAll

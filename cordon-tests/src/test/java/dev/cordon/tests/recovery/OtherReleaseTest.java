@@ -1,16 +1,16 @@
 package dev.cordon.tests.recovery;
 
-import dev.cordon.protocol.blob.GetWorkerStatusRequest;
-import dev.cordon.protocol.catalog.NodeState;
-import dev.cordon.protocol.catalog.WorkerStatus;
-import dev.cordon.protocol.blob.BlobServiceGrpc;
-import dev.cordon.local.ClusterStatus;
-import dev.cordon.protocol.catalog.ReplicaServiceGrpc;
-import dev.cordon.protocol.catalog.WorkerHeartbeat;
 import static dev.cordon.tests.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cordon.local.ClusterStatus;
 import dev.cordon.local.LocalCluster;
+import dev.cordon.protocol.blob.BlobServiceGrpc;
+import dev.cordon.protocol.blob.GetWorkerStatusRequest;
+import dev.cordon.protocol.catalog.NodeState;
+import dev.cordon.protocol.catalog.ReplicaServiceGrpc;
+import dev.cordon.protocol.catalog.WorkerHeartbeat;
+import dev.cordon.protocol.catalog.WorkerStatus;
 import dev.cordon.protocol.group.MemberCommand;
 import dev.cordon.protocol.group.MemberEvent;
 import dev.cordon.protocol.group.MemberHello;
@@ -87,9 +87,10 @@ class OtherReleaseTest {
                 WorkerHeartbeat.Builder heartbeat = WorkerHeartbeat.newBuilder().setStatus(EarlierWorker.STATUS);
                 waitUntil(() -> {
                     heartbeat.setIncarnationId(worker.getCoordinator()
-                            .call(channel -> ReplicaServiceGrpc.newBlockingStub(channel).sendHeartbeat(heartbeat.build()))
+                            .call(channel ->
+                                    ReplicaServiceGrpc.newBlockingStub(channel).sendHeartbeat(heartbeat.build()))
                             .getIncarnationId());
-                    return cluster.getStatus().nodes().stream()
+                    return ClusterStatus.queryCoordinators(cluster.getDirectory()).nodes().stream()
                             .anyMatch(node -> node.state() == ClusterStatus.State.RECOVERING
                                     && String.valueOf(node.reason()).contains("trusted-2 runs another release"));
                 });
@@ -110,7 +111,8 @@ class OtherReleaseTest {
     }
 
     private static final class EarlierWorker extends BlobServiceGrpc.BlobServiceImplBase {
-        static final WorkerStatus STATUS = WorkerStatus.newBuilder().setState(NodeState.NODE_STATE_UP).build();
+        static final WorkerStatus STATUS =
+                WorkerStatus.newBuilder().setState(NodeState.NODE_STATE_UP).build();
 
         @Override
         public void getWorkerStatus(GetWorkerStatusRequest request, StreamObserver<WorkerStatus> response) {

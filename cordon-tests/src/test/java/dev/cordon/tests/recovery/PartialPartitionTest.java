@@ -1,11 +1,11 @@
 package dev.cordon.tests.recovery;
 
-import dev.cordon.protocol.node.Member;
-import dev.cordon.protocol.job.JobReport;
-import dev.cordon.protocol.node.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cordon.bench.chaos.TrustedNetwork;
+import dev.cordon.protocol.job.JobReport;
+import dev.cordon.protocol.node.Member;
+import dev.cordon.protocol.node.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;

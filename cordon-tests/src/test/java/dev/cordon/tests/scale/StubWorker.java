@@ -103,7 +103,8 @@ final class StubWorker extends BlobServiceGrpc.BlobServiceImplBase {
     }
 
     private void sendReplicaHeartbeats() {
-        WorkerHeartbeat heartbeat = WorkerHeartbeat.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT)
+        WorkerHeartbeat heartbeat = WorkerHeartbeat.newBuilder()
+                .setProtocolVersion(ProtocolVersion.CURRENT)
                 .setStatus(WorkerStatus.newBuilder()
                         .setState(NodeState.NODE_STATE_UP)
                         .setUsableBytes(Long.MAX_VALUE))

@@ -63,7 +63,8 @@ public final class BlobService extends BlobServiceGrpc.BlobServiceImplBase {
                         Role.COORDINATOR,
                         Role.ADMINISTRATOR,
                         Role.ANALYST,
-                        Role.AUDITOR, Role.GATEWAY));
+                        Role.AUDITOR,
+                        Role.GATEWAY));
         context.addStartAction(maintenance::start);
         context.addStopAction(maintenance::stop);
     }

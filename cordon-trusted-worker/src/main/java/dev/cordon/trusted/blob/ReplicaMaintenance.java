@@ -1,9 +1,9 @@
 package dev.cordon.trusted.blob;
 
-import dev.cordon.protocol.ProtocolVersion;
-import com.google.common.collect.Iterables;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Iterables;
+import dev.cordon.protocol.ProtocolVersion;
 import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.catalog.RecordContactRequest;
 import dev.cordon.protocol.catalog.ReplicaServiceGrpc;
@@ -90,7 +90,10 @@ final class ReplicaMaintenance {
     void start() {
         disk.start();
         executor.scheduleWithFixedDelay(
-                NodeProcess.reportFailures(this::contactCoordinatorsAndGateways), 0, HEARTBEAT_PERIOD.toMillis(), MILLISECONDS);
+                NodeProcess.reportFailures(this::contactCoordinatorsAndGateways),
+                0,
+                HEARTBEAT_PERIOD.toMillis(),
+                MILLISECONDS);
         executor.scheduleWithFixedDelay(
                 NodeProcess.reportFailures(this::sendHeartbeat), 0, HEARTBEAT_PERIOD.toMillis(), MILLISECONDS);
         executor.scheduleWithFixedDelay(
@@ -125,7 +128,9 @@ final class ReplicaMaintenance {
     /** A follower that more workers reach takes over from the leader, and such a gateway from the others. */
     private void contactCoordinatorsAndGateways() {
         try {
-            for (Member member : Iterables.concat(context.getConfig().getMembers(Role.COORDINATOR), context.getConfig().getMembers(Role.GATEWAY))) {
+            for (Member member : Iterables.concat(
+                    context.getConfig().getMembers(Role.COORDINATOR),
+                    context.getConfig().getMembers(Role.GATEWAY))) {
                 var unused = ReplicaServiceGrpc.newFutureStub(
                                 context.getTransport().getChannel(member.id()))
                         .withDeadlineAfter(HEARTBEAT_TIMEOUT)
@@ -142,7 +147,8 @@ final class ReplicaMaintenance {
             return;
         }
         try {
-            WorkerHeartbeat heartbeat = WorkerHeartbeat.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT)
+            WorkerHeartbeat heartbeat = WorkerHeartbeat.newBuilder()
+                    .setProtocolVersion(ProtocolVersion.CURRENT)
                     .setIncarnationId(getIncarnationId())
                     .setStatus(getStatus().toBuilder()
                             .setUsableBytes(disk.findFailure().isPresent() ? 0 : store.getUsableBytes()))

@@ -51,8 +51,8 @@ public final class MapOutputEndpoint extends MapOutputServiceGrpc.MapOutputServi
     }
 
     public boolean hasAbandonedThread() {
- return threads.hasAbandonedThread();
-}
+        return threads.hasAbandonedThread();
+    }
 
     /** Whether the store is in this JVM. */
     boolean holdsStore(StoreReference store) {
@@ -75,7 +75,7 @@ public final class MapOutputEndpoint extends MapOutputServiceGrpc.MapOutputServi
             }
             Attempt attempt = new Attempt(job, null);
             return threads.callAttempt(attempt, () -> {
- long startNanos = ThreadCpuTime.readNanos();
+                long startNanos = ThreadCpuTime.readNanos();
                 MapOutputSummary.Builder summary = store.writePartition(
                         attempt.getResources().findStoreShuffle(store.getKind()), request.getQuery(), output);
                 return summary.setCpuNanos(ThreadCpuTime.readNanos() - startNanos)

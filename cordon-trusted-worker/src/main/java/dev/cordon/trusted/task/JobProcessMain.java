@@ -1,6 +1,5 @@
 package dev.cordon.trusted.task;
 
-import dev.cordon.protocol.transport.OutOfMemoryMonitor;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.cordon.format.NativeLibraries;
@@ -11,6 +10,7 @@ import dev.cordon.protocol.task.MapOutputSummary;
 import dev.cordon.protocol.task.WorkerCommand;
 import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.protocol.transport.NodeProcess;
+import dev.cordon.protocol.transport.OutOfMemoryMonitor;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.JobConfigurations;
@@ -74,8 +74,8 @@ public final class JobProcessMain {
             Runtime.getRuntime().halt(0);
         });
         Transport transport = Transport.open(Path.of(arguments[0]));
-JobHost host = createHost(transport, Isolation.valueOf(arguments[1]));
-OutOfMemoryMonitor.start(transport, true);
+        JobHost host = createHost(transport, Isolation.valueOf(arguments[1]));
+        OutOfMemoryMonitor.start(transport, true);
         ServerSocketChannel commands = listen(COMMAND_SOCKET);
         ServerSocketChannel fetches = listen(FETCH_SOCKET);
         Files.createFile(Path.of(READY_FILE));

@@ -1,20 +1,20 @@
 package dev.cordon.trusted.task;
 
-import dev.cordon.protocol.task.MapTask;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.nio.file.Path;
-import dev.cordon.storage.DurableFiles;
-import dev.cordon.protocol.task.FailureKind;
-import dev.cordon.protocol.task.SliceOutcome;
 import com.google.common.primitives.Longs;
-import dev.cordon.protocol.task.WorkerHello;
+import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.MapFinished;
+import dev.cordon.protocol.task.MapTask;
+import dev.cordon.protocol.task.SliceOutcome;
+import dev.cordon.protocol.task.WorkerHello;
+import dev.cordon.storage.DurableFiles;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Set;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.slf4j.Logger;
-import java.io.IOException;
+import org.slf4j.LoggerFactory;
 
 /**
  * The mismatches that this worker has found since it last held no job. Each hello repeats them, because an answer can be
@@ -62,7 +62,8 @@ final class MismatchLog {
         for (String line : lines) {
             if (line.startsWith(WORKER_PREFIX)) {
                 hello.addFaultyWorkerIds(line.substring(WORKER_PREFIX.length()));
-            } else if (line.startsWith(JOB_PREFIX) && Longs.tryParse(line.substring(JOB_PREFIX.length())) instanceof Long jobId) {
+            } else if (line.startsWith(JOB_PREFIX)
+                    && Longs.tryParse(line.substring(JOB_PREFIX.length())) instanceof Long jobId) {
                 hello.addMismatchedJobIds(jobId);
             }
         }

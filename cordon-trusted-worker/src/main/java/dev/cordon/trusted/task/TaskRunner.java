@@ -133,7 +133,8 @@ public final class TaskRunner implements AutoCloseable {
     private void runSession() throws InterruptedException {
         host.queue.cancelAll();
         processes.stopAll();
-        WorkerHello hello = mismatches.createHello()
+        WorkerHello hello = mismatches
+                .createHello()
                 .setProtocolVersion(ProtocolVersion.CURRENT)
                 .setIncarnation(incarnation)
                 .setHeapShortageCount(HeapGuard.getShortageCount())

@@ -1,6 +1,5 @@
 package dev.cordon.trusted.task;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,6 +59,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
@@ -191,17 +191,17 @@ class TaskRunnerTest {
     }
 
     private void startWorker(int index) throws Exception {
-            Transport transport = cluster.openNodeTransport("trusted-" + (index + 1));
-            TaskRunner runner = new TaskRunner(
-                    transport,
-                    files,
-                    (_, _, _, _, _, _) -> JobPlan.newBuilder()
-                            .setPartitionCount(planCount.incrementAndGet())
-                            .build());
-            resources.addAll(List.of(transport, runner));
-            transport.startServer(runner.getServices());
-            runner.start();
-            workers[index] = leader.acceptSession("trusted-" + (index + 1));
+        Transport transport = cluster.openNodeTransport("trusted-" + (index + 1));
+        TaskRunner runner = new TaskRunner(
+                transport,
+                files,
+                (_, _, _, _, _, _) -> JobPlan.newBuilder()
+                        .setPartitionCount(planCount.incrementAndGet())
+                        .build());
+        resources.addAll(List.of(transport, runner));
+        transport.startServer(runner.getServices());
+        runner.start();
+        workers[index] = leader.acceptSession("trusted-" + (index + 1));
     }
 
     @AfterAll
@@ -418,9 +418,15 @@ class TaskRunnerTest {
     @ParameterizedTest
     @EnumSource(names = {"WRONG", "UNSTABLE"})
     void mismatchSurvivesTheRestartOfItsFinder(ScriptedResults.Kind kind, @TempDir Path directory) throws Exception {
-        workers[1].send(WorkerCommand.newBuilder().setDefineJob(results.prepareResults(directory, 1, List.of(kind)).setJobId(++jobId)));
+        workers[1].send(WorkerCommand.newBuilder()
+                .setDefineJob(
+                        results.prepareResults(directory, 1, List.of(kind)).setJobId(++jobId)));
         MapTask.Builder task = results.createTask(files)
-                .addJobs(JobSlice.newBuilder().setJobId(jobId).setStoreId(1).setSliceIndex(1).setVerify(true));
+                .addJobs(JobSlice.newBuilder()
+                        .setJobId(jobId)
+                        .setStoreId(1)
+                        .setSliceIndex(1)
+                        .setVerify(true));
         workers[1].runTask(WorkerCommand.newBuilder().setMap(task));
         // The last two are this worker's runner and transport.
         resources.removeLast().close();
@@ -438,11 +444,20 @@ class TaskRunnerTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void fetchThatIgnoresTheTaskTimeoutFailsItsReader(int partition) throws Exception {
-        defineJob(BracketingMapper.class, SliceKind.SLICE_KIND_SPLIT, 2, CONTENT.length,
-                Map.of(MRJobConfig.KEY_COMPARATOR, BlockingComparator.class.getName(), MRJobConfig.TASK_TIMEOUT, "4000"));
+        defineJob(
+                BracketingMapper.class,
+                SliceKind.SLICE_KIND_SPLIT,
+                2,
+                CONTENT.length,
+                Map.of(
+                        MRJobConfig.KEY_COMPARATOR,
+                        BlockingComparator.class.getName(),
+                        MRJobConfig.TASK_TIMEOUT,
+                        "4000"));
         assertThat(mapSplit(workers[0], 0, 1).getFailure().getMessage()).isEmpty();
         synchronized (BlockingComparator.class) {
-            assertThat(reduce(partition, 1, workers[0]).getFailure().getMessage()).contains(MRJobConfig.TASK_TIMEOUT);
+            assertThat(reduce(partition, 1, workers[0]).getFailure().getMessage())
+                    .contains(MRJobConfig.TASK_TIMEOUT);
         }
     }
 
@@ -482,8 +497,10 @@ class TaskRunnerTest {
         return defineJob(mapper, sliceKind, reduceCount, splitSize, Map.of());
     }
 
-    private int defineJob(Class<?> mapper, SliceKind sliceKind, int reduceCount, int splitSize, Map<String, String> settings) {
-        JobSpec.Builder spec = JobSpec.newBuilder().putAllSettings(settings)
+    private int defineJob(
+            Class<?> mapper, SliceKind sliceKind, int reduceCount, int splitSize, Map<String, String> settings) {
+        JobSpec.Builder spec = JobSpec.newBuilder()
+                .putAllSettings(settings)
                 .setReduceCount(reduceCount)
                 .setOutputPath("/output")
                 .putSettings("gate", input + ".gate")

@@ -1,6 +1,5 @@
 package dev.cordon.untrusted.member;
 
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import dev.cordon.format.SanitizedBlock;
 import dev.cordon.protocol.link.SanitizedIds;
@@ -16,6 +15,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
