@@ -5,6 +5,7 @@
 - **Cause:** Inferred from the code, not reproduced. A cancellation denies the permit, which wakes the task, and then both
   threads call `Attempt.abort`. The task's call could return before the other thread had cancelled the execution, so one
   statement ran.
-- **Fix:** `abort` is synchronized, so the execution is cancelled when any call returns.
-- **Test:** The test that found it. It hits the race rarely, so a pass does not prove the fix.
+- **Fix:** Every call of `abort` cancels the execution before it returns.
+- **Test:** `TaskRunnerTest.deniedAttemptWritesNothing` sets up the state between the other thread's two steps. The task wrote
+  while only the first call cancelled.
 - **Cost:** None.

@@ -4,5 +4,5 @@
 - **Showed as:** A job succeeded, but files that its tasks had moved were lost after it restarted in a process of its own.
 - **Cause:** A regression: the rollback of a restarted job removed the files that it had published, and did not restore those that it had removed.
 - **Fix:** The rollback also restores the files that the tasks deleted or moved.
-- **Test:** Only the reproducer, which failed before the fix and passes now. It has no test in the project yet.
+- **Test:** `TaskEnvironmentTest.restartForALocalFileKeepsTheFilesThatATaskHasMoved`, which failed with the restoration disabled.
 - **Cost:** None.

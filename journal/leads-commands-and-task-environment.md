@@ -16,3 +16,16 @@ These came from testers (models) and were judged by reading, unless a test is na
 | A driver's common-pool thread gets no site settings | Real and fixed (`PoolThreads`): `TaskEnvironmentTest`. |
 | `context.getProgress()` differs from Hadoop's | Open: it is 0 on the cluster and on the reference. |
 | A local node that is started right after a kill finds its directory locked | Seen once in `RestoreTest` under load. By reading, a dying process loses its arguments before its lock, so a kill now waits until it is reaped. No test forces the race. |
+
+## Tasks and resumes
+
+| Lead | Result |
+|---|---|
+| A read-only JDBC `execute` counts as a write | [Fixed](bug-jdbc-writes-are-classified-by-method.md). Nothing tells a reading POST from a writing one. |
+| `LocalFileRewriter` misses methods | [Fixed](bug-library-call-writes-shared-directory.md). |
+| A late restart after mappers have changed the cluster; two failed jobs overwrite one file | [Fixed](bug-task-retry-destroys-rotated-file.md). |
+| Package versions and `getJar()` are null | [The first is fixed](bug-package-version-is-null.md). `getJar()` is open. |
+| Writes to local files and raw sockets can repeat | Open. A socket does not show whether it writes, and a JDBC driver reads through one. Counting these as writes would fail, after any fault, each job that only reads or overwrites. |
+| A driver that had failed repeats its database job | [Fixed](bug-resumed-chain-repeats-database-inserts.md) after an unrelated `DELETE`. Open after a subprocess, which may have emptied the table. |
+| A resume does not see what `-libjars` classes do in a driver | Open. A driver reaches them only by reflection, since Hadoop puts them in a child loader. |
+| A kill calls no abort method; an orphaned subprocess survives it | Open, not tried. The job's changes of the cluster are undone without the committer. |

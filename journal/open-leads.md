@@ -14,21 +14,21 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - `intern()` among one job's tasks on a worker; `leads-library-rules.md` says why it has no single right result.
 - Tasks' writes to local files or raw sockets are not recognized, and can repeat. Disk errors that `Formatter` or a shared
   library swallows are not seen.
-- A resume does not see what tasks read outside the cluster, or what `-libjars` classes do in a driver. After a subprocess
-  or an unrelated `DELETE`, a driver that had failed repeats its database job.
+- A resume does not see what tasks read outside the cluster, or what `-libjars` classes do in a driver. After a subprocess,
+  a driver that had failed repeats its database job. A resumed driver that skips jobs gives the next ones their IDs.
 - A driver's method near 64 KB may no longer fit after `AccessRewriter`.
 
 ## Labels and tasks, from the last reviews
 
-- A read-only JDBC `execute` or HTTP POST counts as an external write, so a lost worker fails the job.
-- `LocalFileRewriter` misses relative paths given to `StreamResult`, `FileHandler` and `ImageIO`.
+- A read-only HTTP POST counts as an external write, so a lost worker fails the job.
+- Map tasks that each take the next free name in the output directory overwrite each other.
 
 ## Availability and lesser promises
 
 - A kill or timeout calls neither `abortJob` nor `abortTask`. `addDeprecation` and `setLoginUser` are shared between drivers.
 - A subprocess whose parent has exited survives `job kill`.
 - A change has no audit record if its coordinator and its client both die.
-- Pig was never compared. Package versions and `getJar()` are null in tasks.
+- Pig was never compared. `getJar()` is null in tasks.
 
 ## Tests
 

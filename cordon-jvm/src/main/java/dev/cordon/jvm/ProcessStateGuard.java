@@ -55,7 +55,8 @@ public final class ProcessStateGuard {
             Pattern.compile("java/sql/\\w*Statement\\.execute((Large)?(Update|Batch))?"
                     + "|javax?/sql/\\w*(Result|Row)Set\\.(insert|update|delete)Row"
                     + "|javax?/net/(ssl/)?\\w*URLConnection\\.getOutputStream"
-                    + "|java/net/http/HttpRequest\\$Builder\\.(POST|PUT|DELETE|method)");
+                    + "|java/net/http/HttpRequest\\$Builder\\.(POST|PUT|DELETE|method)"
+                    + "|org/apache/(http|hc)/.*/methods/Http(Post|Put|Patch|Delete)\\.<init>");
 
     private static final Pattern COMMON_POOL_METHODS = Pattern.compile(
             "java/util/(stream/\\w+\\.parallel|Arrays\\.parallel(SetAll|Prefix))"
@@ -84,7 +85,7 @@ public final class ProcessStateGuard {
             // The owner is any collection class, possibly the job's own.
             return Effect.USES_COMMON_POOL;
         }
-        if (!owner.startsWith("java") && !owner.startsWith("org/apache/hadoop/")) {
+        if (!owner.startsWith("java") && !owner.startsWith("org/apache/")) {
             return null;
         }
         String method = owner + "." + name;
@@ -124,6 +125,12 @@ public final class ProcessStateGuard {
     public static void beforeSetProperty(@Nullable String name, @Nullable String value) {
         if (name != null && !name.isEmpty() && !JvmOptions.isIgnoredProperty(name)) {
             notifyListener("System.setProperty", Effect.REPLACES_STATE);
+        }
+    }
+
+    public static void beforeSetRequestMethod(@Nullable String method) {
+        if (method != null && method.matches("POST|PUT|DELETE")) {
+            notifyListener("HttpURLConnection.setRequestMethod", Effect.WRITES_EXTERNALLY);
         }
     }
 

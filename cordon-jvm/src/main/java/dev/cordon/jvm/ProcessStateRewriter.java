@@ -12,6 +12,7 @@ import org.objectweb.asm.Type;
 /** Makes a method call {@link ProcessStateGuard} before each operation that changes its process. */
 public final class ProcessStateRewriter extends MethodVisitor implements Opcodes {
     private static final String GUARD = Type.getInternalName(ProcessStateGuard.class);
+    private static final String STATEMENTS = Type.getInternalName(SqlStatements.class);
 
     private boolean needsStack;
 
@@ -47,6 +48,15 @@ public final class ProcessStateRewriter extends MethodVisitor implements Opcodes
                 callGuard(name, "(Ljava/lang/Runtime;Ljava/lang/Thread;)V");
                 return;
             }
+            case "java/sql/Connection.prepareStatement" -> {
+                if (opcode == INVOKEINTERFACE && descriptor.matches("\\(Ljava/lang/String;(II)?\\).*")) {
+                    super.visitMethodInsn(
+                            INVOKESTATIC, STATEMENTS, name, "(L" + owner + ";" + descriptor.substring(1), false);
+                    return;
+                }
+            }
+            case "java/net/HttpURLConnection.setRequestMethod", "javax/net/ssl/HttpsURLConnection.setRequestMethod" ->
+                callGuard("beforeSetRequestMethod", "(Ljava/lang/String;)V", DUP);
             case "java/sql/DriverManager.getConnection",
                     "java/sql/DriverManager.getDriver",
                     "java/sql/DriverManager.getDrivers",
@@ -65,6 +75,17 @@ public final class ProcessStateRewriter extends MethodVisitor implements Opcodes
             default -> {
                 if (opcode == INVOKEVIRTUAL && name.equals("start") && descriptor.equals("()V")) {
                     callGuard("beforeStart", "(Ljava/lang/Object;)V", DUP);
+                } else if (owner.startsWith("java/sql/")
+                        && name.matches("execute(Query)?")
+                        && Type.getArgumentCount(descriptor) <= 1) {
+                    needsStack = true;
+                    super.visitInsn(DUP);
+                    super.visitMethodInsn(
+                            INVOKESTATIC,
+                            STATEMENTS,
+                            name.replace("execute", "beforeExecute"),
+                            "(Ljava/lang/Object;)V",
+                            false);
                 } else {
                     guardCall(owner, name);
                 }

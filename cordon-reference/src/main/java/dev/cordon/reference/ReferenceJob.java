@@ -48,13 +48,16 @@ final class ReferenceJob {
                             : configuration.getUseNewMapper());
             JobContextImpl context =
                     new JobContextImpl(scope.getJobConf(), org.apache.hadoop.mapred.JobID.downgrade(jobId));
+            Path output = FileOutputFormat.getOutputPath(configuration);
+            boolean createsOutput =
+                    output != null && !output.getFileSystem(configuration).exists(output);
             committer.setupJob(context);
             try {
                 runStages(files.getClassPath(), scope);
                 committer.commitJob(context);
             } catch (Exception | Error e) {
                 committer.abortJob(context, JobStatus.State.FAILED);
-                deleteEmptyOutputDirectory();
+                deleteOutputDirectory(createsOutput);
                 throw e;
             }
         }
@@ -155,13 +158,13 @@ final class ReferenceJob {
                 new TaskAttemptID(new TaskID(jobId, type, taskIndex), 0));
     }
 
-    /** Hadoop leaves the empty directory of a failed job, which would make a corrected run fail. */
-    private void deleteEmptyOutputDirectory() throws IOException {
+    /** Hadoop leaves the directory of a failed job, which would make a corrected run fail. */
+    private void deleteOutputDirectory(boolean isNew) throws IOException {
         Path output = FileOutputFormat.getOutputPath(configuration);
         if (output != null) {
             FileSystem fileSystem = output.getFileSystem(configuration);
-            if (fileSystem.exists(output) && fileSystem.listStatus(output).length == 0) {
-                fileSystem.delete(output, false);
+            if (fileSystem.exists(output) && (isNew || fileSystem.listStatus(output).length == 0)) {
+                fileSystem.delete(output, true);
             }
         }
     }

@@ -3,23 +3,23 @@ package dev.cordon.reference;
 import dev.cordon.bytecode.PinningRewriter;
 import dev.cordon.jvm.DefaultResources;
 import dev.cordon.jvm.HadoopClassPath;
+import dev.cordon.jvm.PackageLoader;
 import dev.cordon.jvm.ProcessStateRewriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URL;
-import java.net.URLClassLoader;
 import java.net.URLConnection;
 import java.util.List;
 import org.apache.hadoop.mapred.JobConf;
 import org.jspecify.annotations.Nullable;
 
 /** Defines the job's classes anew, so a task starts with fresh static fields, as in its own JVM. */
-final class TaskClassLoader extends URLClassLoader implements DefaultResources.Owner {
+final class TaskClassLoader extends PackageLoader implements DefaultResources.Owner {
     private final DefaultResources defaultResources = new DefaultResources();
     private final boolean prefersJobClasses;
 
     TaskClassLoader(List<URL> classPath, JobConf configuration) {
-        super(classPath.toArray(URL[]::new), HadoopClassPath.LOADER);
+        super(classPath.toArray(URL[]::new));
         prefersJobClasses = HadoopClassPath.prefersJobClasses(configuration::get);
     }
 
@@ -59,6 +59,7 @@ final class TaskClassLoader extends URLClassLoader implements DefaultResources.O
             try (InputStream input = connection.getInputStream()) {
                 byte[] bytecode = ProcessStateRewriter.rewriteClass(
                         PinningRewriter.rewriteClass(input.readAllBytes()), DefaultResources::redirectCalls);
+                definePackageOf(name);
                 return defineClass(name, bytecode, 0, bytecode.length);
             }
         } catch (IOException e) {

@@ -83,11 +83,14 @@ final class TaskScope extends StatusReporter implements Reporter, Closeable {
         return ReflectionUtils.newInstance(type, configuration);
     }
 
-    /** Hadoop's own committers get the algorithm 1, which shows no part file before the job commits. */
+    /** In the last stage Hadoop's own committers get the algorithm 1, which shows no part file before the job commits. */
     OutputCommitter createCommitter(boolean usesNewApi) throws Exception {
         OutputCommitter committer = instantiateCommitter(usesNewApi);
-        if (committer.getClass() != FileOutputCommitter.class
-                && committer.getClass() != org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.class) {
+        boolean precedesReducers =
+                configuration.getBoolean(MRJobConfig.TASK_ISMAP, false) && configuration.getNumReduceTasks() > 0;
+        if (precedesReducers
+                || (committer.getClass() != FileOutputCommitter.class
+                        && committer.getClass() != org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.class)) {
             return committer;
         }
         configuration.setInt(

@@ -1,5 +1,6 @@
 package dev.cordon.client.driver;
 
+import dev.cordon.jvm.SqlStatements;
 import dev.cordon.protocol.catalog.PathDepth;
 import java.io.File;
 import java.net.URL;
@@ -53,12 +54,10 @@ public final class DriverCalls {
             Pattern.compile("java/sql/(\\w*Statement\\.(execute\\w*|addBatch)|Connection\\.prepare\\w+)");
     private static final Pattern COMMAND_METHOD = Pattern.compile(
             "java/lang/(ProcessBuilder\\.start\\w*|Runtime\\.exec)|org/apache/hadoop/util/Shell\\S*\\.exec\\w*"
-                    + "|java/net/(http/HttpClient\\.send\\w*|HttpURLConnection\\.setRequestMethod|\\w*URLConnection\\.getOutputStream)");
+                    + "|java/net/(http/HttpClient\\.send\\w*|HttpURLConnection\\.setRequestMethod|\\w*URLConnection\\.getOutputStream)"
+                    + "|org/apache/(http|hc)/.*/methods/Http(Get|Head|Post|Put|Patch|Delete)\\.<init>");
     private static final Pattern URL_METHOD = Pattern.compile("java/net/URL\\.open(Stream|Connection)");
 
-    private static final Pattern SQL_COMMENT = Pattern.compile("(?s)/\\*.*?\\*/|(?m:^\\s*--[^\\n]*)");
-    private static final Pattern QUERY = Pattern.compile(
-            "(?is)[\\s(]*(select|show|set|use|describe|values|with(?!.*\\b(delete|update|insert|merge)\\b))\\b[^;]*;?\\s*");
     private static final Pattern ADDITION =
             Pattern.compile("(?is)\\s*(create(?!\\s+or\\b)|insert(?!\\s+overwrite\\b))\\b[^;]*;?\\s*");
     private static final Pattern WRITING_NAME =
@@ -137,7 +136,7 @@ public final class DriverCalls {
         } else if (SQL_METHOD.matcher(method).matches()) {
             text.ifPresent(statement -> recordStatement(accesses, statement));
         } else if (COMMAND_METHOD.matcher(method).matches()) {
-            if (operands.stream().anyMatch(DriverCalls::isHttpQuery)) {
+            if (method.matches(".*/Http(Get|Head)\\..*") || operands.stream().anyMatch(DriverCalls::isHttpQuery)) {
                 accesses.recordUnverifiableRead();
             } else {
                 accesses.recordCommand();
@@ -188,8 +187,8 @@ public final class DriverCalls {
     }
 
     private static void recordStatement(ExternalAccesses accesses, String text) {
-        String statement = SQL_COMMENT.matcher(text).replaceAll(" ");
-        if (QUERY.matcher(statement).matches()) {
+        String statement = SqlStatements.removeComments(text);
+        if (SqlStatements.isQuery(statement)) {
             accesses.recordUnverifiableRead();
         } else if (UPDATE.matcher(statement).matches()) {
             accesses.recordUpdate(statement, false);
@@ -246,7 +245,7 @@ public final class DriverCalls {
             boolean isTarget = copies && index == paths.size() - 1 && index > 0 && !name.contains("FromLocal");
             boolean writes = isTarget || WRITING_NAME.matcher(name).matches();
             if (!writes) {
-                accesses.recordFileRead(paths.get(index), depth);
+                accesses.recordInspection(paths.get(index), depth);
             }
             if (writes || (copies && !name.startsWith(".copy"))) {
                 accesses.recordFileWrite(paths.get(index));

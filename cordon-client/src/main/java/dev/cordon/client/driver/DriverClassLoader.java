@@ -3,10 +3,10 @@ package dev.cordon.client.driver;
 import dev.cordon.api.ZstdCodec;
 import dev.cordon.jvm.DefaultResources;
 import dev.cordon.jvm.HadoopClassPath;
+import dev.cordon.jvm.PackageLoader;
 import dev.cordon.jvm.ProcessStateLock;
 import java.io.IOException;
 import java.net.URL;
-import java.net.URLClassLoader;
 import java.security.CodeSigner;
 import java.security.CodeSource;
 import java.util.List;
@@ -19,7 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The classes and Hadoop configuration of one driver. The jar's classes hide those of Hadoop's libraries. */
-public final class DriverClassLoader extends URLClassLoader implements DefaultResources.Owner {
+public final class DriverClassLoader extends PackageLoader implements DefaultResources.Owner {
     private static final List<String> SHARED_PREFIXES =
             List.of("java.", "javax.", "org.apache.hadoop.", "org.slf4j.", "dev.cordon.api.");
 
@@ -35,7 +35,7 @@ public final class DriverClassLoader extends URLClassLoader implements DefaultRe
     private final ProcessStateLock stateLock = new ProcessStateLock(rewrittenClassNames::contains);
 
     DriverClassLoader(JobJar jar, DriverEnvironment environment) throws IOException {
-        super(jar.getClassPath(), HadoopClassPath.LOADER);
+        super(jar.getClassPath());
         this.jar = jar;
         this.environment = environment;
         String checkName = StateLockCheck.class.getName();
@@ -108,6 +108,7 @@ public final class DriverClassLoader extends URLClassLoader implements DefaultRe
             throw new ClassNotFoundException(name);
         }
         try {
+            definePackageOf(name);
             byte[] bytecode = jar.readRewrittenClass(name);
             rewrittenClassNames.add(name);
             return defineClass(

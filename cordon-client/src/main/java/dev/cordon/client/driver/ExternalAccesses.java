@@ -35,6 +35,7 @@ public final class ExternalAccesses {
     private final Set<String> updateStatements = ConcurrentHashMap.newKeySet();
     private volatile boolean hasUnverifiableRead;
     private volatile boolean hasWritten;
+    private volatile boolean hasInspectedFiles;
     private volatile boolean hasRunCommand;
     private volatile boolean mayHaveDeleted;
     private volatile boolean hasDeletedRows;
@@ -49,6 +50,16 @@ public final class ExternalAccesses {
         if (!TemporaryFiles.contains(path)) {
             recordState(depth + ":" + path);
         }
+    }
+
+    /** As {@link #recordFileRead}, for a read by the driver's own code. */
+    void recordInspection(String path, PathDepth depth) {
+        hasInspectedFiles = true;
+        recordFileRead(path, depth);
+    }
+
+    public boolean hasInspectedFiles() {
+        return hasInspectedFiles;
     }
 
     void recordFileWrite(String path) {

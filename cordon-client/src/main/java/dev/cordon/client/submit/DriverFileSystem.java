@@ -2,6 +2,7 @@ package dev.cordon.client.submit;
 
 import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.catalog.PathStatus;
+import dev.cordon.protocol.job.OutputRule;
 import dev.cordon.protocol.transport.ClusterUnavailableException;
 import dev.cordon.storage.hadoop.ClusterFileSystem;
 import java.io.FileNotFoundException;
@@ -63,6 +64,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
 
     @Override
     public FSDataInputStream open(Path path, int bufferSize) throws IOException {
+        session.recordInspection();
         return call(() -> getCluster().open(makeQualified(path), bufferSize));
     }
 
@@ -200,6 +202,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
             return new FileStatus[0];
         }
         if (!DriverSession.isSubmitting()) {
+            session.recordInspection();
             session.getKnowledge().recordListing();
         }
         FileStatus[] statuses = lookUp(path, () -> session.listStatus(makeQualified(path)));
@@ -213,6 +216,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
             return session.getStaging().getStatus(makeQualified(path));
         }
         if (!DriverSession.isSubmitting()) {
+            session.recordInspection();
             session.getKnowledge().recordLookup(getAbsolutePath(path), path.toString());
         }
         FileStatus status = lookUp(path, () -> getCluster().getFileStatus(makeQualified(path)));
@@ -224,12 +228,20 @@ public final class DriverFileSystem extends ClusterFileSystem {
     @Override
     public boolean exists(Path path) throws IOException {
         boolean exists = super.exists(path);
-        if (!Callers.include("checkOutputSpecs")) {
+        if (OutputProbe.isRunning() || !Callers.include("checkOutputSpecs")) {
             return exists;
         }
         boolean isHidden = session.getOptions().allowsExistingOutput();
+        if (isHidden && exists && OutputProbe.acceptsOutput(getConf())) {
+            // The check may have deleted the directory.
+            boolean remains = super.exists(path);
+            session.recordOutputCheck(
+                    getAbsolutePath(path), remains ? OutputRule.OUTPUT_RULE_ACCEPT : OutputRule.OUTPUT_RULE_CREATE);
+            return remains;
+        }
         if (isHidden || !exists) {
-            session.recordOutputCheck(getAbsolutePath(path), exists);
+            session.recordOutputCheck(
+                    getAbsolutePath(path), exists ? OutputRule.OUTPUT_RULE_RESUME : OutputRule.OUTPUT_RULE_CREATE);
         }
         return exists && !isHidden;
     }

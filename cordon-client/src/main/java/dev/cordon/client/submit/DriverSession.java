@@ -108,6 +108,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     private volatile long ownershipCheckNanos = System.nanoTime() - OWNERSHIP_CHECK_INTERVAL_NANOS;
     private volatile boolean hasEnded;
     private volatile boolean hasChangedFiles;
+    private volatile boolean hasInspectedFiles;
 
     private volatile Path workingDirectory;
     private volatile @Nullable ClusterUnavailableException unavailability;
@@ -217,6 +218,16 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         inputs.recordRename(source, target);
     }
 
+    /** The driver itself is about to read or list a cluster path. */
+    void recordInspection() {
+        hasInspectedFiles = true;
+    }
+
+    /** Whether what an earlier command of the run has done may decide which jobs the driver submits. */
+    boolean maySkipJobs() {
+        return hasInspectedFiles || hasChangedFiles || external.hasUnverifiableRead() || external.hasInspectedFiles();
+    }
+
     /** Whether the driver itself has written, renamed or deleted a cluster path. */
     boolean hasChangedFiles() {
         return hasChangedFiles;
@@ -230,8 +241,8 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         return unclosedFileSystems;
     }
 
-    void recordOutputCheck(String path, boolean exists) {
-        outputRulesByPath.put(path, exists ? OutputRule.OUTPUT_RULE_RESUME : OutputRule.OUTPUT_RULE_CREATE);
+    void recordOutputCheck(String path, OutputRule rule) {
+        outputRulesByPath.put(path, rule);
     }
 
     private OutputRule takeOutputRule(String path) {

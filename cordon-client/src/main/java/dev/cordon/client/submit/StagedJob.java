@@ -181,6 +181,7 @@ final class StagedJob {
                     .setClientId(session.getRunner().getClient().getClientId())
                     .setRepeatsSideEffects(session.getExternalAccesses().mayHaveUndone(table))
                     .setDeletesOtherTables(session.getExternalAccesses().namesOnlyOtherTables(table))
+                    .setMaySkipJobs(session.maySkipJobs())
                     .setDriverKey(new CompletionMarker(session.getRunner(), session.getDriver()).computeDriverKey())
                     .setStageName(session.getDriver().name() + "/" + jobId.getId())
                     .setStageKey(stageKey.hash().toString());

@@ -11,7 +11,6 @@ import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import io.grpc.Status;
 import java.util.Collection;
-import java.util.TreeMap;
 
 /**
  * Keeps a resume from repeating a job's writes outside the cluster, which no commit replaces. A resume often writes a job's
@@ -76,8 +75,7 @@ final class ExternalJobs {
                 .putUnencodedChars(digestInput(inputs) + spec.getDriverKey() + spec.getJarPathsList())
                 .putBytes(spec.getCredentials().asReadOnlyByteBuffer());
         inputs.getManifest().getFiles().forEach(file -> hasher.putUnencodedChars('\0' + file.getPath()));
-        new TreeMap<>(spec.getSettingsMap())
-                .forEach((name, value) -> hasher.putUnencodedChars('\0' + name + '\0' + value));
+        hasher.putUnencodedChars(StoredJobs.digestSettings(spec));
         return hasher.hash().toString();
     }
 }

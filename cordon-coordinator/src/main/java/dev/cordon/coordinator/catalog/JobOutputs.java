@@ -21,7 +21,8 @@ record JobOutputs(Namespace namespace, Publisher publisher) {
     private static final String SUCCESS_MARKER = "_SUCCESS";
 
     static boolean addsFiles(JobSpec spec) {
-        return spec.getOutputRule() == OutputRule.OUTPUT_RULE_ADD;
+        return spec.getOutputRule() == OutputRule.OUTPUT_RULE_ADD
+                || spec.getOutputRule() == OutputRule.OUTPUT_RULE_ACCEPT;
     }
 
     /** The paths of the files in {@code outputPath} that remain from the last success of the job's stage. */

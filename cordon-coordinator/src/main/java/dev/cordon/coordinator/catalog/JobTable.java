@@ -15,6 +15,7 @@ import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
+import dev.cordon.protocol.job.OutputRule;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.Collection;
@@ -69,13 +70,25 @@ final class JobTable {
             return getJob(earlierJobId).getReport();
         }
         StoredJob.Builder job = StoredJob.newBuilder().setSpec(spec).setSubmittedCatalogMillis(timeMillis);
+        if (!spec.getClientId().isEmpty()) {
+            job.setSettingsDigest(StoredJobs.digestSettings(spec));
+        }
         StoredJob stageJob = findStageJob(spec);
         if (stageJob != null) {
             if (isReusable(stageJob, spec)) {
                 return adoptJob(stageJob, spec);
             }
-            job.setFirstOutputVersion(stageJob.getFirstOutputVersion())
-                    .setOutputFileCount(stageJob.getOutputFileCount());
+            boolean isSameStage = !spec.getMaySkipJobs()
+                    || (stageJob.getSettingsDigest().equals(job.getSettingsDigest())
+                            && stageJob.getReport().getInputPathsList().stream()
+                                    .allMatch(path -> namespace.findNode(path) != null));
+            if (isSameStage || !JobOutputs.addsFiles(spec)) {
+                job.setFirstOutputVersion(stageJob.getFirstOutputVersion())
+                        .setOutputFileCount(stageJob.getOutputFileCount());
+            }
+            if (isSameStage) {
+                job.putAllJobIdsByCreatedPath(stageJob.getJobIdsByCreatedPathMap());
+            }
         }
         validateOutput(job);
         Pins pins = new Pins(manifests.resolveManifest(spec));
@@ -99,6 +112,7 @@ final class JobTable {
                         .filter(path -> !CatalogPaths.isWithin(path, INTERNAL_DIRECTORY))
                         .toList()));
         addRunningJob(job, pins);
+        new SideOutputs(namespace).removeEarlierFiles(lastJobId, job.getJobIdsByCreatedPathMap(), timeMillis);
         return job.getReport();
     }
 
@@ -130,7 +144,8 @@ final class JobTable {
         }
         List<StoredJob> sameOutputJobs = driverJobs.stream()
                 .filter(job -> job.getReport().getOutputPath().equals(spec.getOutputPath())
-                        && JobOutputs.addsFiles(job.getSpec()) == JobOutputs.addsFiles(spec))
+                        && (JobOutputs.addsFiles(job.getSpec()) == JobOutputs.addsFiles(spec)
+                                || spec.getOutputRule() == OutputRule.OUTPUT_RULE_ACCEPT))
                 .toList();
         Optional<StoredJob> sameNumberJob = driverJobs.stream()
                 .filter(job -> job.getSpec().getStageName().equals(spec.getStageName()))
@@ -346,10 +361,12 @@ final class JobTable {
         JobReport.Builder finalReport = StoredJobs.mergeReport(job, report);
         StoredJob.Builder ended = StoredJob.newBuilder()
                 .putAllLinkBytesByIncarnation(job.getLinkBytesByIncarnationMap())
+                .setSettingsDigest(job.getSettingsDigest())
                 .setInputDigest(job.getInputDigest())
                 .setWorkDigest(job.getWorkDigest())
                 .setFirstOutputVersion(job.getFirstOutputVersion())
                 .setOutputFileCount(job.getOutputFileCount())
+                .putAllJobIdsByCreatedPath(job.getJobIdsByCreatedPathMap())
                 .addAllSideFilePaths(StoredJobs.listSideFilePaths(spec))
                 .setSpec(JobSpec.newBuilder()
                         .setSubmissionId(spec.getSubmissionId())
@@ -377,6 +394,9 @@ final class JobTable {
         ended.addAllPathStates(listPathStates(job));
         if (finalReport.getState() != JobState.JOB_STATE_SUCCEEDED) {
             new SideOutputs(namespace).rollBackFiles(jobId, _ -> true, timeMillis);
+        } else if (!spec.getClientId().isEmpty()) {
+            ended.clearJobIdsByCreatedPath()
+                    .putAllJobIdsByCreatedPath(new SideOutputs(namespace).listCreatedFiles(jobId));
         }
         jobs.put(jobId, ended.setReport(finalReport).build());
         Pins pins = Objects.requireNonNull(pinsByJobId.remove(jobId));

@@ -1,13 +1,17 @@
 package dev.cordon.coordinator.catalog;
 
+import com.google.common.collect.ImmutableMap;
 import dev.cordon.coordinator.catalog.PathHistory.State;
 import dev.cordon.protocol.catalog.Publish;
+import dev.cordon.protocol.catalog.TaskAttempt;
+import dev.cordon.protocol.catalog.TaskStage;
 import dev.cordon.protocol.files.FileEntry;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** What tasks change outside their job's output directory. The changes of a lost attempt or a failed job are undone. */
@@ -44,6 +48,38 @@ record SideOutputs(Namespace namespace) {
             }
             restoreRetiredFiles(states, timeMillis);
         });
+    }
+
+    /** Maps the path of each file that the running job's tasks have written, where there was none before, to {@code jobId}. */
+    Map<String, Long> listCreatedFiles(long jobId) {
+        PathHistory history = namespace.getHistory();
+        return history.listOwnPaths(jobId).stream()
+                .filter(path -> hasCreator(path, jobId)
+                        && new State(null, false).equals(history.findState(path, jobId, TaskStage.TASK_STAGE_SETUP)))
+                .collect(ImmutableMap.toImmutableMap(path -> path, _ -> jobId));
+    }
+
+    /** Removes the files of the job that a new one replaces, as a change of the new job, whose failure restores them. */
+    void removeEarlierFiles(long jobId, Map<String, Long> jobIdsByPath, long timeMillis) {
+        namespace
+                .getHistory()
+                .setWriter(
+                        jobId,
+                        TaskAttempt.newBuilder()
+                                .setTaskId("submission")
+                                .setStage(TaskStage.TASK_STAGE_MAP)
+                                .build());
+        new TreeMap<>(jobIdsByPath).forEach((path, creatorJobId) -> {
+            if (hasCreator(path, creatorJobId)) {
+                namespace.removeSubtree(path, Set.of(), timeMillis);
+            }
+        });
+        namespace.getHistory().clearWriter();
+    }
+
+    private boolean hasCreator(String path, long jobId) {
+        return namespace.findNode(path) instanceof FileVersion file
+                && file.getMetadata().getCreatorJobId() == jobId;
     }
 
     /** Frees the paths, except those of directories that stay or hold other entries, and returns their files. */

@@ -1,6 +1,8 @@
 package dev.cordon.coordinator.catalog;
 
 import com.google.common.base.Splitter;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import dev.cordon.protocol.cataloglog.StoredJob;
 import dev.cordon.protocol.job.InputFile;
 import dev.cordon.protocol.job.JobReport;
@@ -12,6 +14,7 @@ import java.net.URISyntaxException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Derives the fields of a {@link StoredJob} from its spec, its reports and the gateways' totals. */
@@ -72,6 +75,13 @@ final class StoredJobs {
                 .setAdopted(submitted.getAdopted())
                 .clearInputPaths()
                 .addAllInputPaths(submitted.getInputPathsList());
+    }
+
+    static String digestSettings(JobSpec spec) {
+        Hasher hasher = Hashing.sha256().newHasher();
+        new TreeMap<>(spec.getSettingsMap())
+                .forEach((name, value) -> hasher.putUnencodedChars('\0' + name + '\0' + value));
+        return hasher.hash().toString();
     }
 
     static List<String> listSideFilePaths(JobSpec spec) {

@@ -256,6 +256,15 @@ final class JobLifecycle {
 
     /** Ends a job whose partitions are all finished. */
     void commit(ScheduledJob job) {
+        if (job.plan.getHasSideEffects() && job.writes.getAll().isEmpty() && job.reduces.hasCollidingFiles()) {
+            // The later reducer may have chosen another name, appended or failed, had it seen the earlier one's file.
+            job.plan = job.plan.toBuilder()
+                    .setHasOwnCommitter(true)
+                    .setSplitsReduce(false)
+                    .build();
+            restartBySplit(job, "one task runs all reducers, because two of them write a file of the same name");
+            return;
+        }
         JobLimits.checkCounters(job.reduces.sumCounters())
                 .ifPresentOrElse(
                         problem -> {

@@ -1,16 +1,19 @@
 package dev.cordon.coordinator.schedule;
 
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.files.OutputKind;
 import dev.cordon.protocol.job.CounterValue;
 import dev.cordon.protocol.shuffle.KeyRange;
 import dev.cordon.protocol.task.ReduceFinished;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -182,6 +185,18 @@ final class ReduceLedger {
             files.putAll(filesByPath);
         }
         return List.copyOf(files.values());
+    }
+
+    /** Whether two finished partitions have written a file of the same path. */
+    boolean hasCollidingFiles() {
+        Set<String> paths = new HashSet<>();
+        return !finishedPartitions.values().stream()
+                .flatMap(ranges -> ranges.stream()
+                        .flatMap(range -> range.getFilesList().stream())
+                        .filter(file -> file.getOutputKind() == OutputKind.OUTPUT_KIND_FILE)
+                        .map(FileEntry::getPath)
+                        .distinct())
+                .allMatch(paths::add);
     }
 
     List<CounterValue> sumCounters() {

@@ -18,6 +18,7 @@ import dev.cordon.protocol.cataloglog.LogResult;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
+import dev.cordon.protocol.job.OutputRule;
 import dev.cordon.protocol.run.Run;
 import io.grpc.Status;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the catalog accepts from task attempts and batch commands that others have superseded. */
@@ -234,6 +236,26 @@ class WriterFencingTest {
                     .as("seed %d", seed)
                     .isEqualTo(expected);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, tuesday, true", "true, monday, false", "false, tuesday, false"})
+    void resumedJobKeepsTheFilesOfAJobThatItsDriverMayHaveSkipped(boolean maySkipJobs, String day, boolean isKept) {
+        for (String clientId : List.of("first", "second")) {
+            startRun("alice", clientId);
+            JobSpec.Builder spec = createStage(clientId, "/history")
+                    .setOutputRule(OutputRule.OUTPUT_RULE_ADD)
+                    .setStageKey(clientId)
+                    .setMaySkipJobs(maySkipJobs)
+                    .putSettings("day", clientId.equals("first") ? "monday" : day);
+            driver.endJob(
+                    driver.submitJob(spec).getJobReport().getId(),
+                    JobState.JOB_STATE_SUCCEEDED,
+                    driver.createFile(clientId, ""));
+        }
+
+        assertThat(driver.listFilePaths())
+                .isEqualTo(isKept ? List.of("/history/first", "/history/second") : List.of("/history/second"));
     }
 
     private void renameFile(long jobId, String source, String target) {

@@ -2,21 +2,21 @@ package dev.cordon.runtime.hadoop;
 
 import dev.cordon.analysis.JobCode;
 import dev.cordon.jvm.HadoopClassPath;
+import dev.cordon.jvm.PackageLoader;
 import java.io.UncheckedIOException;
 import java.net.MalformedURLException;
 import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.function.BiFunction;
 
 /** Defines a job's classes after a rewrite and the {@link GuardRewriter}. Each loader has its own copy of the job's static fields. */
-public final class JobClassLoader extends URLClassLoader {
+public final class JobClassLoader extends PackageLoader {
     private final JobCode code;
     private final BiFunction<String, byte[], byte[]> rewrite;
 
     /** Creates a loader whose {@code rewrite} maps an internal name and its class file to the bytes to define. */
     public JobClassLoader(JobCode code, BiFunction<String, byte[], byte[]> rewrite) {
-        super(code.getJars().stream().map(JobClassLoader::toUrl).toArray(URL[]::new), HadoopClassPath.LOADER);
+        super(code.getJars().stream().map(JobClassLoader::toUrl).toArray(URL[]::new));
         this.code = code;
         this.rewrite = rewrite;
     }
@@ -44,6 +44,7 @@ public final class JobClassLoader extends URLClassLoader {
             return super.loadClass(name, resolve);
         }
         synchronized (getClassLoadingLock(name)) {
+            definePackageOf(name);
             Class<?> loaded = findLoadedClass(name);
             return loaded != null ? loaded : defineGeneratedClass(rewrite.apply(internalName, bytecode));
         }

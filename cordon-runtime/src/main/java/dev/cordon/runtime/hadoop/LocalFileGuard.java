@@ -40,7 +40,7 @@ public final class LocalFileGuard {
 
     /** What a subprocess writes is unknown. */
     private static final Pattern UNCONDITIONAL_METHOD =
-            Pattern.compile("(ProcessBuilder|Runtime|Shell).*|.*\\.createTemp.*");
+            Pattern.compile("(ProcessBuilder|Runtime|Shell).*\\.(start|exec).*|.*\\.createTemp.*");
 
     private LocalFileGuard() {}
 
@@ -72,7 +72,7 @@ public final class LocalFileGuard {
 
     private static Stream<String> listLocalPaths(String method, @Nullable Object[] operands) {
         if (method.startsWith("new ") && operands.length > 0 && operands[0] instanceof String name) {
-            return Stream.of(name);
+            return Stream.of(name.replaceFirst("^file:", "").replace("%t", System.getProperty("java.io.tmpdir")));
         }
         boolean namesLocalFiles = Arrays.stream(operands)
                 .anyMatch(operand -> operand instanceof FileSystem files
@@ -81,6 +81,7 @@ public final class LocalFileGuard {
         return (method.contains("ToLocal") ? objects.stream().skip(2) : objects.stream())
                 .flatMap(operand -> switch (operand) {
                     case File file -> Stream.of(file.getPath());
+                    case String name when namesLocalFiles -> Stream.of(name);
                     case Path path -> Stream.of(path.toString());
                     case org.apache.hadoop.fs.Path path -> {
                         URI uri = path.toUri();

@@ -27,28 +27,35 @@ final class LocalFileRewriter implements Opcodes {
     private static final String CHARSET = "Ljava/nio/charset/Charset;";
 
     private static final Pattern RELEVANT_CLASS = Pattern.compile(
-            "java/io/(File|Print|RandomAccess).*|java/nio/(file|channels)/.*|java/util/(Scanner|Formatter)|java/lang/(ProcessBuilder|Runtime)"
-                    + "|org/apache/hadoop/(fs/.*|io/\\w+File.*|util/Shell.*)|.*/io/File(s|Utils)|.*/databind/Object(Mapper|Writer)");
+            "java/(io/(File|Print|RandomAccess)|nio/(file|channels)/|util/(Scanner|Formatter|logging/FileHandler)|lang/(ProcessBuilder|Runtime)$)"
+                    + "|org/apache/hadoop/(fs/|io/\\w+File|util/Shell)|javax/xml/transform/stream/StreamResult");
 
-    /** Matches OWNER.NAME with the descriptor appended. */
+    /** This pattern and the next two match OWNER.NAME with the descriptor appended. */
     private static final Pattern CHANGING_CALL = Pattern.compile(
-            "(java/io/(FileOutputStream|FileWriter|RandomAccessFile|PrintWriter|PrintStream)|java/util/Formatter)\\.<init>\\(Ljava/(lang/String|io/File);.*"
-                    + "|java/io/File\\.(create|mkdir|delete|renameTo).*"
-                    + "|java/nio/file/Files\\.(write|create|copy|move|delete|new(OutputStream|BufferedWriter|ByteChannel)).*"
-                    + "|java/nio/channels/\\w*FileChannel\\.open.*"
+            "(java/io/(FileOutputStream|FileWriter|RandomAccessFile|PrintWriter|PrintStream)|java/util/(Formatter|logging/FileHandler)"
+                    + "|javax/xml/transform/stream/StreamResult)\\.<init>\\(Ljava/(lang/String|io/File);.*"
+                    + "|java/io/File\\.(create|mkdir|delete|renameTo).*|(java/nio/file|com/google/common/io)/Files\\.createTemp.*"
                     + "|java/lang/(ProcessBuilder\\.start|Runtime\\.exec).*|org/apache/hadoop/util/Shell(\\$\\w+)?\\.exec.*"
-                    + "|(org/apache/commons/io/(file/Path|File)Utils|com/google/common/io/(More)?Files|org/apache/hadoop/fs/FileUtil)"
-                    + "\\.(write|append|copy|move|touch|create|delete|force|clean|fullyDelete|un(Zip|Tar)|symLink|openOutput|newWriter|as\\w+Sink).*"
-                    + "|com/fasterxml/jackson/databind/Object(Mapper|Writer)\\.writeValues?\\(Ljava/io/File;.*"
-                    + "|org/apache/hadoop/fs/\\w*FileSystem\\.(create|append|mkdirs|delete|rename|(copy|move)ToLocal).*"
-                    + "|org/apache/hadoop/io/(SequenceFile\\.createWriter|\\w+File\\$Writer\\.(<init>|file)).*");
+                    + "|org/apache/hadoop/io/\\w+File\\$Writer\\.<init>.*");
+
+    /** A shared class is not rewritten, so it may change any file that it is given, unless the method is known not to. */
+    private static final Pattern SHARED_FILE_CALL = Pattern.compile(
+            "(javax?|com/sun|com/google/common|com/fasterxml/jackson|org/apache/(hadoop|commons/(io|codec)))/[^(]*"
+                    + "\\([^)]*L(java/io/File|java/nio/file/Path|org/apache/hadoop/fs/Path);.*");
+
+    private static final Pattern READING_CALL = Pattern.compile(
+            "[^.]*(/(File|Path|FileSplit|FileStatus|Scanner|ZipFile|JarFile|DigestUtils|Configuration|JobConf|Job|ProcessBuilder)"
+                    + "|Reader|InputStream|Source|InputFormat|Filter|Visitor|Exception|Committer|CommitterFactory)\\..*"
+                    + "|[^.]*\\.(read|parse|createParser|load|get|is[A-Z]|has|exists|notExists|list|lines?|size|walk|find|glob|iterate|probe|mismatch|equal|contentEquals|checksum"
+                    + "|to[A-Z]|as\\w+Source|makeQualified|resolve|pathToFile|stat2Paths|access|openInput|openFile|new(BufferedReader|Reader|InputStream|DirectoryStream)).*"
+                    + "|org/apache/hadoop/[^.]*\\.open\\(.*");
 
     private static final Pattern PRINTER_CONSTRUCTOR = Pattern.compile("java/io/Print(Writer|Stream)\\.<init>");
 
     private LocalFileRewriter() {}
 
     static byte[] rewriteClass(byte[] bytecode) {
-        if (ConstantPool.listStrings(bytecode).stream().noneMatch(RELEVANT_CLASS.asMatchPredicate())) {
+        if (ConstantPool.listStrings(bytecode).stream().noneMatch(RELEVANT_CLASS.asPredicate())) {
             return bytecode;
         }
         ClassNode node = new ClassNode();
@@ -69,13 +76,17 @@ final class LocalFileRewriter implements Opcodes {
         return writer.toByteArray();
     }
 
+    private static boolean mayChangeFile(String method) {
+        return CHANGING_CALL.matcher(method).matches()
+                || (SHARED_FILE_CALL.matcher(method).matches()
+                        && !READING_CALL.matcher(method).matches());
+    }
+
     /** The operands of a method reference are unknown where it is created. */
     private static void guardReferences(MethodNode method, InvokeDynamicInsnNode site) {
         for (Object argument : site.bsmArgs) {
             if (argument instanceof Handle handle
-                    && CHANGING_CALL
-                            .matcher(handle.getOwner() + "." + handle.getName() + handle.getDesc())
-                            .matches()) {
+                    && mayChangeFile(handle.getOwner() + "." + handle.getName() + handle.getDesc())) {
                 InsnList guard = new InsnList();
                 guard.add(new LdcInsnNode(describeMethod(handle.getOwner(), handle.getName())));
                 guard.add(callGuard("requireOwnDirectory", "(Ljava/lang/String;)V"));
@@ -87,7 +98,7 @@ final class LocalFileRewriter implements Opcodes {
     /** Keeps the operands in new local variables, which no frame has to declare, since no jump lies between their uses. */
     private static void rewriteCall(MethodNode method, MethodInsnNode call, int firstLocal, boolean isInherited) {
         String name = call.owner + "." + call.name;
-        boolean changesFile = CHANGING_CALL.matcher(name + call.desc).matches();
+        boolean changesFile = mayChangeFile(name + call.desc);
         boolean createsPrinter = PRINTER_CONSTRUCTOR.matcher(name).matches() && !isInherited;
         boolean scans = call.owner.equals("java/util/Scanner") && call.name.startsWith("hasNext");
         if (!changesFile && !createsPrinter && !scans) {

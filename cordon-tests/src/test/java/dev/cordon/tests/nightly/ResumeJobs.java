@@ -28,7 +28,9 @@ import org.apache.hadoop.io.IntWritable;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.NullWritable;
 import org.apache.hadoop.io.Text;
+import org.apache.hadoop.mapred.FileAlreadyExistsException;
 import org.apache.hadoop.mapreduce.Job;
+import org.apache.hadoop.mapreduce.JobContext;
 import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.Reducer;
 import org.apache.hadoop.mapreduce.lib.db.DBConfiguration;
@@ -41,6 +43,7 @@ import org.apache.hadoop.mapreduce.lib.map.TokenCounterMapper;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.MultipleOutputs;
 import org.apache.hadoop.mapreduce.lib.output.NullOutputFormat;
+import org.apache.hadoop.mapreduce.lib.output.TextOutputFormat;
 import org.apache.hadoop.mapreduce.lib.reduce.LongSumReducer;
 import org.apache.hadoop.util.Tool;
 import org.apache.hadoop.util.ToolRunner;
@@ -94,6 +97,18 @@ public final class ResumeJobs extends Configured implements Tool {
         @Override
         protected void cleanup(Context context) throws IOException, InterruptedException {
             outputs.close();
+        }
+    }
+
+    /** Accepts an existing directory after Hadoop's check has refused it. */
+    public static final class AcceptingFormat extends TextOutputFormat<Text, LongWritable> {
+        @Override
+        public void checkOutputSpecs(JobContext job) throws IOException {
+            try {
+                super.checkOutputSpecs(job);
+            } catch (FileAlreadyExistsException e) {
+                System.err.println("The job adds a file to " + getOutputPath(job));
+            }
         }
     }
 
@@ -211,6 +226,12 @@ public final class ResumeJobs extends Configured implements Tool {
                 job.getConfiguration().setLong("factor", mode.equals("stamped") ? System.nanoTime() : 1);
                 runJob(job);
                 loadTable(mode, new Path(output, "part-*"), output.suffix("-load"));
+            }
+            case "history" -> {
+                Job job = createJob(input, output);
+                job.setReducerClass(Reducer.class);
+                job.setOutputFormatClass(AcceptingFormat.class);
+                runJob(job);
             }
             case "cleared" -> {
                 files.delete(output, true);

@@ -180,6 +180,32 @@ class ResumeTest {
     }
 
     @Test
+    void formatThatCatchesTheRefusalOfItsDirectoryAddsToIt() throws IOException {
+        createInput("history");
+        Path manifest = writeManifest(describeJob("job", "history, /history"));
+        String runId = getRunId(cordon.run("batch", manifest).assertSuccess());
+
+        runDriver("--replace-output", "-Dmapreduce.output.basename=part-later", "history", "/history")
+                .assertSuccess();
+
+        assertThat(readOutput("/history/out/history")).isEqualTo("ICU\t10\n".repeat(2));
+        cordon.run("batch", "--resume", runId, manifest).assertSuccess();
+        assertThat(listStates(runId)).hasSize(1);
+    }
+
+    @Test
+    void resumeReplacesTheFilesThatTheEarlierJobCreatedElsewhere() throws IOException {
+        createInput("copies");
+        Path manifest = writeManifest(describeJob("job", "-Dcopy.path=/copies/copy, plain, /copies"));
+        String runId = getRunId(cordon.run("batch", manifest).assertSuccess());
+        putFile("copies/days/2/visits", "LAB\t1\n");
+
+        cordon.run("batch", "--resume", runId, manifest).assertSuccess();
+
+        assertThat(readOutput("/copies/copy")).isEqualTo("LAB\t1\n");
+    }
+
+    @Test
     void driverAndItsDatabaseJobAreSkippedOrRepeatedTogether() throws Exception {
         createInput("tables");
         Path manifest = writeManifest(Stream.of("reload", "append")

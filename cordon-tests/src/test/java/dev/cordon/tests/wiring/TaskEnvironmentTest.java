@@ -52,6 +52,9 @@ class TaskEnvironmentTest {
         jar = TestJars.writeJar(directory.resolve("jobs.jar"), EnvironmentJobs.class);
         try (FileSystem entries = FileSystems.newFileSystem(jar)) {
             Files.writeString(
+                    Files.createDirectory(entries.getPath("META-INF")).resolve("MANIFEST.MF"),
+                    "Manifest-Version: 1.0\nImplementation-Version: 2.7\n");
+            Files.writeString(
                     entries.getPath("factor.xml"),
                     "<configuration><property><name>factor</name><value>100</value></property></configuration>");
         }
@@ -78,6 +81,8 @@ class TaskEnvironmentTest {
                 .add("elsewhere", jar, JOBS, "elsewhere IN OUT")
                 .add("files", jar, JOBS, "files IN OUT")
                 .add("existing", jar, JOBS, "existing IN OUT")
+                .add("map-files", jar, JOBS, "map-files IN OUT")
+                .add("version", jar, JOBS, "version IN OUT")
                 .add("pool", jar, JOBS, "pool IN OUT")
                 .add("link", jar, JOBS, "link IN OUT")
                 .run(cordon, input, "/input");
@@ -130,6 +135,8 @@ class TaskEnvironmentTest {
     @CsvSource({
         "jobs.jar, EnvironmentJobs$ListingFormat, scratch, 6",
         "jobs.jar, EnvironmentJobs$ListingFormat, property, 3",
+        "jobs.jar, EnvironmentJobs$ListingFormat, xml, 3",
+        "jobs.jar, EnvironmentJobs$ListingFormat, json, 3",
         "committers.jar, CommitterFormats$ScratchFormat, scratch, 6",
         "committers.jar, CommitterFormats$ScratchFormat, property, 3"
     })
@@ -164,6 +171,22 @@ class TaskEnvironmentTest {
         cordon.run("fs", "-put", input, "/inbox").assertSuccess();
         cordon.run("jar", jar, JOBS, "-Dreducers=1", "move", "/input", "/moved").assertSuccess();
         assertThat(cordon.downloadTree("/archive")).isEqualTo(TestCluster.readTree(input));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"map-files, rejected", "free-name, batch-1", "version, version 2.7"})
+    void reducerSeesTheFilesOfEarlierTasksAndTheVersionOfItsJar(String kind, String expectedText) throws IOException {
+        cordon.run("jar", jar, JOBS, kind, "/input", "/" + kind).assertSuccess();
+        assertThat(cordon.downloadTree("/" + kind).get("part-r-00001")).contains(expectedText);
+    }
+
+    @Test
+    void fileOfADiscardedAttemptIsRemovedAlthoughTheRetryUsesNoFile() throws IOException {
+        Path marker = directory.resolve("first-attempt");
+        cordon.run("jar", jar, JOBS, "-Dmarker=" + marker, "-Dreducers=1", "first-attempt", "/input", "/retried")
+                .assertSuccess();
+        assertThat(marker).exists();
+        assertThat(cordon.run("fs", "-test", "-e", "/discarded").exitStatus()).isEqualTo(1);
     }
 
     @Test

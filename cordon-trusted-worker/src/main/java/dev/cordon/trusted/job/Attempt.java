@@ -158,11 +158,10 @@ public final class Attempt {
     }
 
     /** Ends the attempt with the first reason given, whatever the job's code does with the resulting exceptions. */
-    public synchronized void abort(TaskException reason) {
-        // Without the lock, a second caller could return before the first has cancelled the execution, and then write.
-        if (abortReason.compareAndSet(null, reason)) {
-            execution.cancel();
-        }
+    public void abort(TaskException reason) {
+        abortReason.compareAndSet(null, reason);
+        // Also for a later reason: the first caller may not have cancelled the execution yet.
+        execution.cancel();
     }
 
     void setWritePermit(WritePermit permit) {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
@@ -38,6 +39,8 @@ public final class AttemptOutput implements AutoCloseable {
     /** The entries of {@code JobSpec.existing_outputs} that the attempt has not deleted, by path. */
     private final NavigableMap<String, FileEntry> existingEntries = new ConcurrentSkipListMap<>();
 
+    private final Map<String, FileEntry> mapFilesByPath = new ConcurrentHashMap<>();
+    private final Path copyDirectory;
     private final Set<String> deletedPaths = new ConcurrentSkipListSet<>();
 
     public AttemptOutput(TaskServices services, JobSpec spec) {
@@ -46,6 +49,7 @@ public final class AttemptOutput implements AutoCloseable {
         spec.getExistingOutputsList().forEach(entry -> existingEntries.put(entry.getPath(), entry));
         spillSpace = services.spillSpace();
         directory = services.createScratchPath("output");
+        copyDirectory = services.createScratchPath("map-files");
     }
 
     /** Returns the local path of a normalized cluster path, or null when that is outside the output directory. */
@@ -104,18 +108,49 @@ public final class AttemptOutput implements AutoCloseable {
         };
     }
 
+    /** Shows the attempt an entry that a map task has committed, without making it the attempt's own. */
+    public void addMapFile(FileEntry file) {
+        String path = outputPath + "/" + file.getPath();
+        if (file.getOutputKind() == OutputKind.OUTPUT_KIND_DELETION) {
+            existingEntries.remove(path);
+            return;
+        }
+        existingEntries.put(path, file.toBuilder().setPath(path).build());
+        if (file.getOutputKind() == OutputKind.OUTPUT_KIND_FILE) {
+            mapFilesByPath.put(path, file);
+        }
+        for (int end = path.lastIndexOf('/'); end >= outputPath.length(); end = path.lastIndexOf('/', end - 1)) {
+            addEntry(existingEntries, path.substring(0, end), OutputKind.OUTPUT_KIND_DIRECTORY);
+        }
+    }
+
+    /** Returns a local copy of the map task's file at {@code path}, or null if there is none. */
+    synchronized @Nullable Path copyMapFile(String path) throws IOException {
+        FileEntry file = mapFilesByPath.get(path);
+        if (file == null) {
+            return null;
+        }
+        Path copy = copyDirectory.resolve(file.getPath());
+        if (!Files.exists(copy)) {
+            downloadFile(file, copy);
+        }
+        return copy;
+    }
+
+    private void downloadFile(FileEntry file, Path target) throws IOException {
+        Files.createDirectories(Objects.requireNonNull(target.getParent()));
+        try (InputStream input = files.openStoredFile(file)) {
+            Files.copy(input, target, StandardCopyOption.REPLACE_EXISTING);
+        }
+    }
+
     /** Copies in a file that another attempt stored. */
     public void restoreFile(FileEntry file) throws IOException {
         Path target = directory.resolve(file.getPath());
         switch (file.getOutputKind()) {
             case OUTPUT_KIND_DIRECTORY -> Files.createDirectories(target);
             case OUTPUT_KIND_DELETION -> deleteExistingEntries(outputPath + "/" + file.getPath());
-            case OUTPUT_KIND_FILE, UNRECOGNIZED -> {
-                Files.createDirectories(Objects.requireNonNull(target.getParent()));
-                try (InputStream input = files.openStoredFile(file)) {
-                    Files.copy(input, target, StandardCopyOption.REPLACE_EXISTING);
-                }
-            }
+            case OUTPUT_KIND_FILE, UNRECOGNIZED -> downloadFile(file, target);
         }
     }
 
@@ -161,8 +196,8 @@ public final class AttemptOutput implements AutoCloseable {
     @Override
     public void close() {
         bufferedFiles.values().forEach(IOUtils::closeStream);
-        if (Files.exists(directory)) {
-            FileUtil.fullyDelete(directory.toFile());
-        }
+        Stream.of(directory, copyDirectory)
+                .filter(Files::exists)
+                .forEach(local -> FileUtil.fullyDelete(local.toFile()));
     }
 }

@@ -160,6 +160,11 @@ public final class HadoopTask extends TaskReporter {
     }
 
     private void setUpTask() throws Exception {
+        if (attempt.getResources().getPlan().getHasSideEffects()) {
+            // An attempt's first read undoes the changes of earlier ones, and job code may make none. No resume records
+            // this path.
+            FileSystem.get(configuration).exists(new Path("/.cordon"));
+        }
         Path outputPath = FileOutputFormat.getOutputPath(configuration);
         if (outputPath != null) {
             FileOutputFormat.setWorkOutputPath(

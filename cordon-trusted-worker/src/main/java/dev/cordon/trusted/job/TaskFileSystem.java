@@ -93,15 +93,19 @@ public final class TaskFileSystem extends ClusterFileSystem {
     public FSDataInputStream open(Path path, int bufferSize) throws IOException {
         java.nio.file.Path local = findLocalPath(path);
         return barrier.guardInput(barrier.call(() -> {
-            if (local == null || !Files.exists(local)) {
-                if (output != null && output.isDeleted(getAbsolutePath(path))) {
+            java.nio.file.Path source = local;
+            if (output != null && local != null && !Files.exists(local)) {
+                if (output.isDeleted(getAbsolutePath(path))) {
                     throw new FileNotFoundException(path + " does not exist");
                 }
+                source = output.copyMapFile(getAbsolutePath(path));
+            }
+            if (source == null) {
                 return cluster.open(makeQualified(path), bufferSize);
             }
             RawLocalFileSystem disk = new RawLocalFileSystem();
             disk.initialize(URI.create("file:///"), getConf());
-            return disk.open(new Path(local.toUri()), bufferSize);
+            return disk.open(new Path(source.toUri()), bufferSize);
         }));
     }
 

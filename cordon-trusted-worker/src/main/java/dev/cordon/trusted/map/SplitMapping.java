@@ -24,6 +24,7 @@ import dev.cordon.trusted.job.ReplayStage;
 import dev.cordon.trusted.job.SplitRunner;
 import dev.cordon.trusted.job.Task;
 import dev.cordon.trusted.job.TaskServices;
+import dev.cordon.trusted.job.WorkerJob;
 import dev.cordon.trusted.reduce.FetchedPartition;
 import dev.cordon.trusted.reduce.MapOutputEndpoint;
 import dev.cordon.trusted.store.CounterValues;
@@ -32,6 +33,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import org.apache.hadoop.mapreduce.TaskCounter;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
 import org.jspecify.annotations.Nullable;
 
 /** Maps one split for one job, or replays its trace. */
@@ -108,13 +110,13 @@ public final class SplitMapping extends Task {
                 cached.saveResult(counters, cpuNanos);
             }
             CounterValues.addAll(counters, traces.getCounters());
-            // The task's number orders the files that several tasks write under one name.
-            int taskIndex = getSplit(writer.getJob().loadResources()).getTaskIndex();
+            int commitIndex = getCommitIndex();
             List<FileEntry> files =
                     Objects.requireNonNull(output)
                             .storeFiles(writer.getJob().getPlan().getHasOwnCommitter())
                             .stream()
-                            .map(file -> file.toBuilder().setVersion(taskIndex).build())
+                            .map(file ->
+                                    file.toBuilder().setVersion(commitIndex).build())
                             .toList();
             if (getWritePermit().isGranted()) {
                 finishedWrite = ExternalWrite.newBuilder()
@@ -191,6 +193,20 @@ public final class SplitMapping extends Task {
                             replay.createConfiguration(job.selectMapper(path).getJob()),
                             (mapper, task, sink) -> mapper.mapRecords(replay.openReader(input, task), sink));
         }
+    }
+
+    /**
+     * Orders the files that several tasks write under one name. The reference commits them in input order under the
+     * algorithm 2, and by the tasks' numbers under 1.
+     */
+    private int getCommitIndex() {
+        WorkerJob job = writer.getJob();
+        return (job.getSpec().getReduceCount() == 0 && !job.getPlan().getHasOwnCommitter())
+                        || job.getSpec()
+                                .getSettingsOrDefault(FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION, "")
+                                .equals("1")
+                ? getSplit(job.loadResources()).getTaskIndex()
+                : writer.getSlice().getSliceIndex();
     }
 
     private Split getSplit(JobResources job) {

@@ -124,7 +124,7 @@ public final class FetchedPartition implements AutoCloseable {
         return counters;
     }
 
-    /** The files of the map stage; empty except in the first range of partition 0. */
+    /** The files of the map stage; empty in a key range, except the first of partition 0. */
     List<FileEntry> getFiles() {
         return files;
     }

@@ -104,7 +104,12 @@ public final class Reduction extends Task {
         }
         fetched.fetchStores(message, query, this);
         if (!hasOwnCommitter()) {
-            listMapFiles().forEach(file -> files.put(file.getPath(), file));
+            if (KeyRanges.isFirstRange(query)) {
+                listMapFiles().forEach(file -> files.put(file.getPath(), file));
+            }
+            if (getJob().getSpec().getReduceCount() > 0) {
+                listMapFiles().forEach(output::addMapFile);
+            }
             return;
         }
         for (int partition = 1; partition < getJob().getSpec().getReduceCount(); partition++) {
@@ -262,7 +267,7 @@ public final class Reduction extends Task {
         }
     }
 
-    /** In the order of their tasks, whose numbers they carry as their versions. */
+    /** In the order of their commits, which they carry as their versions. */
     private List<FileEntry> listMapFiles() {
         return fetched.getFiles().stream()
                 .sorted(Comparator.comparingLong(FileEntry::getVersion))

@@ -152,7 +152,10 @@ public final class Store {
             throwIfChanged(expectedOpenedSliceCount);
             summary.setCoverage(Bitmaps.encode(coverage)).setMerge(mergeLog.describeCoverage());
             if (KeyRanges.isFirstRange(query)) {
-                summary.addAllCounters(CounterValues.toMessages(counters)).addAllFiles(files);
+                summary.addAllCounters(CounterValues.toMessages(counters));
+            }
+            if (KeyRanges.isFirstRange(query) || (!query.hasRange() && query.getSampleCount() == 0)) {
+                summary.addAllFiles(files);
             }
         }
         if (shuffle != null) {

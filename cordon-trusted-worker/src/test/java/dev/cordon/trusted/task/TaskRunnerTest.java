@@ -3,6 +3,7 @@ package dev.cordon.trusted.task;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cordon.jvm.ProcessStateGuard;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.CounterValue;
 import dev.cordon.protocol.job.InputFile;
@@ -26,16 +27,21 @@ import dev.cordon.protocol.task.SliceOutcome;
 import dev.cordon.protocol.task.StoreReference;
 import dev.cordon.protocol.task.StoreState;
 import dev.cordon.protocol.task.WorkerCommand;
+import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.protocol.transport.GuardedService;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.provision.ClusterDirectory;
 import dev.cordon.trusted.TaskException;
+import dev.cordon.trusted.job.Attempt;
 import dev.cordon.trusted.task.ScriptedLeader.Session;
 import io.grpc.Context;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -45,6 +51,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
@@ -129,6 +136,25 @@ class TaskRunnerTest {
         protected void cleanup(Context context) throws IOException, InterruptedException {
             context.getCounter("test", "cleanups").increment(1);
             context.write(new Text("1"), new Text("cleanup"));
+        }
+    }
+
+    /** Puts its attempt in the state in which another thread has recorded an abort, and has yet to cancel the execution. */
+    public static class WritesWhileAborted extends BracketingMapper {
+        @Override
+        @SuppressWarnings("unchecked")
+        protected void setup(Context context) throws IOException {
+            try {
+                Method findCurrent = Attempt.class.getDeclaredMethod("findCurrent");
+                Field abortReason = Attempt.class.getDeclaredField("abortReason");
+                AccessibleObject.setAccessible(new AccessibleObject[] {findCurrent, abortReason}, true);
+                ((AtomicReference<TaskException>) abortReason.get(findCurrent.invoke(null)))
+                        .set(TaskException.forCancellation());
+            } catch (ReflectiveOperationException e) {
+                throw new IOException(e);
+            }
+            ProcessStateGuard.beforeCall("java/sql/Statement", "executeUpdate");
+            Files.createFile(Path.of(context.getConfiguration().get("gate") + ".written"));
         }
     }
 
@@ -271,6 +297,21 @@ class TaskRunnerTest {
         assertThat(finished.getFailure())
                 .isEqualTo(TaskException.forCancellation().getFailure());
         silentStores.cancelledCalls.acquire(3);
+    }
+
+    @Test
+    void deniedAttemptWritesNothing() throws Exception {
+        defineJob(WritesWhileAborted.class, SliceKind.SLICE_KIND_SPLIT, 2, 12);
+        WorkerEvent request = workers[0].runTask(WorkerCommand.newBuilder()
+                .setMap(MapTask.newBuilder()
+                        .setTaskId(8)
+                        .addJobs(JobSlice.newBuilder().setJobId(jobId).setStoreId(1))));
+        assertThat(request.getRequestWriteTaskId()).isEqualTo(8);
+
+        WorkerEvent answer = workers[0].runTask(WorkerCommand.newBuilder().setCancelTaskId(8));
+
+        assertThat(answer.getMapFinished().getOutcomes(0).hasFailure()).isTrue();
+        assertThat(Path.of(input + ".gate.written")).doesNotExist();
     }
 
     @Test

@@ -1,7 +1,10 @@
 package dev.cordon.tests.wiring.jobs;
 
+import com.fasterxml.jackson.core.JsonEncoding;
+import com.fasterxml.jackson.core.JsonFactory;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -12,6 +15,10 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
+import javax.xml.transform.TransformerException;
+import javax.xml.transform.TransformerFactory;
+import javax.xml.transform.dom.DOMSource;
+import javax.xml.transform.stream.StreamResult;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FileContext;
@@ -61,7 +68,7 @@ public final class EnvironmentJobs {
 
         @Override
         protected void cleanup(Context context) throws IOException, InterruptedException {
-            if (getKind(context).matches("rejects|files")) {
+            if (getKind(context).matches("rejects|files|map-files")) {
 
                 MultipleOutputs<Text, LongWritable> outputs = new MultipleOutputs<>(context);
                 outputs.write(new Text("rejected"), new LongWritable(1), "rejected");
@@ -104,6 +111,38 @@ public final class EnvironmentJobs {
                 }
                 case "property" ->
                     context.write(new Text("is new: " + (System.setProperty("owner", "task") == null)), null);
+                case "map-files" -> {
+                    Path output = FileOutputFormat.getOutputPath(context);
+                    FileSystem files = output.getFileSystem(context.getConfiguration());
+                    for (FileStatus file : files.globStatus(new Path(output, "rejected-m-*"))) {
+                        try (InputStream input = files.open(file.getPath())) {
+                            context.write(new Text(input.readAllBytes()), null);
+                        }
+                        if (context.getTaskAttemptID().getTaskID().getId() == context.getNumReduceTasks() - 1) {
+                            files.rename(file.getPath(), file.getPath().suffix(".read"));
+                        }
+                    }
+                }
+                case "version" ->
+                    context.write(new Text("version " + getClass().getPackage().getImplementationVersion()), null);
+                case "xml", "json" -> {
+                    context.write(new Text("is new: " + !new File("document").exists()), null);
+                    writeDocument(getKind(context));
+                }
+                case "free-name" -> {
+                    FileSystem files = FileSystem.get(context.getConfiguration());
+                    int number = 0;
+                    while (!files.createNewFile(new Path(FileOutputFormat.getOutputPath(context), "batch-" + number))) {
+                        number++;
+                    }
+                    context.write(new Text("batch-" + number), null);
+                }
+                case "first-attempt" -> {
+                    if (new File(context.getConfiguration().get("marker")).createNewFile()) {
+                        FileSystem.get(context.getConfiguration()).createNewFile(new Path("/discarded"));
+                    }
+                    File.createTempFile("values", ".tmp").delete();
+                }
                 case "move" -> {
                     FileSystem files = FileSystem.get(context.getConfiguration());
                     FileUtil.copy(
@@ -123,6 +162,22 @@ public final class EnvironmentJobs {
                 }
                 case "swallowed-fault", "caught-fault", "thrown-fault" -> writeToFullDiskOnce(context);
                 default -> {}
+            }
+        }
+
+        private static void writeDocument(String kind) throws IOException {
+            if (kind.equals("json")) {
+                new JsonFactory()
+                        .createGenerator(new File("document"), JsonEncoding.UTF8)
+                        .close();
+                return;
+            }
+            try {
+                TransformerFactory.newDefaultInstance()
+                        .newTransformer()
+                        .transform(new DOMSource(), new StreamResult("document"));
+            } catch (TransformerException e) {
+                throw new IOException(e);
             }
         }
 

@@ -1,0 +1,23 @@
+# The reference's changes, compared with Hadoop
+
+A model compared each change of `cordon-reference` since bfbe6e28 with Hadoop. "Read" means public copies of Hadoop's source,
+some of them of earlier releases. Hadoop was not run for this review.
+
+| Change | Hadoop | Evidence |
+|---|---|---|
+| The message of an exhausted iterator of values | The same | Read in `Task.ValuesIterator` |
+| Open streams are completed at the end of a task, and then marked paths are deleted | The same order | Read in `DistributedFileSystem.close` |
+| A failed task calls `abortTask`, also after a failed `commitTask` | The same | Read in `YarnChild` and `Task`. After an `Error` the task's JVM does not call it. |
+| An own committer, and map tasks before reducers, get the job's commit algorithm | The default is 2 | `mapred-default.xml` of 3.5.0 |
+| Marked values spill in the job's own directory | Each container has its own | Read in `YarnChild.configureLocalDirs` |
+| A default resource stays with its task | Each task has its own JVM | Not read |
+| `FileContext` writes no checksum files | HDFS has none | Not read |
+
+Where the reference differs from Hadoop:
+
+- It flushes a task's unclosed streams before `commitTask`, so a committer that measures such a file may see more bytes.
+- It removes the output directory that a failed job created. It used to leave one that held directly written files, as Hadoop
+  does. Under the algorithm 2 that rule would have left committed files too, against its documentation.
+- Hadoop's own committer keeps the algorithm 1 in the last stage, now even if the job sets 2. Only a task that looks for a
+  concurrent task's part file can tell.
+- All tasks share the command's working directory, as under Hadoop's local runner and unlike on a cluster.
