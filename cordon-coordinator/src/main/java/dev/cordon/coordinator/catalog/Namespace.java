@@ -499,10 +499,12 @@ final class Namespace {
             retiredFiles.remove(file);
             file.getBlocks().forEach(blockIndex::removeReference);
             String contentHash = file.getMetadata().getContentHash();
+            List<String> bases = hasLegacyRules ? List.of() : file.getMetadata().getDictionaryBasesList();
             if ((keepsPaths || !contentHash.isEmpty())
                     && keptContents.add(List.of(
                             file.getPath(),
                             contentHash,
+                            bases,
                             file.getVersion() == 0,
                             file.getMetadata().getFormerPathsList()))) {
                 addRetiredFile(
@@ -510,6 +512,7 @@ final class Namespace {
                                 .setPath(file.getPath())
                                 .setVersion(file.getVersion())
                                 .setContentHash(contentHash)
+                                .addAllDictionaryBases(bases)
                                 .addAllFormerPaths(file.getMetadata().getFormerPathsList())
                                 .addAllRetiredPaths(file.getMetadata().getRetiredPathsList())
                                 .build(),

@@ -117,6 +117,22 @@ class PurgeAndReplaceTest {
     }
 
     @Test
+    void purgeErasesTheDictionaryBasesOfACollectedVersion() {
+        driver.replaceFiles(
+                driver.createFile("/old/file", "aa", "first"),
+                driver.createFile("/.cordon/dictionary/contents/aa/0", ""));
+        driver.replaceFiles(driver.createFile("/old/file", "bb", "second").toBuilder()
+                .addDictionaryBases("aa")
+                .build());
+        driver.renamePath("/old", "/new", false);
+        assertThat(purgePath("/old").getPurgedDictionarySegmentCount()).isZero();
+        driver.deletePath("/new");
+        driver.advanceHorizonToNow();
+
+        assertThat(purgePath("/new").getPurgedDictionarySegmentCount()).isOne();
+    }
+
+    @Test
     void driverThatRanDuringAPurgeRecordsNoFailure() {
         RunTable runs = new RunTable();
         Run.Builder run = Run.newBuilder().setId("night");
