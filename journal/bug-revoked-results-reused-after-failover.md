@@ -6,3 +6,5 @@
 - **Fix:** The catalog stores them, a leader sends them to each new session, and stores and reused results of a revoked worker are discarded.
 - **Tests:** `ExactRecoveryTest.revocationReachesAWorkerThatReturnsUnderALaterLeader` (failed with the fix disabled).
 - **Cost:** One catalog setting. A readmitted worker's stores are mapped again after a failover.
+- **Reproducer:** Its set-up now fails with "no wrong result was cached": it needs a worker that `-XX:AutoBoxCacheMax` makes
+  wrong, and that no longer changes the job's output. The test above replaces it.
