@@ -64,10 +64,10 @@ final class FrameworkCalls {
                         || (constant.endsWith(".") && constant.length() > 1 && prefix.startsWith(constant)));
     }
 
-    /** The framework objects among {@code values}. */
+    /** The framework objects among {@code values}, and the marker of an identity hash. Containers keep these. */
     static List<Referent> getHandles(ValueSet values) {
         List<Referent> handles = new ArrayList<>();
-        for (Opaque handle : List.of(Opaque.CONTEXT, Opaque.CONFIGURATION, Opaque.COUNTER)) {
+        for (Opaque handle : List.of(Opaque.CONTEXT, Opaque.CONFIGURATION, Opaque.COUNTER, Opaque.IDENTITY_HASHED)) {
             if (values.contains(handle)) {
                 handles.add(handle);
             }

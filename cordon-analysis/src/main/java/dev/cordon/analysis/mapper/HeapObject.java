@@ -43,6 +43,8 @@ final class HeapObject implements Referent {
         THREAD_CONFINED,
         /** A calendar that never shows the time of its creation. */
         HAS_OWN_TIME,
+        /** A calendar that outlives records, and shows the time of its creation until a record replaces it. */
+        HOLDS_CLOCK,
         /** May stand for several objects even when its instruction runs once. */
         SUMMARY
     }

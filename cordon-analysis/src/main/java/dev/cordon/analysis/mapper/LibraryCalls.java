@@ -315,7 +315,12 @@ final class LibraryCalls {
             ValueSet parameter = call.getParameters().get(i);
             if (isElementType(call, types[i])) {
                 elements.addAll(parameter.getObjects());
-                elements.addAll(FrameworkCalls.getHandles(parameter));
+                List<Referent> handles = FrameworkCalls.getHandles(parameter);
+                if (LibraryRules.isImmutable(types[i])) {
+                    // A pattern or a formatter that a call takes as such is no element.
+                    handles.remove(Opaque.IDENTITY_HASHED);
+                }
+                elements.addAll(handles);
             }
             elements.addAll(callbacks.getEnumConstants(parameter));
         }
@@ -453,12 +458,12 @@ final class LibraryCalls {
     private ValueSet getResult(
             Call call, Type returnType, ValueSet created, ValueSet elements, ValueSet callbackResults) {
         if (LibraryRules.isImmutable(returnType) || LibraryRules.isLogging(call.owner())) {
-            return ValueOrigins.derive(call);
+            return ValueOrigins.derive(call).union(ValueOrigins.markIdentityHash(analysis.hierarchy, returnType));
         }
         // A stream that a call returns is new, or is an operand. An iterator may also come from a job's collection.
         ValueSet candidates = LibraryRules.isStream(returnType.getInternalName())
                 ? ValueSet.EMPTY
-                : LibraryAccess.isConsumable(returnType) ? callbackResults : elements;
+                : LibraryAccess.isConsumable(returnType) ? ValueSet.copyOf(callbackResults.getObjects().stream().filter(callbacks::isJobCode).toList()) : elements;
         for (HeapObject object : created.getObjects()) {
             if (object.type != null) {
                 if (object.type.endsWith("/Matcher")) {

@@ -20,6 +20,15 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+import dev.cordon.analysis.reducer.symbolic.MethodCode;
+import org.objectweb.asm.tree.TableSwitchInsnNode;
+import org.objectweb.asm.tree.LookupSwitchInsnNode;
+import org.objectweb.asm.tree.analysis.Frame;
+import org.objectweb.asm.tree.analysis.SourceValue;
+import org.objectweb.asm.tree.analysis.Analyzer;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.SourceInterpreter;
+import java.util.HashSet;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /** Allowed library calls that expose identity hashes, the clock or earlier records for some operands. */
@@ -39,6 +48,7 @@ final class LibraryHazards {
         checkIdentity(site, call, reached);
         checkOrder(site, call, reached);
         checkReceivers(site, call);
+        checkClockOperands(site, call, reached);
         checkFunctions(site, call, reached);
         if (call.owner().equals("java/util/stream/StreamSupport")
                 && !call.arguments().getLast().referents().equals(Set.of(new Referent.Constant(0)))) {
@@ -262,14 +272,34 @@ final class LibraryHazards {
     }
 
     private boolean hasIdentityKeys(Call call) {
-        List<HeapObject> keys = new ArrayList<>(call.getParameters().getFirst().getObjects());
+        ValueSet keys = call.getParameters().getFirst();
         if (COPYING_NAMES.contains(call.name()) && call.descriptor().startsWith("(Ljava/util/Collection;")) {
-            for (HeapObject source : LibraryCalls.withBacking(keys)) {
-                keys.addAll(source.getLocation(HeapObject.CONTENT).values.getObjects());
+            for (HeapObject source : LibraryCalls.withBacking(keys.getObjects())) {
+                keys = keys.union(source.getLocation(HeapObject.CONTENT).values);
             }
         }
-        return keys.stream().anyMatch(this::hasIdentityHash)
-                || call.getParameters().getFirst().referents().stream().anyMatch(ValueOrigins::isClass);
+        return keys.getObjects().stream().anyMatch(this::hasIdentityHash)
+                || call.getParameters().getFirst().referents().stream().anyMatch(ValueOrigins::isClass)
+                || mayHashIdentity(keys, call.descriptor().startsWith("(Ljava/lang/Object;"), new HashSet<>());
+    }
+
+    /**
+     * Whether a key is, or has in a field, an immutable object or a lambda without a hash code of its own.
+     * Lambdas in a library's result do not count, since it stands for every function that the call was given.
+     *
+     * @param includesLambdas false where a lambda among {@code keys} may only be a function that a call was given
+     */
+    private boolean mayHashIdentity(ValueSet keys, boolean includesLambdas, Set<HeapObject> visited) {
+        return keys.contains(Referent.Opaque.IDENTITY_HASHED)
+                || keys.getObjects().stream()
+                        .anyMatch(key -> key.lambda != null
+                                ? includesLambdas && !keys.contains(Referent.Opaque.UNKNOWN)
+                                : analysis.hierarchy.isAnalyzed(key.type)
+                                        && !analysis.hierarchy.isSubtype(key.getExactType(), "java/lang/Enum")
+                                        && visited.add(key)
+                                        && key.listLocations().stream()
+                                                .anyMatch(field -> !field.slot.startsWith("<")
+                                                        && mayHashIdentity(field.values, true, visited)));
     }
 
     /** A collector may hash any of the stream's {@code elements}. */
@@ -290,9 +320,10 @@ final class LibraryHazards {
         } else if (call.name().equals("collect")
                 && LibraryCalls.withBacking(call.getParameters().getFirst().getObjects()).stream()
                         .anyMatch(collector -> collector.traits.contains(Trait.HASHES_ELEMENTS))
-                && elements.getObjects().stream()
+                && (elements.getObjects().stream()
                         .filter(element -> "[".equals(element.type) || analysis.hierarchy.isAnalyzed(element.type))
-                        .anyMatch(this::hasIdentityHash)) {
+                        .anyMatch(this::hasIdentityHash)
+                        || (result.site.getPhase().outlivesRecord() && mayHashIdentity(elements, false, new HashSet<>())))) {
             addTrait(List.of(result), Trait.UNORDERED);
         }
     }
@@ -323,7 +354,7 @@ final class LibraryHazards {
                 || (call.name().equals("<init>") && !call.descriptor().startsWith("(I"));
         List<HeapObject> calendars =
                 call.hasReceiver() ? call.arguments().getFirst().getObjects() : List.copyOf(site.allocations.values());
-        if (creates ? isTimeSetNext(site.instruction) : call.name().equals("<init>")) {
+        if (creates ? isTimeSetNext(site) : call.name().equals("<init>")) {
             addTrait(calendars, Trait.HAS_OWN_TIME);
         } else if (site.getPhase().outlivesRecord()
                 && (creates
@@ -333,8 +364,18 @@ final class LibraryHazards {
             }
             // Treating the time as an earlier record's write makes each record prove that it replaces it.
             calendars.forEach(this::markStale);
+            addTrait(creates ? calendars : List.of(), Trait.HOLDS_CLOCK);
         } else if (creates) {
             analysis.findings.rejectObservation(site, call.describe());
+        }
+    }
+
+    /** Before the first record, only a calendar's own setters may be given one that holds the current time. */
+    private void checkClockOperands(Site site, Call call, Set<HeapObject> reached) {
+        if (site.getPhase().outlivesRecord()
+                && (LibraryRules.isCalendar(call.owner()) ? analysis.library.readDeeply(site, call.getParameters()) : reached)
+                        .stream().anyMatch(object -> object.traits.contains(Trait.HOLDS_CLOCK))) {
+            analysis.findings.rejectOperation(site, "the current time of a Calendar");
         }
     }
 
@@ -343,17 +384,29 @@ final class LibraryHazards {
     }
 
     /** Whether the calendar goes to a local whose first use, in straight-line code, sets its time. */
-    private static boolean isTimeSetNext(AbstractInsnNode creation) {
-        if (!(getNext(creation) instanceof VarInsnNode store) || store.getOpcode() != Opcodes.ASTORE) {
+    private static boolean isTimeSetNext(Site creation) {
+        if (!(getNext(creation.instruction) instanceof VarInsnNode store) || store.getOpcode() != Opcodes.ASTORE) {
             return false;
         }
+        JobMethod owner = creation.invocation.method;
+        MethodCode code = new MethodCode(owner.owner(), owner.node());
+        AbstractInsnNode load = null;
         int loadCount = 0;
         for (AbstractInsnNode node = getNext(store);
-                node != null && !(node instanceof JumpInsnNode);
+                node != null && !(node instanceof JumpInsnNode || node instanceof TableSwitchInsnNode || node instanceof LookupSwitchInsnNode);
                 node = getNext(node)) {
+            // A handler would see the calendar before its time is set.
+            if (code.findHandlers(code.indexOf(node)).stream()
+                    .anyMatch(block -> code.getLiveBefore(code.indexOf(block.handler)).get(store.var))) {
+                return false;
+            }
             if (node instanceof VarInsnNode variable && variable.var == store.var) {
+                load = node;
                 loadCount++;
             } else if (node instanceof MethodInsnNode method && LibraryRules.isCalendar(method.owner)) {
+                if (load == null || !listReceiverSources(owner, method).equals(Set.of(load))) {
+                    return false;
+                }
                 if (loadCount != 1 || !method.name.matches("setTimeZone|setLenient")) {
                     return loadCount == 1
                             && (method.name.matches("setTime|setTimeInMillis")
@@ -363,6 +416,16 @@ final class LibraryHazards {
             }
         }
         return false;
+    }
+
+    private static Set<AbstractInsnNode> listReceiverSources(JobMethod method, MethodInsnNode call) {
+        try {
+            Frame<SourceValue> frame = new Analyzer<>(new SourceInterpreter())
+                    .analyze(method.owner(), method.node())[method.node().instructions.indexOf(call)];
+            return frame.getStack(frame.getStackSize() - 1 - Type.getArgumentCount(call.desc)).insns;
+        } catch (AnalyzerException e) {
+            throw new PointsToAnalysis.GiveUpException("it cannot interpret " + method.node().name);
+        }
     }
 
     /** Whether the call starts the arguments {@code (text.getBytes(), 0, text.getLength())} of a copying call. */

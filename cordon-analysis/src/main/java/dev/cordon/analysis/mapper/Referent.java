@@ -22,6 +22,8 @@ public sealed interface Referent
         CONTEXT,
         /** The split, the attempt's ID, or a part of one. */
         TASK,
+        /** Accompanies an immutable library object that has no hash code of its own, such as a {@code Pattern}. */
+        IDENTITY_HASHED,
         CONFIGURATION,
         COUNTER
     }

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.objectweb.asm.tree.LdcInsnNode;
 
 /** Derives the traits of one {@link Subject} from what its entry points reach. Each instance analyzes once. */
@@ -204,6 +205,12 @@ final class SubjectAnalyzer {
         asynchronous.followEntry(entryPoints.codec);
         analysis.initializers.values().forEach(asynchronous::followEntry);
         carriedState.putAll(flow.getStaleReads());
+        Stream.of(flow, asynchronous)
+                .flatMap(each -> each.getStaleReads().keySet().stream())
+                .filter(location -> location.slot.equals(HeapObject.CONTENT))
+                .flatMap(location -> Stream.ofNullable(location.object))
+                .filter(object -> object.traits.contains(HeapObject.Trait.HOLDS_CLOCK))
+                .forEach(calendar -> analysis.findings.rejectOperation(calendar.site, "the current time of a Calendar"));
         carriedState.keySet().removeAll(emptyBetweenRecords);
         asynchronous.getStaleReads().forEach((location, site) -> {
             if (!location.owner.equals(site.invocation.root)) {

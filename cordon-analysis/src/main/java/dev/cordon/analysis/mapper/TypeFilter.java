@@ -17,7 +17,9 @@ record TypeFilter(ClassHierarchy hierarchy) {
         boolean isJobType = type.getSort() == Type.OBJECT && hierarchy.isAnalyzed(type.getInternalName());
         Set<Referent> kept = new LinkedHashSet<>();
         for (Referent referent : values.referents()) {
-            if (!(referent instanceof HeapObject object)) {
+            if (referent == Referent.Opaque.IDENTITY_HASHED) {
+                kept.addAll(ValueOrigins.markIdentityHash(hierarchy, type).referents());
+            } else if (!(referent instanceof HeapObject object)) {
                 if (!isJobType || referent == Referent.Opaque.NULL) {
                     kept.add(referent);
                 }

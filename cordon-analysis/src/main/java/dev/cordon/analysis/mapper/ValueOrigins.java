@@ -10,6 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.objectweb.asm.Type;
+import com.google.common.collect.Sets;
+import dev.cordon.bytecode.ClassHierarchy;
+import dev.cordon.bytecode.JobMethod;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 
 /** Follows constants, settings and input fields through immutable values. */
@@ -61,6 +64,18 @@ final class ValueOrigins {
     /** The hash code of a class is that of its identity. */
     static boolean isClass(Referent referent) {
         return referent instanceof Constant(Type _);
+    }
+
+    /** Returns the marker of an identity hash, if {@code type} is immutable and has one. */
+    static ValueSet markIdentityHash(ClassHierarchy hierarchy, Type type) {
+        return type.getSort() == Type.OBJECT
+                        && LibraryRules.isImmutable(type)
+                        && !type.equals(Type.getType(Class.class))
+                        && hierarchy.findMethod(type.getInternalName(), "hashCode", "()I") instanceof JobMethod method
+                        && method.owner().equals(ClassHierarchy.OBJECT)
+                        && !hierarchy.mayBeSubclassed(type.getInternalName())
+                ? ValueSet.of(Opaque.IDENTITY_HASHED)
+                : ValueSet.EMPTY;
     }
 
     static boolean splitsLine(Call call) {
@@ -121,7 +136,7 @@ final class ValueOrigins {
                 boolean testsFirstField = referent == Opaque.LINE && call.name().equals("startsWith");
                 if (testsFirstField || referent instanceof Field) {
                     Referent column = referent instanceof Field field ? field.column() : new Constant(0);
-                    for (Referent operand : other.referents()) {
+                    for (Referent operand : Sets.difference(other.referents(), Set.of(Opaque.IDENTITY_HASHED))) {
                         findings.comparisons.add(new MapperAnalysis.Comparison(
                                 column,
                                 switch (operand) {

@@ -21,7 +21,7 @@ import org.objectweb.asm.tree.analysis.BasicInterpreter;
 import org.objectweb.asm.tree.analysis.BasicValue;
 
 /** A method with its control flow graph, loops and live variables. */
-final class MethodCode {
+public final class MethodCode {
     final String className;
     final MethodNode node;
     final AbstractInsnNode[] instructions;
@@ -32,7 +32,7 @@ final class MethodCode {
     private final BitSet[] liveLocals;
     private final int[] lines;
 
-    MethodCode(String className, MethodNode node) {
+    public MethodCode(String className, MethodNode node) {
         this.className = className;
         this.node = node;
         instructions = node.instructions.toArray();
@@ -91,7 +91,7 @@ final class MethodCode {
         }
     }
 
-    BitSet getLiveBefore(int index) {
+    public BitSet getLiveBefore(int index) {
         return liveLocals[index];
     }
 
@@ -103,7 +103,7 @@ final class MethodCode {
         return live;
     }
 
-    int indexOf(AbstractInsnNode instruction) {
+    public int indexOf(AbstractInsnNode instruction) {
         return node.instructions.indexOf(instruction);
     }
 
@@ -160,7 +160,7 @@ final class MethodCode {
         return stored;
     }
 
-    List<TryCatchBlockNode> findHandlers(int index) {
+    public List<TryCatchBlockNode> findHandlers(int index) {
         return node.tryCatchBlocks.stream()
                 .filter(block -> indexOf(block.start) <= index && index < indexOf(block.end))
                 .toList();
