@@ -11,6 +11,8 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## Possible wrong answers and loss
 
+- Identity order is not recognized for lambdas that reach a hash collection through another container, or for a `Pattern`
+  that a record's stream collects into a set.
 - `intern()` among one job's tasks on a worker; `leads-library-rules.md` says why it has no single right result.
 - Tasks' writes to local files or raw sockets are not recognized, and can repeat. Disk errors that `Formatter` or a shared
   library swallows are not seen.
