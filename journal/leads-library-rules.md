@@ -29,7 +29,7 @@ was not read line by line, and the snapshots omit static fields.
 |---|---|
 | Cached views, hash codes and texts of collections, `URI`, `Pattern`, `Date`, `StringBuffer` and `Text` | No listed method shows them. |
 | A `Collator` that is used as a `Comparator` changes its buffers | Its `compare` is synchronized, and resets them. |
-| `StringJoiner.merge` compacts its argument; `DataInputBuffer.reset` keeps its array | The first is now written, the second a view. No wrong answer is known. |
+| `StringJoiner.merge` compacts its argument; `DataInputBuffer.reset` keeps its array | Both arguments count as written. Making the buffer a view made ordinary raw comparators stateful, and was undone. No wrong answer is known. |
 | Commons CSV consumes a `Reader` that it prints; a `JsonNode` shares its members | See `bug-copied-map-entry-hides-state.md`, which also has what the reading found. |
 
 Reused objects were also compared with new ones. In 1.5 million trials with calendars, only `set` of `ZONE_OFFSET` or `DST_OFFSET`
@@ -47,6 +47,14 @@ These rules keep no further job of the benchmark, the clinic or the five report 
 | Their 698 mappers and reducers | The analysis's verdicts, against bfbe6e28's | `SetBJava17$LazyLookup` gets a new mapper after each deferred row, and still leaves. `ReadmissionReducer` lost its independence to an impossible receiver of a call; the analysis now skips those. |
 
 The three report mappers that stay inside need a sensitive column, keep the line as state, or emit a `MapWritable`, as before.
+
+With all of the earlier fixes, the clinic night at 5,000 encounters is exact, and these 4 of its 207 stages lose their combiner
+or a tenth of their rows outside, against bfbe6e28. On a second night, 166 stages reused rows, and no file differed from `--no-reuse`.
+
+| Stages | Loss | Reported reason |
+|---|---|---|
+| `finance_patient_statements`, `finance_large_patient_balances` | No combiner | `ObjectUtils.max` is an inner loop that depends on earlier values. |
+| `finance_productivity_provider_12_months`, `finance_productivity_facility_3_months` | Mapped inside | `setup` reads a file, and the mapper may keep its path or its header. |
 
 ## Leads
 

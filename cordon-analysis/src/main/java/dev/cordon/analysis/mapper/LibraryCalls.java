@@ -399,9 +399,9 @@ final class LibraryCalls {
         }
     }
 
-    /** An ArrayWritable and a DataInputBuffer keep the array that they are given. */
+    /** An ArrayWritable keeps the array that it is given. */
     private void linkArrays(Call call, HeapObject receiver) {
-        if (call.owner().endsWith("/ArrayWritable") || call.owner().endsWith("/DataInputBuffer")) {
+        if (call.owner().endsWith("/ArrayWritable")) {
             call.getParameters().forEach(parameter -> linkView(receiver, parameter.getObjects()));
         }
     }
@@ -463,7 +463,11 @@ final class LibraryCalls {
         // A stream that a call returns is new, or is an operand. An iterator may also come from a job's collection.
         ValueSet candidates = LibraryRules.isStream(returnType.getInternalName())
                 ? ValueSet.EMPTY
-                : LibraryAccess.isConsumable(returnType) ? ValueSet.copyOf(callbackResults.getObjects().stream().filter(callbacks::isJobCode).toList()) : elements;
+                : LibraryAccess.isConsumable(returnType)
+                        ? ValueSet.copyOf(callbackResults.getObjects().stream()
+                                .filter(callbacks::isJobCode)
+                                .toList())
+                        : elements;
         for (HeapObject object : created.getObjects()) {
             if (object.type != null) {
                 if (object.type.endsWith("/Matcher")) {

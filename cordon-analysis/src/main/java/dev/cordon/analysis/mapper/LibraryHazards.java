@@ -2,6 +2,7 @@ package dev.cordon.analysis.mapper;
 
 import dev.cordon.analysis.mapper.HeapObject.Trait;
 import dev.cordon.analysis.mapper.PointsToAnalysis.Call;
+import dev.cordon.analysis.reducer.symbolic.MethodCode;
 import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.bytecode.JobMethod;
 import dev.cordon.bytecode.LibraryMethods;
@@ -9,6 +10,7 @@ import dev.cordon.bytecode.LibraryRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Calendar;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -19,17 +21,15 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
-import org.objectweb.asm.tree.MethodInsnNode;
-import dev.cordon.analysis.reducer.symbolic.MethodCode;
-import org.objectweb.asm.tree.TableSwitchInsnNode;
 import org.objectweb.asm.tree.LookupSwitchInsnNode;
-import org.objectweb.asm.tree.analysis.Frame;
-import org.objectweb.asm.tree.analysis.SourceValue;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.TableSwitchInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.Frame;
 import org.objectweb.asm.tree.analysis.SourceInterpreter;
-import java.util.HashSet;
-import org.objectweb.asm.tree.VarInsnNode;
+import org.objectweb.asm.tree.analysis.SourceValue;
 
 /** Allowed library calls that expose identity hashes, the clock or earlier records for some operands. */
 final class LibraryHazards {
@@ -321,9 +321,11 @@ final class LibraryHazards {
                 && LibraryCalls.withBacking(call.getParameters().getFirst().getObjects()).stream()
                         .anyMatch(collector -> collector.traits.contains(Trait.HASHES_ELEMENTS))
                 && (elements.getObjects().stream()
-                        .filter(element -> "[".equals(element.type) || analysis.hierarchy.isAnalyzed(element.type))
-                        .anyMatch(this::hasIdentityHash)
-                        || (result.site.getPhase().outlivesRecord() && mayHashIdentity(elements, false, new HashSet<>())))) {
+                                .filter(element ->
+                                        "[".equals(element.type) || analysis.hierarchy.isAnalyzed(element.type))
+                                .anyMatch(this::hasIdentityHash)
+                        || (result.site.getPhase().outlivesRecord()
+                                && mayHashIdentity(elements, false, new HashSet<>())))) {
             addTrait(List.of(result), Trait.UNORDERED);
         }
     }
@@ -373,7 +375,9 @@ final class LibraryHazards {
     /** Before the first record, only a calendar's own setters may be given one that holds the current time. */
     private void checkClockOperands(Site site, Call call, Set<HeapObject> reached) {
         if (site.getPhase().outlivesRecord()
-                && (LibraryRules.isCalendar(call.owner()) ? analysis.library.readDeeply(site, call.getParameters()) : reached)
+                && (LibraryRules.isCalendar(call.owner())
+                                ? analysis.library.readDeeply(site, call.getParameters())
+                                : reached)
                         .stream().anyMatch(object -> object.traits.contains(Trait.HOLDS_CLOCK))) {
             analysis.findings.rejectOperation(site, "the current time of a Calendar");
         }
@@ -393,11 +397,15 @@ final class LibraryHazards {
         AbstractInsnNode load = null;
         int loadCount = 0;
         for (AbstractInsnNode node = getNext(store);
-                node != null && !(node instanceof JumpInsnNode || node instanceof TableSwitchInsnNode || node instanceof LookupSwitchInsnNode);
+                node != null
+                        && !(node instanceof JumpInsnNode
+                                || node instanceof TableSwitchInsnNode
+                                || node instanceof LookupSwitchInsnNode);
                 node = getNext(node)) {
             // A handler would see the calendar before its time is set.
             if (code.findHandlers(code.indexOf(node)).stream()
-                    .anyMatch(block -> code.getLiveBefore(code.indexOf(block.handler)).get(store.var))) {
+                    .anyMatch(block ->
+                            code.getLiveBefore(code.indexOf(block.handler)).get(store.var))) {
                 return false;
             }
             if (node instanceof VarInsnNode variable && variable.var == store.var) {
@@ -421,7 +429,8 @@ final class LibraryHazards {
     private static Set<AbstractInsnNode> listReceiverSources(JobMethod method, MethodInsnNode call) {
         try {
             Frame<SourceValue> frame = new Analyzer<>(new SourceInterpreter())
-                    .analyze(method.owner(), method.node())[method.node().instructions.indexOf(call)];
+                    .analyze(method.owner(), method.node())[
+                    method.node().instructions.indexOf(call)];
             return frame.getStack(frame.getStackSize() - 1 - Type.getArgumentCount(call.desc)).insns;
         } catch (AnalyzerException e) {
             throw new PointsToAnalysis.GiveUpException("it cannot interpret " + method.node().name);

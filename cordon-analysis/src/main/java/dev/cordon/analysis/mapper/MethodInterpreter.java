@@ -257,7 +257,8 @@ final class MethodInterpreter extends Interpreter<ValueSet> implements Opcodes {
         String owner = analysis.hierarchy.findFieldOwner(field.owner, field.name);
         ValueSet values;
         if (owner == null) {
-            values = ValueSet.UNKNOWN.union(ValueOrigins.markIdentityHash(analysis.hierarchy, Type.getType(field.desc)));
+            values =
+                    ValueSet.UNKNOWN.union(ValueOrigins.markIdentityHash(analysis.hierarchy, Type.getType(field.desc)));
             if (receiver != null || !LibraryRules.isConstantField(field)) {
                 analysis.findings.rejectOperation(
                         site, "the field " + field.owner.replace('/', '.') + "." + field.name);

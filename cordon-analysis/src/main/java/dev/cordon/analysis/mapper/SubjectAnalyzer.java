@@ -210,7 +210,8 @@ final class SubjectAnalyzer {
                 .filter(location -> location.slot.equals(HeapObject.CONTENT))
                 .flatMap(location -> Stream.ofNullable(location.object))
                 .filter(object -> object.traits.contains(HeapObject.Trait.HOLDS_CLOCK))
-                .forEach(calendar -> analysis.findings.rejectOperation(calendar.site, "the current time of a Calendar"));
+                .forEach(
+                        calendar -> analysis.findings.rejectOperation(calendar.site, "the current time of a Calendar"));
         carriedState.keySet().removeAll(emptyBetweenRecords);
         asynchronous.getStaleReads().forEach((location, site) -> {
             if (!location.owner.equals(site.invocation.root)) {

@@ -1,18 +1,18 @@
 package dev.cordon.analysis.mapper;
 
+import com.google.common.collect.Sets;
 import dev.cordon.analysis.mapper.PointsToAnalysis.Call;
 import dev.cordon.analysis.mapper.Referent.Constant;
 import dev.cordon.analysis.mapper.Referent.Field;
 import dev.cordon.analysis.mapper.Referent.Opaque;
 import dev.cordon.analysis.mapper.Referent.Setting;
+import dev.cordon.bytecode.ClassHierarchy;
+import dev.cordon.bytecode.JobMethod;
 import dev.cordon.bytecode.LibraryRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.objectweb.asm.Type;
-import com.google.common.collect.Sets;
-import dev.cordon.bytecode.ClassHierarchy;
-import dev.cordon.bytecode.JobMethod;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 
 /** Follows constants, settings and input fields through immutable values. */
