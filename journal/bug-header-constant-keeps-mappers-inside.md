@@ -6,7 +6,8 @@
 - **Cause:** The jar lists each table's columns in one constant, and looks those names up in a JSON record. The lists of the
   other tables counted as operands.
 - **Fix:** A list of at least four names is no operand if one of them is a column of the mapper's input with an underscore,
-  such as `patient_id`. The calls that record a date comparison for reuse no longer count as comparisons themselves.
+  such as `patient_id`;
+  `bug-filter-rule-counts-as-joined-header.md` narrowed this. The calls that record a date comparison for reuse no longer count as comparisons themselves.
 - **Test:** `IndirectFiltersTest.headerOfAnotherTableIsNoOperand`, which was not run without the fix. `explain` of the night
   was.
 - **Cost:** None.

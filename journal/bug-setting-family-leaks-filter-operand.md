@@ -7,3 +7,5 @@
 - **Fix:** Every read whose name holds a part of the record counts.
 - **Test:** `IndirectFiltersTest.familyOfSettingsThatASensitiveFieldNamesStaysInside`; all 3 cases failed before the fix.
 - **Cost:** See `leads-code-check.md`.
+- **Not covered:** Under a read with a default value, a suffix that is one lower-case word is only checked against the
+  dictionary. The reproducer of `bug-setting-name-leaks-labeled-value.md` requires that such a family leaves.

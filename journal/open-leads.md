@@ -7,6 +7,8 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 - `FilterSearch` still has no proof for a column that data selects without a branch; see `bug-probe-clears-shared-comparison.md`.
 - A second header with no known name is found only if it moves a column's shape or its recurring values.
+- A cluster that an unreleased build after bfbe6e28 wrote or upgraded keeps that build's dictionary entries, since the marker
+  `complete-3` did not change with the later matching rules. A tester reproduced this. Both releases are rebuilt.
 - Not tried against the fixes: Parquet, labels under kills and pauses, `relabel` racing `--hold`.
 
 ## Possible wrong answers and loss

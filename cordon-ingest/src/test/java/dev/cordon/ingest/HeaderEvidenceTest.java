@@ -42,9 +42,6 @@ class HeaderEvidenceTest {
     @ParameterizedTest
     @CsvSource(delimiter = '!', textBlock = """
             columns: {ward: public} ! name,ward,result/Secret,ER,hemolyzed/Al,ER,1.5/Bo,ER,2.5
-            columns: {ward: public} ! name,ward,result/Secret,ICU,hemolyzed/Al,ER,1.5/Bo,ER,2.5
-            columns: {ward: public} ! patient_name,ward,result/Secret van Dyke,Burn Unit,Not done/Al Ott,ER,1.5/Bo Ng,ER,2.5
-            columns: {ward: public} ! Name,Ward,Result/Secret,ICU,hemolyzed/Al,ER,1.5/Bo,ER,2.5
             default: public, columns: {patient: sensitive} ! patient,payer,amount/Secret,Patient,120/Al,Insurer,110/Bo,Insurer,111
             columns: {ward: public, code: public} ! name,ward,code,other/Al,ER,E10,no/Secret,ER,Other,yes/Bo,ER,J10,no
             columns: {ward: public, code: public} ! name,ward,code,other/Secret,ER,Other,yes/Al,ER,E10,no/Bo,ER,J10,no
@@ -61,6 +58,8 @@ class HeaderEvidenceTest {
             ward,north,may/patient,MRN,charge/secret,ER,110/al,ER,111 ! could both be the header
             Ward,North,May/Patient Name,DNR,eGFR/Secret One,NO,110/Al Ott,NO,111 ! could both be the header
             Ward,North,May/Patient,kg,cm/Secret,70,170/Al,71,171 ! could both be the header
+            Ward,North,May/Patient,Site,count/Secret,ER,110/Al,ER,111 ! could both be the header
+            ward,north,may/Patient,Site,Charge/Secret,ER,110/Al,ER,111 ! could both be the header
             Ward,North,/Filter,a,b/Filter,c,d/Filter,e,f/Patient,Site,Charge/Secret,ER,110 ! could both be the header
             Ward,North,,/Patient,Site,Asthma,Charge/Secret,ER,Asthma,110/Al,ER,Asthma,111 ! could both be the header
             name,ward,code,other/Al,ER,E10,no/unit,patient,other,asthma/ER,Secret,no,asthma ! a second header

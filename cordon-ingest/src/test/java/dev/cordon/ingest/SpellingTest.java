@@ -183,6 +183,7 @@ class SpellingTest {
             9046 | 9,046.00
             42 | 42%2E0
             42 | b'42'
+            Jan Kříž | JAN KRIZ
             A 42 | A_x0020_42
             """)
     void equatesTheSpellingsOfASubject(String subject, String otherSpelling) throws IOException {

@@ -26,8 +26,8 @@ public sealed interface Origin {
     /** The value of a setting. {@code name} is null if the code computes it. */
     record Setting(@Nullable String name, boolean isNumber) implements Origin {}
 
-    /** The names of the settings that start with {@code prefix}. */
-    record SettingNames(String prefix) implements Origin {}
+    /** The names of the settings that start with {@code prefix}. {@code hasDefault} if a read gives a value for any name. */
+    record SettingNames(String prefix, boolean hasDefault) implements Origin {}
 
     /** An object that {@code instruction} creates or returns. */
     record Allocation(AbstractInsnNode instruction) implements Origin {}

@@ -164,7 +164,7 @@ final class Escapes {
     static String decodeSubject(String subject) {
         String decoded = subject;
         for (int level = 0; level < MAX_SUBJECT_LEVELS; level++) {
-            decoded = decodeSpreadsheet(decodeEscapes(decodeLiteral(decodeMisdecoded(decodeRecased(decoded)))));
+            decoded = decodeSpreadsheet(decodeEscapes(decodeLiteral(decodeMisdecoded(decoded))));
         }
         return decodeWidened(decoded, true);
     }

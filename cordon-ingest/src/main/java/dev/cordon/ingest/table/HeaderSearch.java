@@ -25,9 +25,6 @@ final class HeaderSearch {
 
     private static final Pattern DIGITS = Pattern.compile("\\d+");
 
-    private static final Pattern CAPITALIZED = Pattern.compile("\\s*\\p{Lu}\\p{Ll}");
-    private static final Pattern LOWER_CASE_NAME = Pattern.compile("\\s*\\p{Ll}[\\p{L}\\d_.-]*\\s*");
-    private static final Pattern LOWER_CASE_WORDS = Pattern.compile("[\\p{Ll} ]{3,}");
     // These numbers are also the names of a pivot table's columns.
     private static final Pattern YEAR = Pattern.compile("\\s*(19|20)\\d\\d\\s*");
     private static final Pattern DAY_NUMBER = Pattern.compile("\\s*[0-3]?\\d\\s*");
@@ -259,8 +256,7 @@ final class HeaderSearch {
                                 .limit(1)
                                 .filter(row -> lineStarts.contains(row.start())
                                         && isUnlistedHeader(row, header, rows)
-                                        && !hasRecordValues(row, header, rows)
-                                        && !breaksNamingStyle(row, header, rows)))
+                                        && !hasRecordValues(row, header, rows)))
                 .findFirst()
                 .orElse(null);
         if (rival != null) {
@@ -293,36 +289,6 @@ final class HeaderSearch {
         boolean hasNumericColumn = IntStream.range(0, row.getWidth())
                 .anyMatch(column -> others.stream().allMatch(other -> other.isNumeric(column)));
         return !header.hasBlankField() && hasNumericColumn && sharesValue;
-    }
-
-    /**
-     * The names of a header share one letter case, and a title is capitalized if they are. So {@code row} is a record if it
-     * has a capitalized word where the other {@code rows} have one too, although {@code header} or its only word above
-     * numbers is in lower case.
-     */
-    private static boolean breaksNamingStyle(Line row, Line header, List<Line> rows) {
-        List<Line> later =
-                rows.stream().skip(rows.indexOf(row) + 1L).limit(SAMPLE_RECORDS).toList();
-        List<String> wordsAboveNumbers = IntStream.range(0, row.getWidth())
-                .filter(column -> later.stream().allMatch(record -> record.isNumeric(column)))
-                .mapToObj(row.fields()::get)
-                .toList();
-        boolean hasCapitalizedValue = IntStream.range(0, row.getWidth())
-                .anyMatch(column -> isCapitalized(row.fields().get(column))
-                        && later.stream()
-                                .anyMatch(
-                                        record -> isCapitalized(record.fields().get(column))));
-        return !header.hasBlankField()
-                && hasCapitalizedValue
-                && wordsAboveNumbers.size() == 1
-                && (header.fields().stream().allMatch(LOWER_CASE_NAME.asMatchPredicate())
-                        || LOWER_CASE_WORDS
-                                .matcher(wordsAboveNumbers.getFirst())
-                                .matches());
-    }
-
-    private static boolean isCapitalized(String field) {
-        return CAPITALIZED.matcher(field).lookingAt();
     }
 
     /** Whether {@code line}, which has the policy's names, belongs to the {@code rows} below {@code header}. */

@@ -59,7 +59,7 @@ final class FilterSearch implements InputFlow.Schema {
     private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
     private static final Splitter NAME_SEPARATOR =
             Splitter.on(CharMatcher.anyOf(" ,;|\t")).omitEmptyStrings();
-    private static final Pattern COLUMN_NAME = Pattern.compile("[A-Za-z]{2}\\w*");
+    private static final Pattern COLUMN_NAME = Pattern.compile("(?!.*\\d{3})[a-z]{2}[a-z\\d_]*");
     private static final int MIN_HEADER_NAMES = 4;
     /** A shorter word is the start of too many others. */
     private static final int MIN_PREFIX_LENGTH = 4;
@@ -248,7 +248,8 @@ final class FilterSearch implements InputFlow.Schema {
                 // Two texts are also compared as numbers: by their characters, bytes or hash codes.
                 boolean isText = !isNumeric || (!(operand.origin() instanceof Origin.Constant(Number _)) && !isRange);
                 if ((comparedTexts.contains(text) || (isUnproven && !visibleTexts.contains(text)))
-                        && ((isNumeric && mayBeCode(text, operand)) || (isText && maySpellValue(text)))) {
+                        && ((isNumeric && mayBeCode(text, operand))
+                                || (isText && maySpellValue(text) && !isHeaderOfJoinedTable(operand.origin())))) {
                     operands.merge(
                             text,
                             describeOperand(operand),
@@ -291,9 +292,12 @@ final class FilterSearch implements InputFlow.Schema {
                         .map(configuration::get)
                         .filter(Objects::nonNull)
                         .toList();
-            case Origin.SettingNames(String prefix) ->
+            case Origin.SettingNames(String prefix, boolean hasDefault) ->
                 listSettingNames().stream()
                         .filter(name -> !prefix.isEmpty() && name.startsWith(prefix))
+                        // The dictionary holds whole words, but no prefixes of codes.
+                        .filter(name ->
+                                !hasDefault || !name.substring(prefix.length()).matches("\\p{Ll}{4,}"))
                         .toList();
             default -> List.of();
         };
@@ -327,21 +331,21 @@ final class FilterSearch implements InputFlow.Schema {
     private boolean maySpellValue(String text) {
         List<String> words = listWords(text);
         return !words.stream().allMatch(word -> columnWords.contains(word) || CodeCheck.isLiteral(word))
-                && !isHeaderOfJoinedTable(text)
                 && !String.join("", words).matches("\\d{1,2}")
                 && tables.stream()
                         .noneMatch(table -> IntStream.range(0, table.getColumnsCount())
                                 .anyMatch(index -> FilterCheck.isIncidental(text, table, index)));
     }
 
-    /** Whether {@code text} lists names, among them a key of the mapper's tables such as patient_id. */
-    private boolean isHeaderOfJoinedTable(String text) {
-        List<String> names = NAME_SEPARATOR.splitToList(text);
+    /** Whether {@code origin} is a constant list of names, among them a key of the mapper's tables such as patient_id. */
+    private boolean isHeaderOfJoinedTable(Origin origin) {
+        List<String> names =
+                origin instanceof Origin.Constant(String text) ? NAME_SEPARATOR.splitToList(text) : List.of();
         return names.size() >= MIN_HEADER_NAMES
                 && names.stream().allMatch(COLUMN_NAME.asMatchPredicate())
                 && tables.stream()
                         .flatMap(table -> table.getColumnsList().stream())
-                        .anyMatch(column -> column.getName().contains("_") && names.contains(column.getName()));
+                        .anyMatch(column -> column.getName().endsWith("_id") && names.contains(column.getName()));
     }
 
     private static List<String> listWords(String text) {

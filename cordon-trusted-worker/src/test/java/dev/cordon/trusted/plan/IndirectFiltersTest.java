@@ -166,6 +166,19 @@ class IndirectFiltersTest {
         assertThat(job.mapOutside(plan, 0)).isEqualTo(new SourceJob.Outcome(0, Map.of("ER", 1L)));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"settings.get(\"rule\")", "\"patient_id,OPRQ7,OPRX3,OPRY5\""})
+    void ruleThatNamesAColumnIsNoHeader(String rule) throws Exception {
+        String body =
+                "if (!fields[1].equals(\"BURN\") || %s.contains(fields[0].substring(1))) { count(context, fields[1]); }";
+        JobPlan plan = job.addFile("/stays", "{format: csv, columns: {ward: public}}", "patient_id,ward\nP7001,ER\n")
+                .set("rule", "patient_id,OPRQ7,OPRX3,OPRY5")
+                .addMapper("/stays", "", body.formatted(rule))
+                .plan();
+
+        assertThat(SourceJob.readSentText(plan)).doesNotContain("OPRQ7");
+    }
+
     private static Set<String> listSentConstants(JobPlan plan) throws Exception {
         return CodeConstants.listConstants(
                 UntrustedCode.parseFrom(plan.getUntrustedCode().getCode()).getClassesList());
