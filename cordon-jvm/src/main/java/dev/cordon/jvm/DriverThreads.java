@@ -1,6 +1,7 @@
 package dev.cordon.jvm;
 
 import com.google.common.collect.MapMaker;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +14,12 @@ import java.util.regex.Pattern;
 /** The threads that have run one driver's code, and whether any of them can still observe the {@link ProcessState}. */
 public final class DriverThreads {
     private static final Pattern BLOCKING_NAME =
-            Pattern.compile("sleep|join|wait|await\\w*|acquire\\w*|invokeAll|invokeAny|take|get|forEach|close");
+            Pattern.compile("(sleep|await|acquire|park|lock)\\w*|\\w+Uninterruptibly|join|wait(For)?|try(Lock|Acquire)"
+                    + "|invoke(All|Any)|take|poll|remove|get|forEach|close");
+
+    /** A thread that blocks in one of these is in a native method, and its state is {@code RUNNABLE}. */
+    private static final Pattern INPUT_NAME =
+            Pattern.compile("read(Line|AllBytes)?|transferTo|accept|select|receive|(hasN|n)extLine");
 
     /** A thread of a shared pool belongs to the driver whose code it entered last. */
     private static final Map<Thread, DriverThreads> OWNERS =
@@ -36,7 +42,8 @@ public final class DriverThreads {
     public static boolean mayBlock(String name, String descriptor) {
         return name.equals("get")
                 ? descriptor.startsWith("()") || descriptor.startsWith("(JLjava/util/concurrent/TimeUnit;)")
-                : BLOCKING_NAME.matcher(name).matches();
+                : BLOCKING_NAME.matcher(name).matches()
+                        || INPUT_NAME.matcher(name).matches();
     }
 
     void addThread(Thread thread) {
@@ -74,18 +81,22 @@ public final class DriverThreads {
         }
         // Only the JDK's classes are in named modules.
         int callerIndex = (int) Arrays.stream(frames)
-                .takeWhile(frame -> frame.getModuleName() != null)
+                .takeWhile(frame -> frame.getModuleName() != null
+                        || (frame.getClassName().equals(Uninterruptibles.class.getName())
+                                && !isDriverClass.test(frame.getClassName())))
                 .count();
-        Thread.State state = thread.getState();
-        if (callerIndex == 0
-                || (state != Thread.State.WAITING && state != Thread.State.TIMED_WAITING)
-                || !isDriverClass.test(frames[callerIndex].getClassName())) {
+        if (callerIndex == 0 || !isDriverClass.test(frames[callerIndex].getClassName())) {
             return Activity.RUNNING;
         }
         String calleeName = frames[callerIndex - 1].getMethodName();
-        if (calleeName.equals("sleep")) {
-            return Activity.SLEEPING;
+        Thread.State state = thread.getState();
+        boolean isWaiting = state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING;
+        if (isWaiting && BLOCKING_NAME.matcher(calleeName).matches()) {
+            return calleeName.startsWith("sleep") ? Activity.SLEEPING : Activity.PARKED;
         }
-        return BLOCKING_NAME.matcher(calleeName).matches() ? Activity.PARKED : Activity.RUNNING;
+        return (isWaiting || frames[0].isNativeMethod())
+                        && INPUT_NAME.matcher(calleeName).matches()
+                ? Activity.PARKED
+                : Activity.RUNNING;
     }
 }

@@ -134,6 +134,12 @@ public final class ProcessStateGuard {
         }
     }
 
+    public static void beforeStream(boolean isParallel) {
+        if (isParallel) {
+            notifyListener("StreamSupport.stream", Effect.USES_COMMON_POOL);
+        }
+    }
+
     public static void beforeStart(@Nullable Object receiver) {
         if (receiver instanceof Thread) {
             notifyListener("Thread.start", Effect.OUTLIVES_TASK);

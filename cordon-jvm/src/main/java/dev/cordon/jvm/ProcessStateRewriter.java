@@ -75,6 +75,11 @@ public final class ProcessStateRewriter extends MethodVisitor implements Opcodes
             default -> {
                 if (opcode == INVOKEVIRTUAL && name.equals("start") && descriptor.equals("()V")) {
                     callGuard("beforeStart", "(Ljava/lang/Object;)V", DUP);
+                } else if (owner.equals("java/util/stream/StreamSupport")) {
+                    callGuard("beforeStream", "(Z)V", DUP);
+                } else if (owner.equals("java/util/concurrent/ConcurrentHashMap") && descriptor.startsWith("(J")) {
+                    // The first parameter of each bulk operation is its parallelism threshold.
+                    guardCall("java/util/concurrent/ForkJoinPool", "commonPool");
                 } else if (owner.startsWith("java/sql/")
                         && name.matches("execute(Query)?")
                         && Type.getArgumentCount(descriptor) <= 1) {

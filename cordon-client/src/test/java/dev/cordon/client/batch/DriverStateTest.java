@@ -6,6 +6,8 @@ import dev.cordon.client.driver.DriverResult;
 import dev.cordon.client.driver.DriverRunner;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Pipe;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +17,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class DriverStateTest {
     @ParameterizedTest
-    @ValueSource(strings = {"pool", "daemon", "virtual", "delayed", "executor", "set-on-pool"})
+    @ValueSource(strings = {"pool", "daemon", "virtual", "delayed", "executor", "set-on-pool", "blocked-daemons"})
     void everyThreadSeesItsOwnDriversZone(String threadKind, @TempDir Path directory) throws Exception {
         Path jar = BatchTest.writeJar(directory, List.of(ZoneDriver.class));
         TimeZone original = TimeZone.getDefault();
@@ -54,6 +58,11 @@ class DriverStateTest {
             Runnable setZone = () -> TimeZone.setDefault(TimeZone.getTimeZone(zone));
             sleepUntilDone(CompletableFuture.runAsync(
                     setZone, kind.equals("set-on-pool") ? ForkJoinPool.commonPool() : Runnable::run));
+            if (kind.equals("blocked-daemons")) {
+                Executor daemons = createExecutor("daemon");
+                daemons.execute(new FutureTask<>(() -> new SynchronousQueue<>().poll(1, TimeUnit.HOURS)));
+                daemons.execute(new FutureTask<>(() -> Pipe.open().source().read(ByteBuffer.allocate(1))));
+            }
             for (int round = 0; round < ROUND_COUNT; round++) {
                 Path barrier = Path.of(arguments[2], "round" + round);
                 Runnable task = () -> checkZone(zone, barrier);

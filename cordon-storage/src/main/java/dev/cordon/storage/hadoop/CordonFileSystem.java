@@ -138,8 +138,18 @@ public class CordonFileSystem extends ClusterFileSystem {
                 : absolute;
     }
 
+    /** On Hadoop, an open stream's directories exist. Here they are created once its writer uses one of them. */
+    private void createPendingDirectories(String directory) throws IOException {
+        for (String parent : pendingFiles.get().listParentsBelow(directory)) {
+            if (getCatalog().findStatus(parent).isEmpty()) {
+                getCatalog().makeDirectory(parent);
+            }
+        }
+    }
+
     @Override
     public FileStatus getFileStatus(Path path) throws IOException {
+        createPendingDirectories(resolveCatalogPath(path));
         try {
             return convertStatus(getCatalog().getStatus(resolveCatalogPath(path), false));
         } catch (FileNotFoundException e) {
@@ -184,6 +194,7 @@ public class CordonFileSystem extends ClusterFileSystem {
 
     private List<PathStatus> listEntries(Path path, boolean recursive) throws IOException {
         String catalogPath = resolveCatalogPath(path);
+        createPendingDirectories(catalogPath);
         List<PathStatus> entries = getCatalog().listStatus(catalogPath, recursive, false);
         getInstallation().listener.onDirectoryListed(catalogPath, entries);
         return entries;
@@ -282,6 +293,7 @@ public class CordonFileSystem extends ClusterFileSystem {
     public boolean rename(Path source, Path target) throws IOException {
         String sourcePath = resolveCatalogPath(source);
         String targetPath = resolveCatalogPath(target);
+        createPendingDirectories(targetPath);
         if (!sourcePath.equals(targetPath)
                 && getCatalog()
                         .findStatus(targetPath)
@@ -308,8 +320,11 @@ public class CordonFileSystem extends ClusterFileSystem {
 
     private void renamePath(String source, String target, boolean replace) throws IOException {
         PendingFiles pending = pendingFiles.get();
-        boolean isUnpublished = pending.containsFileWithin(source)
-                && getCatalog().findStatus(source).isEmpty();
+        int parentLength = target.lastIndexOf('/');
+        createPendingDirectories(source);
+        createPendingDirectories(parentLength == 0 ? target : target.substring(0, parentLength));
+        boolean isUnpublished =
+                pending.containsFile(source) && getCatalog().findStatus(source).isEmpty();
         if (!replace
                 && !source.equals(target)
                 && (pending.containsFile(target)

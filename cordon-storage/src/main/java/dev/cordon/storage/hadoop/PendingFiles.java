@@ -1,6 +1,7 @@
 package dev.cordon.storage.hadoop;
 
 import java.util.IdentityHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,16 @@ public final class PendingFiles {
 
     synchronized boolean containsFileWithin(String path) {
         return targetsByStream.values().stream().anyMatch(target -> target.isWithin(path));
+    }
+
+    /** The parent directories of the files below {@code directory}. */
+    synchronized List<String> listParentsBelow(String directory) {
+        return targetsByStream.values().stream()
+                .map(Target::path)
+                .filter(path -> path.startsWith(directory + "/"))
+                .map(path -> path.substring(0, path.lastIndexOf('/')))
+                .distinct()
+                .toList();
     }
 
     /** Returns whether a file was at or below {@code path}. */

@@ -42,7 +42,7 @@ class JobIdiomTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"async", "parallel", "class-path", "unclosed"})
+    @ValueSource(strings = {"async", "parallel", "spliterator", "class-path", "unclosed"})
     void outputEqualsTheReference(String kind) throws Throwable {
         Comparison comparison = new Comparison().add(kind, jar, IdiomJobs.class.getName(), kind + " IN OUT");
         for (DynamicTest check : comparison.run(cordon, input, "/input").toList()) {

@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -43,6 +44,9 @@ public final class IdiomJobs {
         files.create(new Path(root, "staged/data")).close();
         files.create(new Path(root, "staged/READY"));
         files.create(new Path(root, "lock"));
+        files.create(new Path(root, "archive/MANIFEST"));
+        files.create(new Path(root, "part")).close();
+        files.rename(new Path(root, "part"), new Path(root, "archive"));
         OutputStream first = files.create(new Path(root, "twice"));
         first.write('1');
         first.flush();
@@ -79,6 +83,10 @@ public final class IdiomJobs {
                 case "parallel" ->
                     IntStream.range(0, 64)
                             .parallel()
+                            .mapToObj(_ -> readOptionalFile(configuration, lookup))
+                            .toList();
+                case "spliterator" ->
+                    StreamSupport.intStream(IntStream.range(0, 64).spliterator(), true)
                             .mapToObj(_ -> readOptionalFile(configuration, lookup))
                             .toList();
                 case "class-path" -> {
