@@ -24,6 +24,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## Labels and tasks, from the last reviews
 
+- A driver that a resume skips misses a change of a variable that only Hadoop expands, or of a resource given as a URL.
 - A read-only HTTP POST counts as an external write, so a lost worker fails the job.
 - Map tasks that each take the next free name in the output directory overwrite each other.
 

@@ -40,7 +40,7 @@ record CompletionMarker(ClusterRunner runner, Driver driver) {
     }
 
     /**
-     * Calling a driver of one job again is the surest check of its inputs, unless the driver itself changes anything. A chain may delete its
+     * Calling a driver of one job again is the surest check of its inputs, unless that repeats side effects. A chain may delete its
      * intermediate output, after which its stages cannot be matched one by one.
      */
     void writeIfNeeded(DriverSession session) throws IOException {
@@ -56,7 +56,10 @@ record CompletionMarker(ClusterRunner runner, Driver driver) {
                 appends || (session.hasChangedFiles() && session.getInputs().hasChangedInput());
         boolean isSkippable = external.hasUnverifiableRead()
                 ? external.hasRunCommand() && hasExternalJob
-                : external.hasWritten() || jobs.size() != 1 || session.hasChangedFiles();
+                : external.hasWritten()
+                        || jobs.size() != 1
+                        || session.hasUnrepeatableChange()
+                        || (session.hasChangedFiles() && !jobs.stream().allMatch(JobReport::getSideEffectFree));
         if (!runsOnce && !isSkippable) {
             return;
         }

@@ -45,7 +45,11 @@ final class DriverInputs {
     /** The trees whose content the driver or its jobs have computed. */
     private final Set<String> producedTrees = ConcurrentHashMap.newKeySet();
 
+    private final Set<String> openedPaths = ConcurrentHashMap.newKeySet();
+
+    /** Those that were opened before a submission, which they may have influenced. */
     private final Set<String> openedInputPaths = ConcurrentHashMap.newKeySet();
+
     private final List<JobInput> jobInputs = new CopyOnWriteArrayList<>();
 
     private record JobInput(InputManifest manifest, Set<String> producedTrees) {}
@@ -74,7 +78,7 @@ final class DriverInputs {
 
     void recordFile(FileEntry file) {
         if (!isWithin(file.getPath(), producedTrees)) {
-            openedInputPaths.add(file.getPath());
+            openedPaths.add(file.getPath());
         }
         recordState(
                 createKey(file.getPath(), PathDepth.PATH_DEPTH_STATUS),
@@ -151,6 +155,7 @@ final class DriverInputs {
     }
 
     void recordJobInput(InputManifest manifest) {
+        openedInputPaths.addAll(openedPaths);
         jobInputs.add(new JobInput(manifest, Set.copyOf(producedTrees)));
     }
 

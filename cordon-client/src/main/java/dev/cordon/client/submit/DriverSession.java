@@ -108,6 +108,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     private volatile long ownershipCheckNanos = System.nanoTime() - OWNERSHIP_CHECK_INTERVAL_NANOS;
     private volatile boolean hasEnded;
     private volatile boolean hasChangedFiles;
+    private volatile boolean hasUnrepeatableChange;
     private volatile boolean hasInspectedFiles;
 
     private volatile Path workingDirectory;
@@ -207,11 +208,20 @@ final class DriverSession implements DriverEnvironment, AccessListener {
 
     void recordWrite(String path) throws IOException {
         hasChangedFiles = true;
+        if (!reports.isEmpty()) {
+            hasUnrepeatableChange = true;
+        }
 
         inputs.recordWrite(path);
     }
 
+    /** Whether the driver has renamed a cluster path, or has changed one after a submission. */
+    boolean hasUnrepeatableChange() {
+        return hasUnrepeatableChange;
+    }
+
     void recordRename(String source, String target) throws IOException {
+        hasUnrepeatableChange = true;
 
         recordWrite(source);
         recordWrite(target);

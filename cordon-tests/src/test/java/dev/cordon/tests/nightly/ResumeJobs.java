@@ -233,9 +233,19 @@ public final class ResumeJobs extends Configured implements Tool {
                 job.setOutputFormatClass(AcceptingFormat.class);
                 runJob(job);
             }
+            case "logged" -> {
+                Process reader = new ProcessBuilder("cat", "cleared/factor").start();
+                getConf().set("factor", new String(reader.getInputStream().readAllBytes(), UTF_8));
+                runJob(createJob(input, output));
+                files.open(new Path(root, "rates/rate")).close();
+                files.create(new Path(root, "rates/rate")).close();
+            }
             case "cleared" -> {
+                getConf().addResource(java.nio.file.Path.of("site.xml").toUri().toURL());
                 files.delete(output, true);
                 Job job = createJob(input, output);
+                job.getConfiguration()
+                        .set(TextOutputFormat.SEPARATOR, "=" + getConf().get("factor") + "=");
                 job.setMapperClass(TokenCounterMapper.class);
                 job.setReducerClass(Reducer.class);
                 job.setOutputValueClass(IntWritable.class);

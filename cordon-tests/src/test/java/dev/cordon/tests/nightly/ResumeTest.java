@@ -146,14 +146,19 @@ class ResumeTest {
     }
 
     @Test
-    void driverThatDeletesItsOutputFirstIsSkipped() throws IOException {
+    void driverThatDeletesItsOutputFirstOrRewritesItsLogIsCalledAgain() throws IOException {
         createInput("cleared");
-        Path manifest = writeManifest(describeJob("job", "cleared, /cleared"));
+        writeSettings(2);
+        Path factor = Files.writeString(directory.resolve("cleared/factor"), "2");
+        Path manifest =
+                writeManifest(describeJob("cleared", "cleared, /cleared"), describeJob("logged", "logged, /cleared"));
         String runId = getRunId(cordon.run("batch", manifest).assertSuccess());
+        writeSettings(3);
+        Files.writeString(factor, "3");
 
         cordon.run("batch", "--resume", runId, manifest).assertSuccess();
 
-        assertThat(listStates(runId)).hasSize(1);
+        assertThat(readOutput("/cleared/out/*")).contains("ICU=3=1\n", "ICU\t30\n");
     }
 
     @Test

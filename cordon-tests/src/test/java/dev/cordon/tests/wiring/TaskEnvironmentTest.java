@@ -190,6 +190,13 @@ class TaskEnvironmentTest {
     }
 
     @Test
+    void commitJobFindsTheLocalFilesOfItsTasks() throws IOException {
+        String format = "-Dmapreduce.job.outputformat.class=" + EnvironmentJobs.ListingFormat.class.getName();
+        cordon.run("jar", jar, JOBS, format, "spool", "/input", "/spooled").assertSuccess();
+        assertThat(cordon.downloadTree("/spooled")).containsEntry("_SPOOLED", "true true");
+    }
+
+    @Test
     void closeOfAFileSystemDeletesItsMarkedPaths() throws IOException {
         cordon.run("jar", jar, JOBS, "-Dreducers=1", "close", "/input", "/closed")
                 .assertSuccess();

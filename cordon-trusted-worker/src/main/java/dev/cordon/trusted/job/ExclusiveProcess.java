@@ -7,6 +7,7 @@ import dev.cordon.trusted.input.WorkingDirectory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ public final class ExclusiveProcess {
         }
     }
 
-    /** Hides the current state and files from a nested task. Closing the result discards that task's, and restores these. */
+    /** Hides the current state and files from a nested task. Closing the result restores them, and keeps the task's other files. */
     Closeable suspendState() throws IOException {
         ProcessState suspended = ProcessState.capture();
         List<Path> files = listTaskFiles();
@@ -52,13 +53,28 @@ public final class ExclusiveProcess {
         }
         initialState.restore();
         return () -> {
-            resetState();
             suspended.restore();
             for (int index = 0; index < files.size(); index++) {
-                Files.move(directory.resolve(Integer.toString(index)), files.get(index));
+                mergeFiles(directory.resolve(Integer.toString(index)), files.get(index));
             }
             Files.delete(directory);
         };
+    }
+
+    private static void mergeFiles(Path source, Path target) throws IOException {
+        if (Files.isDirectory(source, LinkOption.NOFOLLOW_LINKS)
+                && Files.isDirectory(target, LinkOption.NOFOLLOW_LINKS)) {
+            for (Path entry : MoreFiles.listFiles(source)) {
+                mergeFiles(entry, target.resolve(entry.getFileName()));
+            }
+            Files.delete(source);
+            return;
+        }
+        if (Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
+            MoreFiles.deleteRecursively(target);
+        }
+        MoreFiles.createParentDirectories(target);
+        Files.move(source, target);
     }
 
     private List<Path> listTaskFiles() throws IOException {

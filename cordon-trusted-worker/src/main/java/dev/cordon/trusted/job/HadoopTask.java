@@ -1,5 +1,6 @@
 package dev.cordon.trusted.job;
 
+import static org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION;
 import static org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.SUCCEEDED_FILE_NAME;
 import static org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER;
 
@@ -107,10 +108,22 @@ public final class HadoopTask extends TaskReporter {
 
     public OutputCommitter getCommitter() throws Exception {
         if (committer == null) {
-            committer =
-                    usesNewApi ? createOutputFormat().getOutputCommitter(context) : configuration.getOutputCommitter();
+            committer = createCommitter();
+            // Hadoop's class may write to a directory that clients see, where the algorithm 1 shows nothing before
+            // commitJob.
+            if (attempt.getResources().getPlan().getHasOwnCommitter()
+                    && committer.getClass() == org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.class
+                    && (context.getTaskAttemptID().getTaskType() == TaskType.REDUCE
+                            || configuration.getNumReduceTasks() == 0)) {
+                configuration.setInt(FILEOUTPUTCOMMITTER_ALGORITHM_VERSION, 1);
+                committer = createCommitter();
+            }
         }
         return committer;
+    }
+
+    private OutputCommitter createCommitter() throws Exception {
+        return usesNewApi ? createOutputFormat().getOutputCommitter(context) : configuration.getOutputCommitter();
     }
 
     public boolean usesNewApi() {

@@ -143,6 +143,16 @@ public final class EnvironmentJobs {
                     }
                     File.createTempFile("values", ".tmp").delete();
                 }
+                case "spool" ->
+                    new File("spool-" + context.getTaskAttemptID().getTaskID().getId()).createNewFile();
+                case "elsewhere" -> {
+                    Path parts = new Path(context.getConfiguration().get("directory"), "part-*");
+                    context.write(
+                            new Text("visible parts"),
+                            new LongWritable(parts.getFileSystem(context.getConfiguration())
+                                    .globStatus(parts)
+                                    .length));
+                }
                 case "move" -> {
                     FileSystem files = FileSystem.get(context.getConfiguration());
                     FileUtil.copy(
@@ -257,6 +267,11 @@ public final class EnvironmentJobs {
                     FileSystem files = getOutputPath().getFileSystem(job.getConfiguration());
                     int partCount = files.globStatus(new Path(getOutputPath(), "part-*")).length;
                     writeText(files.create(new Path(getOutputPath(), "_PARTS")), "" + partCount);
+                    if (getKind(job).equals("spool")) {
+                        writeText(
+                                files.create(new Path(getOutputPath(), "_SPOOLED")),
+                                new File("spool-0").exists() + " " + new File("spool-2").exists());
+                    }
                     super.commitJob(job);
                 }
             };
