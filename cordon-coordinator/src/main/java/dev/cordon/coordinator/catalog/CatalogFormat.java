@@ -8,6 +8,7 @@ import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.cataloglog.SnapshotHeader;
 import dev.cordon.protocol.cataloglog.SnapshotItem;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.job.JobState;
 import dev.cordon.storage.DurableFiles;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -37,12 +38,19 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A snapshot and a publication hold each distinct table once ({@link TableReferences}), and a job's files and splits
- * are packed ({@link InputManifest}). Each version is a subset of
- * the next, so earlier records and snapshots are read as they are.
+ * are packed ({@link InputManifest}). Versions 2 and 3 are subsets of
+ * the current one, so their records and snapshots are read as they are.
  */
 public final class CatalogFormat {
-    public static final int VERSION = 4;
+    public static final int VERSION = 5;
     public static final int OLDEST_READABLE_VERSION = 2;
+
+    /** Its rules for a task's rollback differed, so only its snapshots without a running job are readable. */
+    public static final int UNRELEASED_VERSION = 4;
+
+    public static final String UNRELEASED_VERSION_ERROR = "the catalog has format " + UNRELEASED_VERSION
+            + ", whose log and running jobs this release cannot read; take a 'cordon catalog backup' with the build that"
+            + " wrote it while no job runs, and load that with 'cordon catalog restore'";
 
     private static final int RECORD_MAGIC = 0x43524c47;
     private static final int SNAPSHOT_MAGIC = 0x4352534e;
@@ -160,7 +168,14 @@ public final class CatalogFormat {
         if (payload.length != length || computeChecksum(payload, version) != checksum) {
             throw new IOException("a frame does not match its length and checksum");
         }
+        if (version == UNRELEASED_VERSION && (magic == RECORD_MAGIC || isRunningJob(SnapshotItem.parseFrom(payload)))) {
+            throw new IOException(UNRELEASED_VERSION_ERROR);
+        }
         return payload;
+    }
+
+    private static boolean isRunningJob(SnapshotItem item) {
+        return item.hasJob() && item.getJob().getReport().getState() == JobState.JOB_STATE_RUNNING;
     }
 
     private static int computeChecksum(byte[] payload, int version) {

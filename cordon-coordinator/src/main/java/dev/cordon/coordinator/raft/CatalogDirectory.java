@@ -64,9 +64,14 @@ public final class CatalogDirectory {
     Path recoverRaftDirectory(List<Member> coordinators) throws IOException {
         // Each record and snapshot repeats the version.
         Path format = directory.resolve("format");
-        if (Files.exists(format)
-                && !new String(Files.readAllBytes(format), UTF_8).strip().matches("cordon-catalog \\d+")) {
-            damagedFiles.moveFile(format, "names no format");
+        if (Files.exists(format)) {
+            String marker = new String(Files.readAllBytes(format), UTF_8).strip();
+            if (marker.equals("cordon-catalog " + CatalogFormat.UNRELEASED_VERSION)) {
+                throw new IOException(format + ": " + CatalogFormat.UNRELEASED_VERSION_ERROR);
+            }
+            if (!marker.matches("cordon-catalog \\d+")) {
+                damagedFiles.moveFile(format, "names no format");
+            }
         }
         Path raftDirectory = openRaftDirectory();
         RaftStorageRepair repair = new RaftStorageRepair(getGroupDirectory(), damagedFiles);
