@@ -21,11 +21,13 @@ cannot pass its set-up; it needs `link open` before that wait.
 
 ## Changed during this reading
 
-These need a reader of their own.
+Another developer (a model), who wrote none of these, judged the changes to existing lines since fc11e430. None had to be restored.
 
-| Test | Change |
-|---|---|
-| `CoordinatorRecoveryTest.memberThatLostAnAcknowledgedWriteElectsNoLeaderWithoutIt` | With two empty disks it [expects a new incarnation](bug-majority-replacement-skips-new-incarnation.md). |
-| `MembershipRuleTest` | One silent voter of five is retired. |
-| `RestartSimulationTest.voteFromAnOldDiskIsCaught` | Its planted defect is a forced recovery at each start, which now hears the members that answer. The same seeds still catch it. |
-| `CoordinatorGroupTest.oldDiskVotesForAMemberThatWasRetiredInItsTime` | The copy of a running member's disk starts again if a file is renamed meanwhile. It failed once on `raft-meta.conf.tmp`. |
+| Test | Change | Verdict |
+|---|---|---|
+| `CoordinatorRecoveryTest.memberThatLostAnAcknowledgedWriteElectsNoLeaderWithoutIt` | With two empty disks it [expects a new incarnation](bug-majority-replacement-skips-new-incarnation.md). | As strict. The faults and every earlier assertion remain, and the earlier client's refusal is required. With an old disk that client must still work. |
+| `MembershipRuleTest` | One silent voter of five is retired. | Reversed, and as exact. The earlier expectation guarded a real property, whose loss is [an open bug](bug-retired-fifth-coordinator-cannot-restore-majority.md) and now has its own script. |
+| `RestartSimulationTest`, the main test | A positive sum of retirements became "any seed has one". | Equivalent, with one more assertion. Seeds, ticks and faults are unchanged. |
+| `RestartSimulationTest.voteFromAnOldDiskIsCaught` | Its planted defect is a forced recovery at each start, which now hears the members that answer. | Stricter: the same seeds must catch a smaller defect. |
+| `CoordinatorGroupTest.oldDiskVotesForAMemberThatWasRetiredInItsTime` | The copy of a running member's disk starts again if a file is renamed meanwhile. It failed once on `raft-meta.conf.tmp`. | As strict. Only the set-up is repeated, from an empty target and before the voters change. |
+| `LeaseTableTest` in place of `LeaderStateTest` | Leases are in the catalog, and a zero horizon replaces an absent one. | As strict: the same three times and bounds, now across a snapshot. A new leader inherits the leases, so the first assertion covers a new catalog instead. |
