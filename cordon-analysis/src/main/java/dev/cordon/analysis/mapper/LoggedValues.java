@@ -1,5 +1,10 @@
 package dev.cordon.analysis.mapper;
 
+import org.jspecify.annotations.Nullable;
+import java.util.IllegalFormatException;
+import java.util.Locale;
+import java.util.ArrayList;
+import java.util.Map;
 import dev.cordon.bytecode.JobMethod;
 import dev.cordon.bytecode.LibraryRules;
 import dev.cordon.bytecode.MemberUse;
@@ -37,6 +42,9 @@ final class LoggedValues implements Opcodes {
             Pattern.compile("java/lang/(System\\.(currentTimeMillis|nanoTime)|Runtime\\.(getRuntime|\\w+Memory))\\(.*"
                     + "|java/lang/(Integer|Long|Double)\\.valueOf\\([IJD]\\).*|java/time/\\w+\\.now\\(\\).*"
                     + "|(java/.*(Exception|Throwable)|org/apache/hadoop/io/\\w+)\\.(get|getMessage|toString)\\(\\).*");
+
+    /** A conversion that accepts one of these accepts every value of its class. The integer is no code point. */
+    private static final Map<String, Object> FORMAT_SAMPLES = Map.of("java.lang.Integer", -1, "java.lang.Long", -1L, "java.lang.Double", -1.0);
 
     private final PointsToAnalysis analysis;
     /** The instructions during which library code may call job code. */
@@ -177,11 +185,42 @@ final class LoggedValues implements Opcodes {
                 return (call.name.equals("append") || call.name.equals("toString") || call.desc.equals("()V"))
                         && isCreatedHere(getOperand(call, Type.getArgumentCount(call.desc)));
             }
+            if (call.name.matches("printf|format") && !hasValidFormat(call)) {
+                return false;
+            }
             boolean reportsProgress = call.name.equals("setStatus") || call.name.equals("progress");
             return (LibraryRules.isLogging(call.owner)
                             && (call.desc.endsWith(")V") || call.desc.endsWith(")Ljava/io/PrintStream;")))
                     || (FrameworkCalls.isFramework(call.owner) && reportsProgress)
                     || GETTERS.matcher(call.owner + "." + call.name + call.desc).matches();
+        }
+
+        /** Whether the format is a constant that accepts every value of the arguments' types. */
+        private boolean hasValidFormat(MethodInsnNode call) {
+            if (!call.desc.contains("Ljava/lang/String;[Ljava/lang/Object;)")
+                    || !(findSource(call, 1) instanceof LdcInsnNode constant && constant.cst instanceof String format)
+                    || !(findSource(call, 0) instanceof TypeInsnNode array && array.getOpcode() == ANEWARRAY)) {
+                return false;
+            }
+            List<Object> samples = new ArrayList<>();
+            for (AbstractInsnNode store = array; store != call; store = store.getNext()) {
+                if (store.getOpcode() == AASTORE && findSource(store, 2) == array) {
+                    String type = findSource(store, 0) instanceof MethodInsnNode source ? Type.getReturnType(source.desc).getClassName() : "";
+                    samples.add(FORMAT_SAMPLES.getOrDefault(type, ""));
+                }
+            }
+            try {
+                var _ = String.format(Locale.ROOT, format, samples.toArray());
+                return true;
+            } catch (IllegalFormatException e) {
+                return false;
+            }
+        }
+
+        /** The only instruction that can have produced the operand. */
+        private @Nullable AbstractInsnNode findSource(AbstractInsnNode instruction, int depth) {
+            Set<AbstractInsnNode> sources = getOperand(instruction, depth).insns;
+            return sources.size() == 1 ? sources.iterator().next() : null;
         }
 
         private boolean isCreatedHere(SourceValue value) {
