@@ -20,3 +20,16 @@ costs may inflate the ratios.
 
 Nothing was profiled. On the wide night, withheld notes rose from 5.4% to 7.8%, mostly for values of their own record. On
 the clinic night, `quality` mapped 90.6% of its rows outside instead of 98.4%, and `finance` combined 38 stages instead of 40.
+
+## Labeling
+
+A tester timed one `ingest --dry-run` of each input on an overloaded machine, in CPU seconds, before and after the rules for
+lost letters, recased text and lists.
+
+| Input | fc11e430 | 6ce4f7dd |
+|---|---|---|
+| ASCII notes | 3.5 | 3.9 |
+| Notes with one `?` | 3.9 | 11.3 |
+| Spanish notes | 7.4 | 20.5 |
+| Notes with one typographic apostrophe | 6.0 | 24.9 |
+| Sensitive lists of 384 numbers | 10.4 | 34.7 |

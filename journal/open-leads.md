@@ -7,9 +7,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 - `FilterSearch` still has no proof for a column that data selects without a branch; see `bug-probe-clears-shared-comparison.md`.
 - A second header with no known name is found only if it moves a column's shape or its recurring values.
-- A cluster that an unreleased build after bfbe6e28 wrote or upgraded keeps that build's dictionary entries, since the marker
-  `complete-3` did not change with the later matching rules. A tester reproduced this. Both releases are rebuilt.
-- Not tried against the fixes: Parquet, labels under kills and pauses, `relabel` racing `--hold`.
+- Not tried against the fixes: labels under kills and pauses, `relabel` racing `--hold`.
 
 ## Possible wrong answers and loss
 
@@ -28,12 +26,25 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - A read-only HTTP POST counts as an external write, so a lost worker fails the job.
 - Map tasks that each take the next free name in the output directory overwrite each other.
 
+## Seen once by testers
+
+- A getter on a null receiver in a throttled log statement counts as unable to fail.
+- A driver's `addDeprecation` reaches tasks on the reference only. A `toString` that is passed to SLF4J runs on the cluster only.
+- A mapper that formats the clock in `setup` got a sample mismatch attributed to an honest worker.
+- `batch --reference` can lose a driver's zone when its threads run jobs concurrently. The reference fails under the old
+  API's `MultithreadedMapRunner`, and its tasks share one working directory.
+- A task's rename out of its output directory onto an existing file throws, where HDFS returns false. A driver that reads its own
+  unclosed file fails.
+- Another writer's later change prevents the undo of a retried task's change.
+- Ingest refuses the header `"id", "name"`. After a downgrade, a reused job ID reported about twice its link bytes.
+- An unreadable file whose listed replica is on a dead worker may still block `ingest --wait`.
+
 ## Availability and lesser promises
 
 - A kill or timeout calls neither `abortJob` nor `abortTask`. `addDeprecation` and `setLoginUser` are shared between drivers.
 - A subprocess whose parent has exited survives `job kill`.
 - A change has no audit record if its coordinator and its client both die.
-- Pig was never compared. `getJar()` is null in tasks.
+- `getJar()` is null in tasks.
 
 ## Tests
 

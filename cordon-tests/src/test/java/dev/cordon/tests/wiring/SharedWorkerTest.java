@@ -1,5 +1,8 @@
 package dev.cordon.tests.wiring;
 
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -38,6 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs share workers whose zone and locale are not this host's. The untrusted one has other locale data, zone rules and math functions. */
 @Timeout(600)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SharedWorkerTest {
     private static final String CLUSTER = "Asia/Kolkata de_DE UTF-8 -";
     private static final List<String> WORKER_IDS = List.of("trusted-1", "trusted-2", "untrusted-1");
@@ -49,6 +53,7 @@ class SharedWorkerTest {
     private static TestCluster cordon;
     private static Transport administrator;
     private static JobClient jobs;
+    private static Path otherJdk;
 
     @BeforeAll
     @Timeout(600)
@@ -56,20 +61,8 @@ class SharedWorkerTest {
         cordon = TestCluster.create(directory, 2, 1, "192m");
         LocalCluster cluster = cordon.getCluster()
                 .changeRegionalSettings(RegionalSettings.UTC_EN_US.override("Asia/Kolkata", "de_DE", null));
-        LaunchOptions options = cluster.getLaunchOptions();
-        cluster.setLaunchOptions(new LaunchOptions(
-                options.workerHeap(),
-                "",
-                List.of(
-                        "-XX:TieredStopAtLevel=1",
-                        "-Djava.locale.providers=CLDR,SPI",
-                        "-Djava.home=" + createJdkWithOtherZoneRules(),
-                        "-XX:+IgnoreUnrecognizedVMOptions",
-                        "-XX:+UnlockDiagnosticVMOptions",
-                        "-XX:-UseLibmIntrinsic")));
-        cluster.startNode("untrusted-1");
-        cluster.setLaunchOptions(options);
-        cluster.start();
+        otherJdk = createJdkWithOtherZoneRules();
+        startNodes(true);
         administrator = Transport.open(cluster.getDirectory());
         jobs = new JobClient(administrator.getCoordinator());
         TestJars.writeJar(directory.resolve("jobs.jar"), NeighborJobs.class);
@@ -80,6 +73,20 @@ class SharedWorkerTest {
         Files.writeString(directory.resolve("policy.yaml"), "{format: csv, header: false, columns: {ward: public}}");
         cordon.run("ingest", "--wait", "--policy", "policy.yaml", input, "/input")
                 .assertSuccess();
+    }
+
+    /** The untrusted worker always has other results of {@code Math}. */
+    private static void startNodes(boolean hasOtherRegionalData) throws IOException {
+        LocalCluster cluster = cordon.getCluster();
+        LaunchOptions options = cluster.getLaunchOptions();
+        List<String> untrustedOptions = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1", "-XX:+IgnoreUnrecognizedVMOptions", "-XX:+UnlockDiagnosticVMOptions", "-XX:-UseLibmIntrinsic"));
+        if (hasOtherRegionalData) {
+            untrustedOptions.addAll(List.of("-Djava.locale.providers=CLDR,SPI", "-Djava.home=" + otherJdk));
+        }
+        cluster.setLaunchOptions(new LaunchOptions(options.workerHeap(), "", untrustedOptions));
+        cluster.startNode("untrusted-1");
+        cluster.setLaunchOptions(options);
+        cluster.start();
     }
 
     /** Links every file of this JDK but the zone rules, whose copy has one more byte. */
@@ -229,6 +236,24 @@ class SharedWorkerTest {
         assumeTrue(
                 System.getProperty("os.arch").equals("amd64"), "Only there does UseLibmIntrinsic change the results");
         assertMappedInside("Trigonometric", Double.toString(Math.sin(2)), "Math.sin");
+    }
+
+    /** It runs last, since it replaces the untrusted worker. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void untrustedWorkerWithOnlyOtherMathResultsMapsTheOtherJobs() throws IOException {
+        assumeTrue(System.getProperty("os.arch").equals("amd64"), "Only there does UseLibmIntrinsic change the results");
+        cordon.getCluster().killNode("untrusted-1");
+        startNodes(false);
+            // A job stays inside until the restarted worker has reported its blocks.
+            long rowCount = 0;
+            for (int index = 0; index < 10 && rowCount < LINE_COUNT; index++) {
+                runBatch("control" + index, false, 0, Map.of("job", List.of("Plain")));
+                rowCount = getReport("/control" + index + "/job").getRowsMappedUntrusted();
+            }
+            assertThat(rowCount).isEqualTo(LINE_COUNT);
+            runBatch("sine", false, 0, Map.of("job", List.of("Trigonometric")));
+            assertThat(getReport("/sine/job").getRowsMappedUntrusted()).isZero();
     }
 
     private static void assertMappedInside(String mapper, String expectedKey, String difference) throws IOException {

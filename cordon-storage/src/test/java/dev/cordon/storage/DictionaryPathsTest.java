@@ -1,0 +1,14 @@
+package dev.cordon.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DictionaryPathsTest {
+    @Test
+    void dictionaryOfTheThirdMatchingRulesNeedsAnUpgrade() {
+        assertThat(DictionaryPaths.needsUpgrade(List.of(DictionaryPaths.EARLIER_COMPLETE, DictionaryPaths.STATE + "/complete-3"))).isTrue();
+        assertThat(DictionaryPaths.needsUpgrade(List.of(DictionaryPaths.EARLIER_COMPLETE, DictionaryPaths.COMPLETE))).isFalse();
+    }
+}
