@@ -16,8 +16,8 @@ some of them of earlier releases. Hadoop was not run for this review.
 Where the reference differs from Hadoop:
 
 - It flushes a task's unclosed streams before `commitTask`, so a committer that measures such a file may see more bytes.
-- It removes the output directory that a failed job created. It used to leave one that held directly written files, as Hadoop
-  does. Under the algorithm 2 that rule would have left committed files too, against its documentation.
-- Hadoop's own committer keeps the algorithm 1 in the last stage, now even if the job sets 2. Only a task that looks for a
-  concurrent task's part file can tell.
+- It removes the output directory that a failed job created. For directly written files that is a step away from Hadoop, which
+  leaves them. Undoing it failed `failedJobReportsItsCauseAndLeavesNoFiles`, since map tasks now commit under the algorithm 2.
+  It should remove only the committed files.
+- Hadoop's own committer defaults to the algorithm 1 in the last stage, as in bfbe6e28. A job's own setting is honored.
 - All tasks share the command's working directory, as under Hadoop's local runner and unlike on a cluster.

@@ -1,5 +1,6 @@
 package dev.cordon.reference;
 
+import java.util.List;
 import dev.cordon.jvm.ProcessStateLock;
 import java.io.Closeable;
 import java.io.IOException;
@@ -83,18 +84,19 @@ final class TaskScope extends StatusReporter implements Reporter, Closeable {
         return ReflectionUtils.newInstance(type, configuration);
     }
 
-    /** In the last stage Hadoop's own committers get the algorithm 1, which shows no part file before the job commits. */
+    /** In the last stage Hadoop's own committers default to the algorithm 1, which shows no part file before the job commits. */
     OutputCommitter createCommitter(boolean usesNewApi) throws Exception {
         OutputCommitter committer = instantiateCommitter(usesNewApi);
         boolean precedesReducers =
                 configuration.getBoolean(MRJobConfig.TASK_ISMAP, false) && configuration.getNumReduceTasks() > 0;
-        if (precedesReducers
+        String setting = org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION;
+        boolean isSetByJob = configuration.getPropertySources(setting) instanceof String[] sources && !List.of(sources).contains("mapred-default.xml");
+        if (precedesReducers || isSetByJob
                 || (committer.getClass() != FileOutputCommitter.class
                         && committer.getClass() != org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.class)) {
             return committer;
         }
-        configuration.setInt(
-                org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION, 1);
+        configuration.setInt(setting, 1);
         return instantiateCommitter(usesNewApi);
     }
 
