@@ -1,10 +1,10 @@
 package dev.cordon.reference;
 
-import java.util.List;
 import dev.cordon.jvm.ProcessStateLock;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URLClassLoader;
+import java.util.List;
 import java.util.Locale;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -89,9 +89,12 @@ final class TaskScope extends StatusReporter implements Reporter, Closeable {
         OutputCommitter committer = instantiateCommitter(usesNewApi);
         boolean precedesReducers =
                 configuration.getBoolean(MRJobConfig.TASK_ISMAP, false) && configuration.getNumReduceTasks() > 0;
-        String setting = org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION;
-        boolean isSetByJob = configuration.getPropertySources(setting) instanceof String[] sources && !List.of(sources).contains("mapred-default.xml");
-        if (precedesReducers || isSetByJob
+        String setting =
+                org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION;
+        boolean isSetByJob = configuration.getPropertySources(setting) instanceof String[] sources
+                && !List.of(sources).contains("mapred-default.xml");
+        if (precedesReducers
+                || isSetByJob
                 || (committer.getClass() != FileOutputCommitter.class
                         && committer.getClass() != org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.class)) {
             return committer;

@@ -8,7 +8,10 @@ import org.junit.jupiter.api.Test;
 class DictionaryPathsTest {
     @Test
     void dictionaryOfTheThirdMatchingRulesNeedsAnUpgrade() {
-        assertThat(DictionaryPaths.needsUpgrade(List.of(DictionaryPaths.EARLIER_COMPLETE, DictionaryPaths.STATE + "/complete-3"))).isTrue();
-        assertThat(DictionaryPaths.needsUpgrade(List.of(DictionaryPaths.EARLIER_COMPLETE, DictionaryPaths.COMPLETE))).isFalse();
+        assertThat(DictionaryPaths.needsUpgrade(
+                        List.of(DictionaryPaths.EARLIER_COMPLETE, DictionaryPaths.STATE + "/complete-3")))
+                .isTrue();
+        assertThat(DictionaryPaths.needsUpgrade(List.of(DictionaryPaths.EARLIER_COMPLETE, DictionaryPaths.COMPLETE)))
+                .isFalse();
     }
 }

@@ -1,18 +1,18 @@
 package dev.cordon.analysis.mapper;
 
-import org.jspecify.annotations.Nullable;
-import java.util.IllegalFormatException;
-import java.util.Locale;
-import java.util.ArrayList;
-import java.util.Map;
 import dev.cordon.bytecode.JobMethod;
 import dev.cordon.bytecode.LibraryRules;
 import dev.cordon.bytecode.MemberUse;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.IllegalFormatException;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -44,7 +44,8 @@ final class LoggedValues implements Opcodes {
                     + "|(java/.*(Exception|Throwable)|org/apache/hadoop/io/\\w+)\\.(get|getMessage|toString)\\(\\).*");
 
     /** A conversion that accepts one of these accepts every value of its class. The integer is no code point. */
-    private static final Map<String, Object> FORMAT_SAMPLES = Map.of("java.lang.Integer", -1, "java.lang.Long", -1L, "java.lang.Double", -1.0);
+    private static final Map<String, Object> FORMAT_SAMPLES =
+            Map.of("java.lang.Integer", -1, "java.lang.Long", -1L, "java.lang.Double", -1.0);
 
     private final PointsToAnalysis analysis;
     /** The instructions during which library code may call job code. */
@@ -205,7 +206,9 @@ final class LoggedValues implements Opcodes {
             List<Object> samples = new ArrayList<>();
             for (AbstractInsnNode store = array; store != call; store = store.getNext()) {
                 if (store.getOpcode() == AASTORE && findSource(store, 2) == array) {
-                    String type = findSource(store, 0) instanceof MethodInsnNode source ? Type.getReturnType(source.desc).getClassName() : "";
+                    String type = findSource(store, 0) instanceof MethodInsnNode source
+                            ? Type.getReturnType(source.desc).getClassName()
+                            : "";
                     samples.add(FORMAT_SAMPLES.getOrDefault(type, ""));
                 }
             }

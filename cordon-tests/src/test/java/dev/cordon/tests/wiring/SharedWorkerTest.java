@@ -1,8 +1,5 @@
 package dev.cordon.tests.wiring;
 
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -33,7 +30,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,7 +79,11 @@ class SharedWorkerTest {
     private static void startNodes(boolean hasOtherRegionalData) throws IOException {
         LocalCluster cluster = cordon.getCluster();
         LaunchOptions options = cluster.getLaunchOptions();
-        List<String> untrustedOptions = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1", "-XX:+IgnoreUnrecognizedVMOptions", "-XX:+UnlockDiagnosticVMOptions", "-XX:-UseLibmIntrinsic"));
+        List<String> untrustedOptions = new ArrayList<>(List.of(
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+IgnoreUnrecognizedVMOptions",
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:-UseLibmIntrinsic"));
         if (hasOtherRegionalData) {
             untrustedOptions.addAll(List.of("-Djava.locale.providers=CLDR,SPI", "-Djava.home=" + otherJdk));
         }
@@ -242,18 +246,19 @@ class SharedWorkerTest {
     @Test
     @Order(Integer.MAX_VALUE)
     void untrustedWorkerWithOnlyOtherMathResultsMapsTheOtherJobs() throws IOException {
-        assumeTrue(System.getProperty("os.arch").equals("amd64"), "Only there does UseLibmIntrinsic change the results");
+        assumeTrue(
+                System.getProperty("os.arch").equals("amd64"), "Only there does UseLibmIntrinsic change the results");
         cordon.getCluster().killNode("untrusted-1");
         startNodes(false);
-            // A job stays inside until the restarted worker has reported its blocks.
-            long rowCount = 0;
-            for (int index = 0; index < 10 && rowCount < LINE_COUNT; index++) {
-                runBatch("control" + index, false, 0, Map.of("job", List.of("Plain")));
-                rowCount = getReport("/control" + index + "/job").getRowsMappedUntrusted();
-            }
-            assertThat(rowCount).isEqualTo(LINE_COUNT);
-            runBatch("sine", false, 0, Map.of("job", List.of("Trigonometric")));
-            assertThat(getReport("/sine/job").getRowsMappedUntrusted()).isZero();
+        // A job stays inside until the restarted worker has reported its blocks.
+        long rowCount = 0;
+        for (int index = 0; index < 10 && rowCount < LINE_COUNT; index++) {
+            runBatch("control" + index, false, 0, Map.of("job", List.of("Plain")));
+            rowCount = getReport("/control" + index + "/job").getRowsMappedUntrusted();
+        }
+        assertThat(rowCount).isEqualTo(LINE_COUNT);
+        runBatch("sine", false, 0, Map.of("job", List.of("Trigonometric")));
+        assertThat(getReport("/sine/job").getRowsMappedUntrusted()).isZero();
     }
 
     private static void assertMappedInside(String mapper, String expectedKey, String difference) throws IOException {
