@@ -46,9 +46,18 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - A change has no audit record if its coordinator and its client both die.
 - `getJar()` is null in tasks.
 
+## From reading the availability fixes
+
+- `WorkerDeaths` may count a pause as a death after an old heap shortage. A disk stall of over 8 s ends open file tasks.
+- `FileTaskDispatcher.checkProgress` counts the client's own pause. A stalled export attempt may recreate the staging directory.
+- A stale `mismatches` file may exclude a replaced untrusted worker. Gateways that are all cut off from the workers stay `UP`.
+
 ## Tests
 
 - `ChaosTest.killChangesNoOutputAndLosesNoLinkBytes` missed its 3% by 0.3 points once, at a load average above 200. The
   gap equalled the bytes that the link had accepted and not delivered to the killed gateway. Two possible causes
   are [removed](leads-scheduling.md), but the failure was not reproduced.
 - Many new tests were not run without their fixes; each bug's file says so.
+- The script of revoked-results-reused-after-failover no longer caches a wrong result, since each job's first block is compared. A
+  copy with 8 wrong files in the middle of 120 fails on bfbe6e28 and passes now. A second reader found the unit test less strict:
+  no test saves and restores the revocations in the catalog.
