@@ -29,6 +29,11 @@ public final class GroupSupervisor {
     private static final int CHECKS_BEFORE_TRANSFER = 15;
     /** The IDs of the voters that were retired for their silence, and not by an administrator, separated by commas. */
     private static final String RETIRED_SETTING = "coordinators.retired";
+    /**
+     * A Ratis leader that was elected during a voter's removal keeps its appender for that voter, and so cannot add it
+     * again. The next term's leader can.
+     */
+    private static final String STALE_APPENDER_ERROR = "Found duplicated element";
 
     private final RaftMember member;
     private final ReplicatedCatalog catalog;
@@ -97,6 +102,9 @@ public final class GroupSupervisor {
             }
         } catch (CompletionException | IllegalStateException e) {
             LOGGER.info("The voters were not changed: {}", e.getMessage());
+            if (String.valueOf(e.getMessage()).contains(STALE_APPENDER_ERROR)) {
+                member.transferLeadership(null);
+            }
         }
     }
 
