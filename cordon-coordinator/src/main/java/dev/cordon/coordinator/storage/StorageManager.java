@@ -100,7 +100,7 @@ public final class StorageManager {
                 long horizonMillis = catalog.readLocally(state -> state.computeHorizonMillis(nowMillis));
                 catalog.appendRecord(LogRecord.newBuilder().setAdvanceHorizonMillis(horizonMillis))
                         .get();
-                nextHorizonMillis = clock.millis() + HORIZON_PERIOD_MILLIS;
+                nextHorizonMillis = nowMillis + HORIZON_PERIOD_MILLIS;
             }
         } catch (ExecutionException | RuntimeException e) {
             LOGGER.info("A maintenance record was not committed: {}", e.getMessage());

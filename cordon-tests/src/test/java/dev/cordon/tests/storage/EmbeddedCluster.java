@@ -53,6 +53,8 @@ final class EmbeddedCluster implements AutoCloseable {
     CatalogClient catalog;
     /** The coordinators that would have exited. */
     final Set<String> failedIds = ConcurrentHashMap.newKeySet();
+    /** Runs on a coordinator's thread that reads the wall clock, as each append of a record does. */
+    volatile Runnable wallClockListener = () -> {};
 
     private final Map<String, Runnable> stopActions = new LinkedHashMap<>();
     private final Map<String, Transport> nodeTransports = new LinkedHashMap<>();
@@ -114,11 +116,8 @@ final class EmbeddedCluster implements AutoCloseable {
         nodeTransports.put(id, node);
         switch (node.getConfig().getSelf().role()) {
             case COORDINATOR -> {
-                var coordinator = CoordinatorMain.startCoordinator(
-                        node,
-                        () -> Instant.now().plusMillis(wallClockOffsetMillis.get()),
-                        ticker,
-                        () -> failedIds.add(id));
+                var coordinator =
+                        CoordinatorMain.startCoordinator(node, this::readWallClock, ticker, () -> failedIds.add(id));
                 stopActions.put(id, coordinator::close);
             }
             case GATEWAY -> addStopAction(node, GatewayMain.startGateway(node)::close);
@@ -128,6 +127,11 @@ final class EmbeddedCluster implements AutoCloseable {
                 })::close);
             default -> stopActions.put(id, TrustedWorkerMain.startWorker(node)::close);
         }
+    }
+
+    private Instant readWallClock() {
+        wallClockListener.run();
+        return Instant.now().plusMillis(wallClockOffsetMillis.get());
     }
 
     private void addStopAction(Transport node, Closeable service) {

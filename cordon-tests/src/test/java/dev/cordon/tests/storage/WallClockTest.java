@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +58,23 @@ class WallClockTest {
             cluster.advanceClock(Duration.ofMillis(Lease.GRACE_MILLIS * 6 / 10));
             waitUntil("the horizon has moved", () -> readHorizonMillis(cluster) > System.currentTimeMillis());
             assertThat(cluster.readFile(cluster.writeFile("/file", CONTENT))).isEqualTo(CONTENT);
+        }
+    }
+
+    @Test
+    void slowHorizonRecordDoesNotPostponeTheNext() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 1, 2)) {
+            AtomicBoolean hasAdvanced = new AtomicBoolean();
+            cluster.wallClockListener = () -> {
+                if (Thread.currentThread().getName().equals("storage-manager") && !hasAdvanced.getAndSet(true)) {
+                    cluster.advanceClock(Duration.ofMillis(Lease.GRACE_MILLIS * 6 / 10));
+                }
+            };
+            // A record is now due, but it is too early for that one to move the horizon.
+            cluster.advanceClock(Duration.ofMinutes(2));
+
+            waitUntil("the horizon has moved", () -> readHorizonMillis(cluster) > 0);
+            assertThat(hasAdvanced).isTrue();
         }
     }
 
