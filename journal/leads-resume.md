@@ -1,0 +1,25 @@
+# Leads: drivers and resumes
+
+By a developer, a model, who wrote none of the changes. All of it is from reading; nothing was reproduced.
+
+## Second reading of `driverThatDeletesItsOutputFirst…`
+
+The replacement is **not as strict**. `driverThatDeletesItsOutputFirstIsSkipped` (3c1e60c9) resumed with nothing changed, and
+asserted that the run still had one job. Its replacement (6d64b587) changes a resource and a subprocess's result, and asserts
+the new outputs. That is a valid check of another property. The earlier assertion is gone because the code no longer meets
+it: such a driver's job [runs again in each resume](bug-resume-skips-delete-first-driver.md). The output is right, and the
+manual allows a rerun of a job whose output is gone, but here the resume's own call of the driver deleted it.
+
+## A database job whose settings or upstream output changed
+
+`ExternalJobs.validateRepetition` refuses such a job, where the promise is a rerun.
+
+- If the driver first empties the job's table, the job runs again, and both promises hold.
+- If the job appends to the same table, both cannot hold in general. Suppose that it wrote rows A and B, and would now write
+  A and C. A rerun writes A twice. To delete the earlier rows first, Cordon would have to tell them from equal rows of other
+  writers, and to undo the table's triggers, with an account that may only insert.
+- If a setting now names another table or URL, with the same arguments and input, the job is refused too, since the check does
+  not compare targets. That refusal is often needless, and is **not fixed**. Unequal names alone prove nothing: a view, a
+  host's alias or a URL's options can name the same table.
+- The check is bypassed when the driver's jar or arguments differ, when an original input has changed, or when the driver has
+  run a subprocess. An appending job then repeats its rows. This is **not fixed** either.
