@@ -8,3 +8,6 @@
   result depends on their placement, as it differs between Hadoop and the reference.
 - **Test:** `MapperAnalyzerTest` (`mappers.txt`) and `UnprovenCodeTest`.
 - **Cost:** Such a mapper runs inside, unmodified, also if it only compares with a literal.
+- **Second cause:** The script still failed in two runs of two, with counts of 2. The JVM's pool is weak, and the job's small new
+  process collects garbage within the task. `StringPool` now keeps what a method that tests the pool has interned, for as long as
+  the job's classes live, which costs that heap. `StringPoolTest` counted 6 for 2 without it. The script passed six runs of six.

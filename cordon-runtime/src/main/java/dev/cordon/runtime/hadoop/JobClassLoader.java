@@ -27,7 +27,7 @@ public final class JobClassLoader extends PackageLoader {
 
     /** Defines a generated class beside the job's own. */
     public Class<?> defineGeneratedClass(byte[] bytecode) {
-        byte[] guarded = GuardRewriter.rewriteClass(bytecode);
+        byte[] guarded = GuardRewriter.rewriteClass(StringPool.rewriteClass(bytecode));
         return defineClass(null, guarded, 0, guarded.length);
     }
 

@@ -9,21 +9,15 @@ import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.protocol.task.Isolation;
 import dev.cordon.protocol.task.JobPlan;
+import dev.cordon.runtime.hadoop.StringPool;
 import dev.cordon.runtime.job.ComputeEnvironment;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.hadoop.mapred.JobConf;
-import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.MethodInsnNode;
-import org.objectweb.asm.tree.MethodNode;
-import org.objectweb.asm.tree.VarInsnNode;
 
 /** Decides which JVMs may run a job. */
 public final class JobHosting {
@@ -62,32 +56,11 @@ public final class JobHosting {
         return isolated.build();
     }
 
-    /** Whether a method interns a local variable and compares it by identity, which shows what other jobs have interned. */
+    /** Whether the job could see what other jobs have interned. */
     private static boolean testsStringPool(JobCode code) {
         return code.getHierarchy().listClassesWith("intern").stream()
                 .flatMap(node -> node.methods.stream())
-                .anyMatch(JobHosting::testsStringPool);
-    }
-
-    private static boolean testsStringPool(MethodNode method) {
-        Set<Integer> interned = new HashSet<>();
-        Set<Integer> compared = new HashSet<>();
-        for (AbstractInsnNode instruction : method.instructions) {
-            if (instruction instanceof MethodInsnNode call
-                    && (call.owner + "." + call.name).equals("java/lang/String.intern")
-                    && call.getPrevious() instanceof VarInsnNode receiver) {
-                interned.add(receiver.var);
-            } else if (instruction.getOpcode() == Opcodes.IF_ACMPEQ || instruction.getOpcode() == Opcodes.IF_ACMPNE) {
-                // Each operand is a variable, or a call on one.
-                AbstractInsnNode second = instruction.getPrevious();
-                AbstractInsnNode first =
-                        (second instanceof MethodInsnNode ? second.getPrevious() : second).getPrevious();
-                Stream.of(first, second)
-                        .filter(VarInsnNode.class::isInstance)
-                        .forEach(operand -> compared.add(((VarInsnNode) operand).var));
-            }
-        }
-        return !Collections.disjoint(interned, compared);
+                .anyMatch(StringPool::testsStringPool);
     }
 
     private static boolean readsProperties(JobCode code) {
