@@ -24,8 +24,10 @@ These came from testers (models) and were judged by reading, unless a test is na
 | A read-only JDBC `execute` counts as a write | [Fixed](bug-jdbc-writes-are-classified-by-method.md). Nothing tells a reading POST from a writing one. |
 | `LocalFileRewriter` misses methods | [Fixed](bug-library-call-writes-shared-directory.md). |
 | A late restart after mappers have changed the cluster; two failed jobs overwrite one file | [Fixed](bug-task-retry-destroys-rotated-file.md). |
-| Package versions and `getJar()` are null | [The first is fixed](bug-package-version-is-null.md). `getJar()` is open. |
-| Writes to local files and raw sockets can repeat | Open. A socket does not show whether it writes, and a JDBC driver reads through one. Counting these as writes would fail, after any fault, each job that only reads or overwrites. |
+| Package versions and `getJar()` are null | [The first is fixed](bug-package-version-is-null.md). [So is the second](bug-task-has-no-jar.md). |
+| Writes to local files and raw sockets can repeat | [Fixed](bug-retry-repeats-local-append.md) for appends and sockets; [open](bug-retry-leaves-second-local-file.md) for new names. |
+| A read-only POST fails the job after a lost worker | Intended. Nothing in a request shows that it only reads, and the alternative is a silent second write. |
+| The reference's tasks share a working directory, and its `rename` replaces a file | Not changed. Hadoop's local runner does both. A JVM cannot change its directory, so each task would need a process. |
 | A driver that had failed repeats its database job | [Fixed](bug-resumed-chain-repeats-database-inserts.md) after an unrelated `DELETE`. Open after a subprocess, which may have emptied the table. |
 | A resume does not see what `-libjars` classes do in a driver | Open. A driver reaches them only by reflection, since Hadoop puts them in a child loader. |
 | A kill calls no abort method; an orphaned subprocess survives it | Open, not tried. The job's changes of the cluster are undone without the committer. |

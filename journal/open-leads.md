@@ -14,8 +14,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - Identity order is not recognized for lambdas that reach a hash collection through another container, or for a `Pattern`
   that a record's stream collects into a set.
 - `intern()` among one job's tasks on a worker; `leads-library-rules.md` says why it has no single right result.
-- Tasks' writes to local files or raw sockets are not recognized, and can repeat. Disk errors that `Formatter` or a shared
-  library swallows are not seen.
+- A disk error that a shared library swallows other than in a quiet `close` is not seen.
 - A resume does not see what tasks read outside the cluster, or what `-libjars` classes do in a driver. After a subprocess,
   a driver that had failed repeats its database job. A resumed driver that skips jobs gives the next ones their IDs.
 - A driver's method near 64 KB may no longer fit after `AccessRewriter`.
@@ -23,19 +22,16 @@ What the fixes left undone, and what testers suspected without a script. Develop
 ## Labels and tasks, from the last reviews
 
 - A driver that a resume skips misses a change of a variable that only Hadoop expands, or of a resource given as a URL.
-- A read-only HTTP POST counts as an external write, so a lost worker fails the job.
-- Map tasks that each take the next free name in the output directory overwrite each other.
 
 ## Seen once by testers
 
 - A getter on a null receiver in a throttled log statement counts as unable to fail.
 - A driver's `addDeprecation` reaches tasks on the reference only. A `toString` that is passed to SLF4J runs on the cluster only.
 - A mapper that formats the clock in `setup` got a sample mismatch attributed to an honest worker.
-- `batch --reference` can lose a driver's zone when its threads run jobs concurrently. The reference fails under the old
-  API's `MultithreadedMapRunner`, and its tasks share one working directory.
-- A task's rename out of its output directory onto an existing file throws, where HDFS returns false. A driver that reads its own
+- `batch --reference` can lose a driver's zone when its threads run jobs concurrently. The reference's tasks share one
+  working directory, and its `rename` replaces an existing file.
+- A driver that reads its own
   unclosed file fails.
-- Another writer's later change prevents the undo of a retried task's change.
 - Ingest refuses the header `"id", "name"`. After a downgrade, a reused job ID reported about twice its link bytes.
 - An unreadable file whose listed replica is on a dead worker may still block `ingest --wait`.
 
@@ -44,7 +40,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - A kill or timeout calls neither `abortJob` nor `abortTask`. `addDeprecation` and `setLoginUser` are shared between drivers.
 - A subprocess whose parent has exited survives `job kill`.
 - A change has no audit record if its coordinator and its client both die.
-- `getJar()` is null in tasks.
 
 ## From reading the availability fixes
 

@@ -16,8 +16,7 @@ some of them of earlier releases. Hadoop was not run for this review.
 Where the reference differs from Hadoop:
 
 - It flushes a task's unclosed streams before `commitTask`, so a committer that measures such a file may see more bytes.
-- It removes the output directory that a failed job created. For directly written files that is a step away from Hadoop, which
-  leaves them. Undoing it failed `failedJobReportsItsCauseAndLeavesNoFiles`, since map tasks now commit under the algorithm 2.
-  It should remove only the committed files.
+- After a failure it removes the new files that tasks committed under the algorithm 2, and an empty output directory. Hadoop
+  leaves both. Directly written files [stay](bug-reference-deletes-direct-files.md).
 - Hadoop's own committer defaults to the algorithm 1 in the last stage, as in bfbe6e28. A job's own setting is honored.
 - All tasks share the command's working directory, as under Hadoop's local runner and unlike on a cluster.

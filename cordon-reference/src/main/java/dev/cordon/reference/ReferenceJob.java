@@ -10,9 +10,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.mapred.FileOutputFormat;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapred.JobContextImpl;
 import org.apache.hadoop.mapreduce.Counters;
@@ -48,16 +45,13 @@ final class ReferenceJob {
                             : configuration.getUseNewMapper());
             JobContextImpl context =
                     new JobContextImpl(scope.getJobConf(), org.apache.hadoop.mapred.JobID.downgrade(jobId));
-            Path output = FileOutputFormat.getOutputPath(configuration);
-            boolean createsOutput =
-                    output != null && !output.getFileSystem(configuration).exists(output);
             committer.setupJob(context);
             try {
                 runStages(files.getClassPath(), scope);
                 committer.commitJob(context);
             } catch (Exception | Error e) {
                 committer.abortJob(context, JobStatus.State.FAILED);
-                deleteOutputDirectory(createsOutput);
+                new CommittedFiles(directory).deleteFiles(configuration);
                 throw e;
             }
         }
@@ -155,17 +149,7 @@ final class ReferenceJob {
         return new TaskScope(
                 configuration,
                 new TaskClassLoader(classPath, configuration),
-                new TaskAttemptID(new TaskID(jobId, type, taskIndex), 0));
-    }
-
-    /** Hadoop leaves the directory of a failed job, which would make a corrected run fail. */
-    private void deleteOutputDirectory(boolean isNew) throws IOException {
-        Path output = FileOutputFormat.getOutputPath(configuration);
-        if (output != null) {
-            FileSystem fileSystem = output.getFileSystem(configuration);
-            if (fileSystem.exists(output) && (isNew || fileSystem.listStatus(output).length == 0)) {
-                fileSystem.delete(output, true);
-            }
-        }
+                new TaskAttemptID(new TaskID(jobId, type, taskIndex), 0),
+                new CommittedFiles(directory));
     }
 }

@@ -22,8 +22,9 @@ final class TaskOutput extends RecordWriter<Object, Object> implements OutputCol
         recordCounter.increment(1);
     }
 
+    /** Synchronized as Hadoop's collector is: a multithreaded map runner calls it from several threads. */
     @Override
-    public void collect(Object key, Object value) throws IOException {
+    public synchronized void collect(Object key, Object value) throws IOException {
         try {
             write(key, value);
         } catch (InterruptedException e) {

@@ -37,6 +37,7 @@ final class TaskScope extends StatusReporter implements Reporter, Closeable {
     private final ProcessStateLock.Scope processState = ProcessStateLock.isolateTask();
     private final Closeable openFiles = ReferenceFileSystem.startProcessScope();
     private final URLClassLoader classLoader;
+    private final CommittedFiles committedFiles;
     private final JobConf configuration;
     private final TaskAttemptContextImpl context;
     private org.apache.hadoop.mapred.@Nullable InputSplit inputSplit;
@@ -44,8 +45,13 @@ final class TaskScope extends StatusReporter implements Reporter, Closeable {
     /** From setupTask until commitTask has succeeded. */
     private @Nullable OutputCommitter pendingCommitter;
 
-    TaskScope(JobConf jobConfiguration, URLClassLoader classLoader, TaskAttemptID attemptId) {
+    TaskScope(
+            JobConf jobConfiguration,
+            URLClassLoader classLoader,
+            TaskAttemptID attemptId,
+            CommittedFiles committedFiles) {
         this.classLoader = classLoader;
+        this.committedFiles = committedFiles;
         configuration = new JobConf(jobConfiguration);
         configuration.setClassLoader(classLoader);
         configuration.set(MRJobConfig.ID, attemptId.getJobID().toString());
@@ -125,6 +131,7 @@ final class TaskScope extends StatusReporter implements Reporter, Closeable {
     void commitTask(OutputCommitter committer) throws IOException {
         ReferenceFileSystem.flushOpenStreams();
         if (committer.needsTaskCommit(context)) {
+            committedFiles.addTaskFiles(committer, configuration);
             committer.commitTask(context);
         }
         pendingCommitter = null;

@@ -15,9 +15,17 @@ import java.util.List;
 import java.util.stream.IntStream;
 import javax.tools.ToolProvider;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
+import org.apache.hadoop.mapred.JobClient;
+import org.apache.hadoop.mapred.JobConf;
+import org.apache.hadoop.mapred.MapReduceBase;
+import org.apache.hadoop.mapred.OutputCollector;
+import org.apache.hadoop.mapred.Reporter;
+import org.apache.hadoop.mapred.RunningJob;
+import org.apache.hadoop.mapred.lib.MultithreadedMapRunner;
 import org.apache.hadoop.mapreduce.InputSplit;
 import org.apache.hadoop.mapreduce.Job;
 import org.apache.hadoop.mapreduce.MRJobConfig;
@@ -157,6 +165,58 @@ class ReferenceSemanticsTest {
         assertThat(job.getStatus().getFailureInfo()).contains("b.csv, line 2");
         assertThat(directory.resolve("output")).doesNotExist();
         assertThat(directory.resolve("tmp/reference-staging")).isEmptyDirectory();
+    }
+
+    @Test
+    void failedJobLeavesTheFilesThatItWroteDirectly() throws Exception {
+        Files.writeString(directory.resolve("input/a"), "valid\n");
+        Files.writeString(directory.resolve("input/b"), "malformed\n");
+        job.setMapperClass(RejectingMapper.class);
+
+        assertThat(job.waitForCompletion(false)).isFalse();
+
+        assertThat(directory.resolve("output").toFile().list()).containsExactly("malformed");
+    }
+
+    public static class RejectingMapper extends Mapper<LongWritable, Text, Text, Text> {
+        @Override
+        protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
+            FileSystem files = FileSystem.get(context.getConfiguration());
+            files.createNewFile(FileOutputFormat.getWorkOutputPath(context).suffix("/side/" + line));
+            if (line.toString().equals("malformed")) {
+                files.createNewFile(FileOutputFormat.getOutputPath(context).suffix("/" + line));
+                throw new IOException("The line is malformed");
+            }
+        }
+    }
+
+    @Test
+    void multithreadedMapRunnerLosesNoRecord() throws Exception {
+        List<String> lines = IntStream.range(0, 200).mapToObj(Integer::toString).toList();
+        Files.write(directory.resolve("input/a"), lines);
+        JobConf configuration = new JobConf(job.getConfiguration());
+        configuration.setMapRunnerClass(MultithreadedMapRunner.class);
+        configuration.setMapperClass(RepeatingMapper.class);
+
+        RunningJob submitted = new JobClient(configuration).submitJob(configuration);
+
+        assertThat(submitted.isSuccessful()).as(submitted.getFailureInfo()).isTrue();
+        assertThat(Files.readAllLines(directory.resolve("output/part-00000")))
+                .hasSize(lines.size() * RepeatingMapper.RECORD_COUNT)
+                .doesNotHaveDuplicates();
+    }
+
+    public static class RepeatingMapper extends MapReduceBase
+            implements org.apache.hadoop.mapred.Mapper<LongWritable, Text, Text, Text> {
+        static final int RECORD_COUNT = 100;
+
+        @Override
+        public void map(LongWritable offset, Text line, OutputCollector<Text, Text> output, Reporter reporter)
+                throws IOException {
+            for (int index = 0; index < RECORD_COUNT; index++) {
+                output.collect(line, new Text(Integer.toString(index)));
+            }
+        }
     }
 
     @Test

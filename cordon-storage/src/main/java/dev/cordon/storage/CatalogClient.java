@@ -503,6 +503,7 @@ public final class CatalogClient {
                 case ALREADY_EXISTS -> new FileAlreadyExistsException(message);
                 case ABORTED -> new VersionConflictException(message);
                 case OUT_OF_RANGE -> new PurgedFileException(message);
+                case DATA_LOSS -> new UndoConflictException(message);
                 case CANCELLED -> new InterruptedIOException(message);
                 default -> new IOException(message, e);
             };

@@ -16,6 +16,7 @@ import dev.cordon.runtime.StorageException;
 import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.storage.InsufficientReplicasException;
 import dev.cordon.storage.PurgedFileException;
+import dev.cordon.storage.UndoConflictException;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -120,6 +121,7 @@ public final class TaskException extends RuntimeException {
             case UnusableResultException _ -> FailureKind.FAILURE_KIND_RESULT_UNUSABLE;
             case InsufficientReplicasException _ -> FailureKind.FAILURE_KIND_REPLICAS_UNAVAILABLE;
             case PurgedFileException _ -> FailureKind.FAILURE_KIND_JOB;
+            case UndoConflictException _ -> FailureKind.FAILURE_KIND_CONFLICTING_WRITES;
             case CorruptBlockException _ -> FailureKind.FAILURE_KIND_TRANSIENT;
             case HeapShortageException shortage ->
                 shortage.isSuspect() ? FailureKind.FAILURE_KIND_OUT_OF_MEMORY : FailureKind.FAILURE_KIND_TRANSIENT;

@@ -217,7 +217,7 @@ final class JobTable {
         }
         TaskAccesses accesses = getPins(jobId).accesses;
         if (accesses.isRetry(attempt)) {
-            new SideOutputs(namespace).rollBackFiles(jobId, attempt.getTaskId()::equals, timeMillis);
+            new SideOutputs(namespace).rollBackAttempts(jobId, attempt, accesses::hasOpened, timeMillis);
         }
         accesses.admitAttempt(attempt);
     }
@@ -237,7 +237,8 @@ final class JobTable {
         return isRunning(jobId)
                 && !CatalogPaths.isWithin(CatalogPaths.validatePath(read.getPath()), INTERNAL_DIRECTORY)
                 && findPinnedFile(jobId, read.getPath()) == null
-                && !getPins(jobId).accesses.hasRead(read.getPath(), read.getDepth());
+                && (!getPins(jobId).accesses.hasRead(read.getPath(), read.getDepth())
+                        || (read.getOpensFile() && !getPins(jobId).accesses.hasOpened(read.getPath())));
     }
 
     void recordRead(JobRead read, long timeMillis) {
@@ -245,7 +246,11 @@ final class JobTable {
             admitAttempt(read.getJobId(), read.getAttempt(), timeMillis);
         }
         if (isUnrecorded(read)) {
-            getPins(read.getJobId()).accesses.recordRead(read.getPath(), read.getDepth());
+            TaskAccesses accesses = getPins(read.getJobId()).accesses;
+            accesses.recordRead(read.getPath(), read.getDepth());
+            if (read.getOpensFile()) {
+                accesses.recordOpen(read.getPath());
+            }
         }
     }
 
@@ -393,7 +398,7 @@ final class JobTable {
         }
         ended.addAllPathStates(listPathStates(job));
         if (finalReport.getState() != JobState.JOB_STATE_SUCCEEDED) {
-            new SideOutputs(namespace).rollBackFiles(jobId, _ -> true, timeMillis);
+            new SideOutputs(namespace).rollBackJob(jobId, report.getFailedTaskId(), timeMillis);
         } else if (!spec.getClientId().isEmpty()) {
             ended.clearJobIdsByCreatedPath()
                     .putAllJobIdsByCreatedPath(new SideOutputs(namespace).listCreatedFiles(jobId));
@@ -550,6 +555,12 @@ final class JobTable {
                     Objects.requireNonNull(filesByVersion.get(job.getJarVersions(index))));
         }
         namespace.getHistory().restoreOwnPaths(job.getReport().getId(), job.getOwnPathsList());
-        addRunningJob(job.toBuilder().clearOwnPaths().clearPathStates().clearAttemptNumbersByTask(), pins);
+        addRunningJob(
+                job.toBuilder()
+                        .clearOwnPaths()
+                        .clearOpenedPaths()
+                        .clearPathStates()
+                        .clearAttemptNumbersByTask(),
+                pins);
     }
 }

@@ -1,11 +1,14 @@
 package dev.cordon.coordinator.catalog;
 
+import static dev.cordon.coordinator.catalog.Rejections.reject;
+
 import com.google.common.collect.ImmutableMap;
 import dev.cordon.coordinator.catalog.PathHistory.State;
 import dev.cordon.protocol.catalog.Publish;
 import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.catalog.TaskStage;
 import dev.cordon.protocol.files.FileEntry;
+import io.grpc.Status;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -16,20 +19,53 @@ import java.util.function.Predicate;
 
 /** What tasks change outside their job's output directory. The changes of a lost attempt or a failed job are undone. */
 record SideOutputs(Namespace namespace) {
+    /** The task ID of {@link #removeEarlierFiles}, which no attempt repeats. */
+    private static final String SUBMISSION = "submission";
+
     static Publish markFiles(Publish request, long jobId) {
         Publish.Builder marked = request.toBuilder();
         marked.getFilesBuilderList().forEach(file -> file.setCreatorJobId(jobId));
         return marked.build();
     }
 
+    /** Undoes the changes that {@code attempt} is about to repeat, or else rejects it. */
+    void rollBackAttempts(long jobId, TaskAttempt attempt, Predicate<String> isOpened, long timeMillis) {
+        Predicate<UndoLog.Writer> isRepeated = writer -> writer.jobId() == jobId
+                && (writer.taskId().equals(attempt.getTaskId())
+                        || (attempt.getEnclosedStagesList().contains(writer.stage())
+                                && !writer.taskId().equals(SUBMISSION)));
+        if (namespace.getHistory().getUndoLog().findConflict(isRepeated, isOpened) instanceof String path) {
+            throw reject(
+                    Status.DATA_LOSS,
+                    "a task has to run again, but another writer's later change prevents the undo of its change of %s",
+                    path);
+        }
+        rollBackFiles(jobId, isRepeated, timeMillis);
+    }
+
+    /** Undoes all of the job's changes, except that a file which the failed task has moved away, such as a malformed input, stays there. */
+    void rollBackJob(long jobId, String failedTaskId, long timeMillis) {
+        UndoLog undoLog = namespace.getHistory().getUndoLog();
+        undoLog.listMovedFiles(
+                        writer -> writer.jobId() == jobId && writer.taskId().equals(failedTaskId))
+                .forEach((source, file) -> {
+                    if (isFree(source) && file.getMetadata().getCreatorJobId() != jobId) {
+                        undoLog.keepPath(file.getPath());
+                        for (String path = source; isFree(path); path = CatalogPaths.getParent(path)) {
+                            undoLog.keepPath(path);
+                        }
+                    }
+                });
+        rollBackFiles(jobId, writer -> writer.jobId() == jobId, timeMillis);
+    }
+
     /**
      * Gives each path that the running job's selected tasks have changed last its earlier state. A file that they have only
      * renamed stays where it is if its earlier path is taken.
      */
-    void rollBackFiles(long jobId, Predicate<String> isSelectedTask, long timeMillis) {
+    private void rollBackFiles(long jobId, Predicate<UndoLog.Writer> isSelected, long timeMillis) {
         PathHistory history = namespace.getHistory();
-        NavigableMap<String, State> states = history.getUndoLog()
-                .takeChanges(writer -> writer.jobId() == jobId && isSelectedTask.test(writer.taskId()));
+        NavigableMap<String, State> states = history.getUndoLog().takeChanges(isSelected);
         history.runRollback(jobId, () -> {
             Set<FileVersion> detached = detachNodes(states);
             states.forEach((path, state) -> {
@@ -66,7 +102,7 @@ record SideOutputs(Namespace namespace) {
                 .setWriter(
                         jobId,
                         TaskAttempt.newBuilder()
-                                .setTaskId("submission")
+                                .setTaskId(SUBMISSION)
                                 .setStage(TaskStage.TASK_STAGE_MAP)
                                 .build());
         new TreeMap<>(jobIdsByPath).forEach((path, creatorJobId) -> {

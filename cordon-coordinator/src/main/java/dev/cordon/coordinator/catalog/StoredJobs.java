@@ -60,6 +60,7 @@ final class StoredJobs {
         JobReport submitted = job.getReport();
         JobReport.Builder merged = report.toBuilder()
                 .clearExternalWrites()
+                .clearFailedTaskId()
                 .setWroteExternally(submitted.getWroteExternally() || report.getExternalWritesCount() > 0);
         if (report.getState() == JobState.JOB_STATE_RUNNING) {
             merged.putAllExternalWrites(submitted.getExternalWritesMap())

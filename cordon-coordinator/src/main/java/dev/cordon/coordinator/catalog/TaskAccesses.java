@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /** What one running job's tasks have done with cluster paths other than its input files and its output directory. */
@@ -25,18 +26,38 @@ final class TaskAccesses {
     private static final int MAX_SINGLE_PATHS = 1_000;
 
     private final Map<String, PathDepth> depthsByPath = new TreeMap<>();
+    private final Set<String> openedPaths = new TreeSet<>();
+
+    /** A stage's name is the key of the latest attempt that encloses the stage. */
     private final Map<String, Long> attemptNumbersByTask = new HashMap<>();
 
-    /** Whether an earlier attempt of the same task has made a change, which is not yet undone. */
+    /** Whether an earlier attempt of the same task, or of one that it encloses, may have made a change that is not yet undone. */
     boolean isRetry(TaskAttempt attempt) {
-        return attemptNumbersByTask.getOrDefault(attempt.getTaskId(), Long.MAX_VALUE) < attempt.getNumber();
+        return attemptNumbersByTask.getOrDefault(attempt.getTaskId(), Long.MAX_VALUE) < attempt.getNumber()
+                || attempt.getEnclosedStagesList().stream()
+                        .anyMatch(stage -> getEnclosingNumber(stage) < attempt.getNumber());
+    }
+
+    private long getEnclosingNumber(TaskStage stage) {
+        return attemptNumbersByTask.getOrDefault(stage.name(), Long.MIN_VALUE);
     }
 
     /** Refuses an attempt once a later one of its task has made a change. */
     void admitAttempt(TaskAttempt attempt) {
-        if (attemptNumbersByTask.merge(attempt.getTaskId(), attempt.getNumber(), Math::max) != attempt.getNumber()) {
+        if (attempt.getNumber() < getEnclosingNumber(attempt.getStage())
+                || attemptNumbersByTask.merge(attempt.getTaskId(), attempt.getNumber(), Math::max)
+                        != attempt.getNumber()) {
             throw reject(Status.ABORTED, "a later attempt of %s has superseded this one", attempt.getTaskId());
         }
+        attempt.getEnclosedStagesList().forEach(stage -> attemptNumbersByTask.put(stage.name(), attempt.getNumber()));
+    }
+
+    boolean hasOpened(String path) {
+        return openedPaths.contains(path) || openedPaths.contains(CatalogPaths.getParent(path));
+    }
+
+    void recordOpen(String path) {
+        openedPaths.add(openedPaths.size() < MAX_SINGLE_PATHS ? path : CatalogPaths.getParent(path));
     }
 
     boolean hasRead(String path, PathDepth depth) {
@@ -99,11 +120,12 @@ final class TaskAccesses {
     StoredJob.Builder writeSnapshot(StoredJob.Builder job) {
         depthsByPath.forEach(
                 (path, depth) -> job.addPathStatesBuilder().setPath(path).setDepth(depth));
-        return job.putAllAttemptNumbersByTask(attemptNumbersByTask);
+        return job.putAllAttemptNumbersByTask(attemptNumbersByTask).addAllOpenedPaths(openedPaths);
     }
 
     void restoreSnapshot(StoredJob job) {
         job.getPathStatesList().forEach(state -> depthsByPath.put(state.getPath(), state.getDepth()));
         attemptNumbersByTask.putAll(job.getAttemptNumbersByTaskMap());
+        openedPaths.addAll(job.getOpenedPathsList());
     }
 }

@@ -29,7 +29,13 @@ final class UndoLog {
         }
     }
 
-    private record Entry(Writer writer, State previous) {}
+    private record Entry(Writer writer, State previous) {
+        /** The file that the path named, if it was renamed and still exists. */
+        @Nullable
+        FileVersion findMovedFile() {
+            return previous.node() instanceof FileVersion file && !file.isRetired() ? file : null;
+        }
+    }
 
     void recordChange(String path, Writer writer, State previous) {
         List<Entry> entries = entriesByPath.get(path);
@@ -65,6 +71,62 @@ final class UndoLog {
             isReduced = entry.writer.jobId == jobId ? !followsMapTask : isReduced;
         }
         return isReduced ? mapped : null;
+    }
+
+    /**
+     * Returns a path at which another writer's later change keeps the selected writers from starting again. Writers that only
+     * overwrite each other do not. {@code isOpened} tests whether their job has read the content at a path.
+     */
+    @Nullable
+    String findConflict(Predicate<Writer> isSelected, Predicate<String> isOpened) {
+        return entriesByPath.entrySet().stream()
+                .filter(path -> hasConflict(path.getValue(), isSelected, isOpened.test(path.getKey())))
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private boolean hasConflict(List<Entry> entries, Predicate<Writer> isSelected, boolean isOpened) {
+        List<Entry> changes = entries.stream()
+                .dropWhile(entry -> !isSelected.test(entry.writer))
+                .toList();
+        if (changes.isEmpty()) {
+            return false;
+        }
+        Entry first = changes.getFirst();
+        List<Entry> others =
+                changes.stream().filter(entry -> !isSelected.test(entry.writer)).toList();
+        if (first.findMovedFile() instanceof FileVersion moved) {
+            return !others.isEmpty() || !isLastWriter(moved.getPath(), isSelected);
+        }
+        return others.stream()
+                .anyMatch(later -> later.writer.jobId == first.writer.jobId
+                        ? later.writer.stage == first.writer.stage && (isOpened || later.findMovedFile() != null)
+                        : later.findMovedFile() != null
+                                || (first.previous.node() instanceof FileVersion
+                                        && (isOpened || later.previous.node() == null)));
+    }
+
+    private boolean isLastWriter(String path, Predicate<Writer> isSelected) {
+        return entriesByPath.get(path) instanceof List<Entry> entries && isSelected.test(entries.getLast().writer);
+    }
+
+    /** By earlier path, the files whose last move the selected writers made, and at whose earlier paths they wrote last. */
+    Map<String, FileVersion> listMovedFiles(Predicate<Writer> isSelected) {
+        Map<String, FileVersion> files = new TreeMap<>();
+        entriesByPath.forEach((path, entries) -> {
+            if (isLastWriter(path, isSelected)
+                    && entries.getLast().findMovedFile() instanceof FileVersion file
+                    && isLastWriter(file.getPath(), isSelected)) {
+                files.put(path, file);
+            }
+        });
+        return files;
+    }
+
+    /** Makes all changes of {@code path} final. */
+    void keepPath(String path) {
+        entriesByPath.remove(path);
     }
 
     /** Forgets the selected writers, and returns the earlier state of each path that no other writer has changed since. */

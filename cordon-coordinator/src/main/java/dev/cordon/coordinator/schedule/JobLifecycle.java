@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import dev.cordon.coordinator.JobCatalog;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.protocol.JobPlans;
+import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.job.Placement;
@@ -178,6 +179,27 @@ final class JobLifecycle {
         restartBySplit(job, reason);
     }
 
+    /** Runs the job again with one task that runs every mapper and reducer in the reference's order, or else fails it. */
+    void restartAsOneTask(ScheduledJob job, String cause) {
+        if (!job.writes.getAll().isEmpty()) {
+            failAfterExternalWrite(job, cause);
+        } else if (JobPlans.defersMapStage(job.plan)) {
+            fail(job, JobState.JOB_STATE_FAILED, cause);
+        } else if (job.plan.getHasDifferentJvmOptions()) {
+            fail(
+                    job,
+                    JobState.JOB_STATE_FAILED,
+                    cause + "; give each task its own file, or both stages the same JVM options");
+        } else {
+            job.plan = job.plan.toBuilder()
+                    .setHasOwnCommitter(true)
+                    .setMapsInCommitTask(true)
+                    .setSplitsReduce(false)
+                    .build();
+            restartBySplit(job, "one task runs all mappers and reducers, because several writers change one file");
+        }
+    }
+
     void restartBySplit(ScheduledJob job, String reason) {
         job.plan = job.plan.toBuilder()
                 .setSliceKind(SliceKind.SLICE_KIND_SPLIT)
@@ -256,7 +278,12 @@ final class JobLifecycle {
 
     /** Ends a job whose partitions are all finished. */
     void commit(ScheduledJob job) {
-        if (job.plan.getHasSideEffects() && job.writes.getAll().isEmpty() && job.reduces.hasCollidingFiles()) {
+        boolean hasWritten = !job.writes.getAll().isEmpty();
+        if (hasWritten && job.reduces.hasCollidingFiles(FileEntry::getFollowsLookup)) {
+            failAfterExternalWrite(job, "two reducers changed the same file in the output directory");
+            return;
+        }
+        if (job.plan.getHasSideEffects() && !hasWritten && job.reduces.hasCollidingFiles(_ -> true)) {
             // The later reducer may have chosen another name, appended or failed, had it seen the earlier one's file.
             job.plan = job.plan.toBuilder()
                     .setHasOwnCommitter(true)

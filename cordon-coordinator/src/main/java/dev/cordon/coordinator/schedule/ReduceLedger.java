@@ -15,6 +15,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -184,16 +185,19 @@ final class ReduceLedger {
                                     .build()));
             files.putAll(filesByPath);
         }
-        return List.copyOf(files.values());
+        return files.values().stream()
+                .map(file -> file.toBuilder().clearFollowsLookup().build())
+                .toList();
     }
 
-    /** Whether two finished partitions have written a file of the same path. */
-    boolean hasCollidingFiles() {
+    /** Whether two finished partitions have written or deleted a selected file of the same path. */
+    boolean hasCollidingFiles(Predicate<FileEntry> isSelected) {
         Set<String> paths = new HashSet<>();
         return !finishedPartitions.values().stream()
                 .flatMap(ranges -> ranges.stream()
                         .flatMap(range -> range.getFilesList().stream())
-                        .filter(file -> file.getOutputKind() == OutputKind.OUTPUT_KIND_FILE)
+                        .filter(file -> file.getOutputKind() != OutputKind.OUTPUT_KIND_DIRECTORY)
+                        .filter(isSelected)
                         .map(FileEntry::getPath)
                         .distinct())
                 .allMatch(paths::add);

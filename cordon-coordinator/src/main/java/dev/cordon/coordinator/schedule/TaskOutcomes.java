@@ -476,7 +476,10 @@ final class TaskOutcomes {
                 reuse.revokeResults(job);
             }
             lifecycle.restartBySplit(job, failure.getMessage());
+        } else if (kind == FailureKind.FAILURE_KIND_CONFLICTING_WRITES) {
+            lifecycle.restartAsOneTask(job, failure.getMessage());
         } else if (exceedsMemory || isPermanent || kind == FailureKind.FAILURE_KIND_JOB) {
+            job.report.setFailedTaskId(failure.getFailedTaskId());
             lifecycle.fail(job, JobState.JOB_STATE_FAILED, failure.getMessage());
         } else if (kind == FailureKind.FAILURE_KIND_COMBINER_REJECTED && job.plan.getReducerDecomposed()) {
             String reason = "the derived combiner is not exact on this data: " + failure.getMessage();

@@ -98,7 +98,12 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
     @Override
     public void getStatus(GetStatusRequest request, StreamObserver<PathStatus> response) {
         sendResponse(response, () -> {
-            recordJobRead(request.getJobId(), request.getAttempt(), request.getPath(), PathDepth.PATH_DEPTH_STATUS);
+            recordJobRead(
+                    request.getJobId(),
+                    request.getAttempt(),
+                    request.getPath(),
+                    PathDepth.PATH_DEPTH_STATUS,
+                    request.getIncludeBlocks());
             PathStatus status = catalog.read(state -> state.getStatus(request)).join();
             accessLog.recordReads(Identity.getCaller(), List.of(status));
             return status;
@@ -112,7 +117,8 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
                     request.getJobId(),
                     request.getAttempt(),
                     request.getPath(),
-                    request.getRecursive() ? PathDepth.PATH_DEPTH_TREE : PathDepth.PATH_DEPTH_LISTING);
+                    request.getRecursive() ? PathDepth.PATH_DEPTH_TREE : PathDepth.PATH_DEPTH_LISTING,
+                    false);
             return discloseStatuses(
                     catalog.read(state -> state.listStatus(request)).join());
         });
@@ -121,12 +127,13 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
     /** A resume and a purge depend on all that a job's tasks read, so a task sees nothing before that is recorded.
      * Nor does it before the files of its earlier attempts are removed.
      */
-    private void recordJobRead(long jobId, TaskAttempt attempt, String path, PathDepth depth) {
+    private void recordJobRead(long jobId, TaskAttempt attempt, String path, PathDepth depth, boolean opensFile) {
         JobRead read = JobRead.newBuilder()
                 .setJobId(jobId)
                 .setAttempt(attempt)
                 .setPath(path)
                 .setDepth(depth)
+                .setOpensFile(opensFile)
                 .build();
         if (jobId != 0 && catalog.read(state -> state.needsRecord(read)).join()) {
             catalog.appendRecord(LogRecord.newBuilder().setJobRead(read)).join();

@@ -12,10 +12,12 @@ import dev.cordon.protocol.catalog.Rename;
 import dev.cordon.protocol.catalog.RunClient;
 import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.catalog.TaskStage;
+import dev.cordon.protocol.cataloglog.EndJob;
 import dev.cordon.protocol.cataloglog.JobRead;
 import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.cataloglog.LogResult;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.job.OutputRule;
@@ -256,6 +258,83 @@ class WriterFencingTest {
 
         assertThat(driver.listFilePaths())
                 .isEqualTo(isKept ? List.of("/history/first", "/history/second") : List.of("/history/second"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"reduce-0, /rejected/claims", "reduce-1, /inbox/claims"})
+    void failedJobKeepsOnlyTheFilesThatItsFailedTaskMovedAway(String failedTaskId, String expectedPath) {
+        driver.replaceFiles(driver.createFile("/inbox/claims", ""), driver.createFile("/ledger", ""));
+        long ledgerVersion = driver.getFile("/ledger", 0).getVersion();
+        long jobId = driver.submitJob(driver.createJob("/out")).getJobReport().getId();
+        renameFile(jobId, "/inbox", "/rejected");
+        renameFile(jobId, "/ledger", "/ledger.bak");
+        driver.applyChange(createWrite(jobId, "reduce-0", 1, "/ledger"));
+        driver.applyChange(createWrite(jobId, "reduce-1", 1, "/draft"));
+        renameFile(jobId, "/draft", "/report");
+
+        driver.apply(LogRecord.newBuilder()
+                .setEndJob(EndJob.newBuilder()
+                        .setReport(JobReport.newBuilder()
+                                .setId(jobId)
+                                .setState(JobState.JOB_STATE_FAILED)
+                                .setFailedTaskId(failedTaskId))));
+
+        assertThat(listBlobIds(driver.catalog, 0, TaskStage.TASK_STAGE_REDUCE))
+                .containsOnlyKeys("/ledger", expectedPath, CatalogPaths.getParent(expectedPath));
+        assertThat(driver.getFile("/ledger", 0).getVersion()).isEqualTo(ledgerVersion);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retryIsRefusedIfAnotherTaskMayHaveCopiedItsFile(boolean opensFile) {
+        long jobId = driver.submitJob(driver.createJob("/out")).getJobReport().getId();
+        driver.applyChange(createWrite(jobId, "reduce-0", 1, "/ledger"));
+        driver.apply(LogRecord.newBuilder()
+                .setJobRead(
+                        JobRead.newBuilder().setJobId(jobId).setPath("/ledger").setOpensFile(opensFile)));
+        driver.applyChange(createWrite(jobId, "reduce-1", 2, "/ledger"));
+        Catalog restored =
+                Catalog.restoreSnapshot(driver.catalog.createSnapshot().iterator());
+
+        assertStatus(
+                restored.applyRecord(LogRecord.newBuilder()
+                        .setChange(createWrite(jobId, "reduce-0", 3, "/ledger"))
+                        .build()),
+                opensFile ? Status.DATA_LOSS : Status.OK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/inbox", "/claimed", "/extract"})
+    void retryIsRefusedIfAnotherWriterHasMovedItsFileOrTakenItsEarlierPath(String path) {
+        driver.replaceFiles(driver.createFile("/inbox", ""));
+        long jobId = driver.submitJob(driver.createJob("/out")).getJobReport().getId();
+        renameFile(jobId, "/inbox", "/claimed");
+        driver.applyChange(createWrite(jobId, "reduce-0", 1, "/extract"));
+        if (path.equals("/inbox")) {
+            driver.replaceFiles(driver.createFile(path, ""));
+        } else {
+            driver.applyChange(driver.createChange()
+                    .setRename(Rename.newBuilder().setSource(path).setTarget("/consumed")));
+        }
+        Map<String, String> expected = listBlobIds(driver.catalog, 0, TaskStage.TASK_STAGE_REDUCE);
+
+        assertStatus(driver.applyChange(createWrite(jobId, "reduce-0", 2, "/claimed")), Status.DATA_LOSS);
+
+        assertThat(listBlobIds(driver.catalog, 0, TaskStage.TASK_STAGE_REDUCE)).isEqualTo(expected);
+    }
+
+    @Test
+    void attemptThatRunsAWholeStageUndoesAndSupersedesItsTasks() {
+        long jobId = driver.submitJob(driver.createJob("/out")).getJobReport().getId();
+        driver.applyChange(createWrite(jobId, "reduce-1", 1, "/discarded"));
+        for (String path : List.of("/first", "/second")) {
+            Change.Builder write = createWrite(jobId, "reduce-0", 3, path);
+            write.getAttemptBuilder().addEnclosedStages(TaskStage.TASK_STAGE_REDUCE);
+            driver.applyChange(write);
+        }
+
+        assertStatus(driver.applyChange(createWrite(jobId, "reduce-2", 2, "/late")), Status.ABORTED);
+        assertThat(driver.listFilePaths()).containsExactly("/first", "/second");
     }
 
     private void renameFile(long jobId, String source, String target) {

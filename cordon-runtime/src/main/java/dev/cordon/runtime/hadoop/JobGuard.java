@@ -4,7 +4,10 @@ import dev.cordon.jvm.ProcessStateGuard;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MutableCallSite;
+import java.sql.Driver;
+import java.sql.Wrapper;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** The methods that {@link GuardRewriter} makes job code call. */
 public final class JobGuard {
@@ -13,6 +16,9 @@ public final class JobGuard {
 
     /** The JIT compilers fold a call site's target to a constant, and deoptimize its readers when it changes. */
     private static final MutableCallSite POLLING = new MutableCallSite(POLLING_DISABLED);
+
+    private static final Pattern EXEMPT_PACKAGE =
+            Pattern.compile("\\.(apache\\.(http|hc|log4j|logging)|qos\\.logback)\\.");
 
     private static int pollingRequestCount;
 
@@ -49,6 +55,22 @@ public final class JobGuard {
         if (!(keyClass.getClassLoader() instanceof JobClassLoader)) {
             JobExecution.beforeOperationOfCurrent("WritableComparator.define", ProcessStateGuard.Effect.REPLACES_STATE);
         }
+    }
+
+    /** Job code appends to a file outside its own directories, or sends through a socket. */
+    public static void beforeRawWrite(String method) {
+        if (StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+                .walk(frames ->
+                        frames.map(StackWalker.StackFrame::getDeclaringClass).noneMatch(JobGuard::isExemptWriter))) {
+            JobExecution.beforeOperationOfCurrent(method, ProcessStateGuard.Effect.WRITES_EXTERNALLY);
+        }
+    }
+
+    /** A log may repeat lines, and a JDBC or HTTP client's writes are known by their statements and methods. */
+    private static boolean isExemptWriter(Class<?> caller) {
+        return Driver.class.isAssignableFrom(caller)
+                || Wrapper.class.isAssignableFrom(caller)
+                || EXEMPT_PACKAGE.matcher(caller.getName()).find();
     }
 
     public static void addThreadLocal(ThreadLocal<?> variable) {

@@ -4,14 +4,18 @@ import com.google.common.io.Files;
 import dev.cordon.jvm.ProcessStateGuard;
 import java.io.BufferedWriter;
 import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
 import java.io.FilterOutputStream;
+import java.io.Flushable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.PrintStream;
+import java.io.Reader;
 import java.io.UnsupportedEncodingException;
 import java.io.Writer;
 import java.net.URI;
@@ -20,9 +24,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Formatter;
 import java.util.List;
 import java.util.Objects;
 import java.util.Scanner;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileSystem;
@@ -42,15 +48,25 @@ public final class LocalFileGuard {
     private static final Pattern UNCONDITIONAL_METHOD =
             Pattern.compile("(ProcessBuilder|Runtime|Shell).*\\.(start|exec).*|.*\\.createTemp.*");
 
+    /** The boolean parameter of these selects appending. */
+    private static final Pattern APPEND_FLAG_METHOD =
+            Pattern.compile("new \\w*File(OutputStream|Writer\\w*)|(File|Path)Utils\\.(write\\w*|\\w+OutputStream)");
+
     private LocalFileGuard() {}
 
-    /** {@code operands} are the receiver, if any, and the arguments; null for a primitive. */
+    /** {@code operands} are the receiver, if any, and the arguments; null for a primitive other than a boolean. */
     public static void beforeChange(String method, @Nullable Object[] operands) {
+        if (isAppend(method, operands)
+                && listLocalPaths(method, operands)
+                        .map(LocalFileGuard::normalizePath)
+                        .anyMatch(path -> !isPrivate(path) && !path.startsWith("/dev/"))) {
+            JobGuard.beforeRawWrite(method);
+        }
         if (UNCONDITIONAL_METHOD.matcher(method).matches()
                 || (!opensForReading(method, operands)
                         && listLocalPaths(method, operands)
                                 .map(LocalFileGuard::normalizePath)
-                                .anyMatch(path -> PRIVATE_DIRECTORIES.stream().anyMatch(path::startsWith)))) {
+                                .anyMatch(LocalFileGuard::isPrivate))) {
             requireOwnDirectory(method);
         }
     }
@@ -58,6 +74,26 @@ public final class LocalFileGuard {
     public static void requireOwnDirectory(String method) {
         JobExecution.beforeOperationOfCurrent(
                 method + ", which needs a working directory of its own", ProcessStateGuard.Effect.REPLACES_STATE);
+    }
+
+    private static boolean isPrivate(String path) {
+        return PRIVATE_DIRECTORIES.stream().anyMatch(path::startsWith);
+    }
+
+    /** Whether a repeated call may add the same content again. */
+    private static boolean isAppend(String method, @Nullable Object[] operands) {
+        if (method.equals("new RandomAccessFile")) {
+            return !opensForReading(method, operands);
+        }
+        return method.contains(".append")
+                || (APPEND_FLAG_METHOD.matcher(method).matches()
+                        && Arrays.asList(operands).contains(true))
+                || Arrays.stream(operands)
+                        .flatMap(operand -> operand instanceof Object[] options
+                                ? Arrays.stream(options)
+                                : operand instanceof Set<?> options ? options.stream() : Stream.empty())
+                        .anyMatch(option -> option instanceof Enum<?> constant
+                                && constant.name().equals("APPEND"));
     }
 
     private static boolean opensForReading(String method, @Nullable Object[] operands) {
@@ -77,7 +113,10 @@ public final class LocalFileGuard {
         boolean namesLocalFiles = Arrays.stream(operands)
                 .anyMatch(operand -> operand instanceof FileSystem files
                         && "file".equals(files.getUri().getScheme()));
-        List<Object> objects = Arrays.stream(operands).filter(Objects::nonNull).toList();
+        List<Object> objects = Arrays.stream(operands)
+                .filter(Objects::nonNull)
+                .filter(operand -> !(operand instanceof Boolean))
+                .toList();
         return (method.contains("ToLocal") ? objects.stream().skip(2) : objects.stream())
                 .flatMap(operand -> switch (operand) {
                     case File file -> Stream.of(file.getPath());
@@ -101,6 +140,41 @@ public final class LocalFileGuard {
         if (scanner.ioException() instanceof IOException failure) {
             JobExecution.inspectCaughtFailure(failure);
         }
+    }
+
+    public static void inspectFormatter(Formatter formatter) {
+        if (formatter.ioException() instanceof IOException failure) {
+            JobExecution.inspectCaughtFailure(failure);
+        }
+    }
+
+    /**
+     * Reports the failure that a library is about to swallow when it closes {@code operand}, or each of its elements. A second
+     * close of one of the JDK's buffers does nothing.
+     */
+    public static void beforeQuietClose(@Nullable Object operand) {
+        if (operand instanceof Object[] elements) {
+            // Any other element may wrap a later one, which must stay open until then.
+            Arrays.stream(elements)
+                    .takeWhile(element -> element == null
+                            || element instanceof InputStream
+                            || element instanceof Reader
+                            || isJdkOutput(element))
+                    .forEach(LocalFileGuard::beforeQuietClose);
+        } else if (operand instanceof Formatter formatter) {
+            formatter.close();
+            inspectFormatter(formatter);
+        } else if (operand instanceof Closeable output && isJdkOutput(output)) {
+            try {
+                output.close();
+            } catch (IOException | RuntimeException e) {
+                JobExecution.inspectCaughtFailure(e);
+            }
+        }
+    }
+
+    private static boolean isJdkOutput(Object operand) {
+        return operand instanceof Flushable && operand.getClass().getClassLoader() == null;
     }
 
     /** {@code charset} is a charset or its name. */

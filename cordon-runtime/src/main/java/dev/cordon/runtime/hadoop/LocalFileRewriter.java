@@ -20,7 +20,7 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
-/** Shows {@link LocalFileGuard} each call that may change a local file, and each class of the JDK that swallows an IOException. */
+/** Shows {@link LocalFileGuard} each call that may change a local file, and each that swallows an IOException. Shows {@link JobGuard} the use of a socket. */
 final class LocalFileRewriter implements Opcodes {
     private static final String GUARD = Type.getInternalName(LocalFileGuard.class);
     private static final String OUTPUT_STREAM = "Ljava/io/OutputStream;";
@@ -28,7 +28,8 @@ final class LocalFileRewriter implements Opcodes {
 
     private static final Pattern RELEVANT_CLASS = Pattern.compile(
             "java/(io/(File|Print|RandomAccess)|nio/(file|channels)/|util/(Scanner|Formatter|logging/FileHandler)|lang/(ProcessBuilder|Runtime)$)"
-                    + "|org/apache/hadoop/(fs/|io/\\w+File|util/Shell)|javax/xml/transform/stream/StreamResult");
+                    + "|org/apache/hadoop/(fs/|io/\\w+File|util/Shell)|javax/xml/transform/stream/StreamResult"
+                    + "|javax?/net/.*Socket$|/io/IOUtils$");
 
     /** This pattern and the next two match OWNER.NAME with the descriptor appended. */
     private static final Pattern CHANGING_CALL = Pattern.compile(
@@ -52,6 +53,13 @@ final class LocalFileRewriter implements Opcodes {
 
     private static final Pattern PRINTER_CONSTRUCTOR = Pattern.compile("java/io/Print(Writer|Stream)\\.<init>");
 
+    private static final Pattern SOCKET_CALL = Pattern.compile(
+            "javax?/net/(ssl/SSL)?Socket\\.getOutputStream|java/nio/channels/(Asynchronous)?SocketChannel\\.open");
+
+    /** Matches OWNER.NAME with the descriptor appended. */
+    private static final Pattern QUIET_CLOSE =
+            Pattern.compile("org/apache/(hadoop|commons)/io/IOUtils\\.(close(Stream|Quietly)|cleanup)(?!.*Consumer).*");
+
     private LocalFileRewriter() {}
 
     static byte[] rewriteClass(byte[] bytecode) {
@@ -64,6 +72,7 @@ final class LocalFileRewriter implements Opcodes {
             int firstLocal = method.maxLocals;
             for (AbstractInsnNode instruction : method.instructions.toArray()) {
                 if (instruction instanceof MethodInsnNode call) {
+                    guardSocket(method, call, call.owner, call.name);
                     rewriteCall(method, call, firstLocal, call.owner.equals(node.superName));
                 } else if (instruction instanceof InvokeDynamicInsnNode site) {
                     guardReferences(method, site);
@@ -82,9 +91,25 @@ final class LocalFileRewriter implements Opcodes {
                         && !READING_CALL.matcher(method).matches());
     }
 
+    private static void guardSocket(MethodNode method, AbstractInsnNode instruction, String owner, String name) {
+        if (SOCKET_CALL.matcher(owner + "." + name).matches()) {
+            method.instructions.insertBefore(instruction, new LdcInsnNode(describeMethod(owner, name)));
+            method.instructions.insertBefore(
+                    instruction,
+                    new MethodInsnNode(
+                            INVOKESTATIC,
+                            Type.getInternalName(JobGuard.class),
+                            "beforeRawWrite",
+                            "(Ljava/lang/String;)V"));
+        }
+    }
+
     /** The operands of a method reference are unknown where it is created. */
     private static void guardReferences(MethodNode method, InvokeDynamicInsnNode site) {
         for (Object argument : site.bsmArgs) {
+            if (argument instanceof Handle handle) {
+                guardSocket(method, site, handle.getOwner(), handle.getName());
+            }
             if (argument instanceof Handle handle
                     && mayChangeFile(handle.getOwner() + "." + handle.getName() + handle.getDesc())) {
                 InsnList guard = new InsnList();
@@ -101,7 +126,9 @@ final class LocalFileRewriter implements Opcodes {
         boolean changesFile = mayChangeFile(name + call.desc);
         boolean createsPrinter = PRINTER_CONSTRUCTOR.matcher(name).matches() && !isInherited;
         boolean scans = call.owner.equals("java/util/Scanner") && call.name.startsWith("hasNext");
-        if (!changesFile && !createsPrinter && !scans) {
+        boolean formats = call.owner.equals("java/util/Formatter") && call.name.matches("format|flush|close");
+        boolean closesQuietly = QUIET_CLOSE.matcher(name + call.desc).matches();
+        if (!changesFile && !createsPrinter && !scans && !formats && !closesQuietly) {
             return;
         }
         boolean hasReceiver = call.getOpcode() != INVOKESTATIC && !call.name.equals("<init>");
@@ -117,16 +144,20 @@ final class LocalFileRewriter implements Opcodes {
         if (changesFile) {
             addOperandCheck(before, describeMethod(call.owner, call.name), types, locals);
         }
+        if (closesQuietly) {
+            before.add(new VarInsnNode(ALOAD, locals[types.length - 1]));
+            before.add(callGuard("beforeQuietClose", "(Ljava/lang/Object;)V"));
+        }
         if (createsPrinter) {
             addPrinterOperands(before, call, types, locals);
         } else {
             loadOperands(before, types, locals, 0);
         }
         method.instructions.insertBefore(call, before);
-        if (scans) {
+        if (scans || formats) {
             InsnList after = new InsnList();
             after.add(new VarInsnNode(ALOAD, locals[0]));
-            after.add(callGuard("inspectScanner", "(Ljava/util/Scanner;)V"));
+            after.add(callGuard(scans ? "inspectScanner" : "inspectFormatter", "(L" + call.owner + ";)V"));
             method.instructions.insert(call, after);
         }
     }
@@ -136,10 +167,15 @@ final class LocalFileRewriter implements Opcodes {
         code.add(new IntInsnNode(SIPUSH, types.length));
         code.add(new TypeInsnNode(ANEWARRAY, "java/lang/Object"));
         for (int index = 0; index < types.length; index++) {
-            if (types[index].getSort() >= Type.ARRAY) {
+            boolean isBoolean = types[index].equals(Type.BOOLEAN_TYPE);
+            if (isBoolean || types[index].getSort() >= Type.ARRAY) {
                 code.add(new InsnNode(DUP));
                 code.add(new IntInsnNode(SIPUSH, index));
-                code.add(new VarInsnNode(ALOAD, locals[index]));
+                code.add(new VarInsnNode(types[index].getOpcode(ILOAD), locals[index]));
+                if (isBoolean) {
+                    code.add(
+                            new MethodInsnNode(INVOKESTATIC, "java/lang/Boolean", "valueOf", "(Z)Ljava/lang/Boolean;"));
+                }
                 code.add(new InsnNode(AASTORE));
             }
         }

@@ -2,17 +2,35 @@ package dev.cordon.runtime.hadoop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.FileWriteMode;
 import com.google.common.reflect.Reflection;
 import dev.cordon.analysis.JobCode;
+import java.io.File;
+import java.io.FileNotFoundException;
+import java.io.FileOutputStream;
+import java.io.FileWriter;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.lang.reflect.Modifier;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
+import java.sql.Driver;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -48,17 +66,81 @@ class ExternalWriteTest {
                 (_, _, _) -> Reflection.newProxy(
                         PreparedStatement.class,
                         (_, method, _) -> method.getName().equals("execute") ? (Object) true : null));
+        assertThat(listWrites(Statements.class, connection, sql)).hasSize(expectedWriteCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"stream, 1", "writer, 1", "option, 1", "library, 1", "random-access, 1", "overwrite, 0", "read, 0"})
+    void appendIsAWriteOutsideThePrivateDirectories(String kind, int expectedWriteCount) throws Exception {
+        assertThat(listWrites(FileWrites.class, kind, new File("/absent/file"))).hasSize(expectedWriteCount);
+        assertThat(listWrites(FileWrites.class, kind, new File("absent/file"))).isEmpty();
+    }
+
+    @Test
+    void socketIsAWriteUnlessAJdbcDriverUsesIt() throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                Socket socket = new Socket(server.getInetAddress(), server.getLocalPort())) {
+            assertThat(listWrites(SocketWrites.class, socket)).containsExactly("Socket.getOutputStream");
+            assertThat(listWrites(DriverWrites.class, socket)).isEmpty();
+        }
+    }
+
+    /** Calls the one public static method of {@code jobClass}. */
+    private static List<String> listWrites(Class<?> jobClass, Object... arguments) throws Exception {
         List<String> writes = new ArrayList<>();
-        String name = Statements.class.getName().replace('.', '/');
-        try (InputStream bytecode = Statements.class.getResourceAsStream("/" + name + ".class");
+        String name = jobClass.getName().replace('.', '/');
+        try (InputStream bytecode = jobClass.getResourceAsStream("/" + name + ".class");
                 JobClassLoader loader =
                         JobClassLoaders.createLoader(new JobCode(Map.of(name, bytecode.readAllBytes()), List.of()))) {
             JobExecution execution = new JobExecution(loader, OutputStream.nullOutputStream());
             execution.setExternalWriteListener(writes::add);
-            execution.call(() -> loader.loadClass(Statements.class.getName())
-                    .getMethod("runStatement", Connection.class, String.class)
-                    .invoke(null, connection, sql));
+            execution.call(() -> Stream.of(loader.loadClass(jobClass.getName()).getMethods())
+                    .filter(method -> Modifier.isStatic(method.getModifiers()))
+                    .findFirst()
+                    .orElseThrow()
+                    .invoke(null, arguments));
         }
-        assertThat(writes).hasSize(expectedWriteCount);
+        return writes;
+    }
+
+    /** Job code. */
+    public static final class FileWrites {
+        private FileWrites() {}
+
+        /** Returns whether the directory of {@code file} exists. */
+        public static boolean tryOpenFile(String kind, File file) throws IOException {
+            try {
+                switch (kind) {
+                    case "stream" -> new FileOutputStream(file.getPath(), true).close();
+                    case "writer" -> new FileWriter(file, StandardCharsets.UTF_8, true).close();
+                    case "option" -> Files.writeString(file.toPath(), "line", StandardOpenOption.APPEND);
+                    case "library" ->
+                        com.google.common.io.Files.asByteSink(file, FileWriteMode.APPEND)
+                                .write(new byte[1]);
+                    case "random-access" -> new RandomAccessFile(file, "rw").close();
+                    case "overwrite" -> new FileOutputStream(file, false).close();
+                    default -> new RandomAccessFile(file, "r").close();
+                }
+                return true;
+            } catch (FileNotFoundException | NoSuchFileException e) {
+                return false;
+            }
+        }
+    }
+
+    /** Job code. */
+    public static final class SocketWrites {
+        private SocketWrites() {}
+
+        public static void sendByte(Socket socket) throws IOException {
+            socket.getOutputStream().write(1);
+        }
+    }
+
+    /** Job code. */
+    public abstract static class DriverWrites implements Driver {
+        public static void sendByte(Socket socket) throws IOException {
+            socket.getOutputStream().write(1);
+        }
     }
 }

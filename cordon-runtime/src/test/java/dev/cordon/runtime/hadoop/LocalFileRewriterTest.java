@@ -11,13 +11,16 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Formatter;
 import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
+import org.apache.hadoop.io.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +48,20 @@ class LocalFileRewriterTest {
                         stream.print("é");
                     }
                 }
+                case 6 -> {
+                    try (Formatter formatter = new Formatter(name, "latin1")) {
+                        formatter.format("é");
+                    }
+                }
+                case 7, 8 -> {
+                    Writer writer = new FileWriter(name, StandardCharsets.ISO_8859_1);
+                    writer.write("é");
+                    if (variant == 7) {
+                        IOUtils.closeStream(writer);
+                    } else {
+                        org.apache.commons.io.IOUtils.closeQuietly(null, writer);
+                    }
+                }
                 default -> {
                     try (Scanner scanner = new Scanner(Files.newInputStream(Path.of(name)), StandardCharsets.UTF_8)) {
                         if (scanner.hasNextLine()) {
@@ -62,7 +79,7 @@ class LocalFileRewriterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3, 4})
+    @ValueSource(ints = {0, 1, 2, 3, 4, 6, 7, 8})
     void printersWriteAsBeforeAndReportWhatTheySwallow(int variant, @TempDir Path directory) throws Exception {
         runRewritten(variant, directory.resolve("file"));
         assertThat(directory.resolve("file")).hasBinaryContent(new byte[] {(byte) 0xe9});

@@ -1,7 +1,9 @@
 package dev.cordon.storage.hadoop;
 
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,13 @@ public final class PendingFiles {
     }
 
     private final IdentityHashMap<Object, Target> targetsByStream = new IdentityHashMap<>();
+
+    private final Set<String> movedPaths = new HashSet<>();
+
+    /** Whether a stream is open at a path from which its writer has moved a file or a directory. */
+    public synchronized boolean replacesMovedFile() {
+        return movedPaths.stream().anyMatch(this::containsFileWithin);
+    }
 
     synchronized void addStream(Object stream, Target target) {
         discardFiles(target.path);
@@ -52,6 +61,7 @@ public final class PendingFiles {
 
     synchronized void moveFiles(String source, String destination, boolean overwrite) {
         if (!source.equals(destination)) {
+            movedPaths.add(source);
             discardFiles(destination);
             targetsByStream.replaceAll((_, target) -> target.isWithin(source)
                     ? new Target(destination + target.path.substring(source.length()), target.overwrite || overwrite)

@@ -2,8 +2,11 @@ package dev.cordon.tests.recovery;
 
 import io.grpc.Context;
 import java.io.File;
+import java.io.FileWriter;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -148,6 +151,15 @@ public final class GatedJobs {
         }
     }
 
+    public static class AppendingReducer extends RowReducer {
+        @Override
+        protected void reduce(Text line, Iterable<NullWritable> values, Context context) throws IOException {
+            try (Writer writer = new FileWriter(context.getConfiguration().get("side"), StandardCharsets.UTF_8, true)) {
+                writer.write(line + "\n");
+            }
+        }
+    }
+
     private static LineRow createRow(Text line) {
         LineRow row = new LineRow();
         row.set(line);
@@ -186,6 +198,11 @@ public final class GatedJobs {
             case "statements" -> {
                 job.setReducerClass(InsertingReducer.class);
                 job.setOutputFormatClass(NullOutputFormat.class);
+            }
+            case "append" -> {
+                job.setReducerClass(AppendingReducer.class);
+                job.getConfiguration().set("side", arguments[2]);
+                FileOutputFormat.setOutputPath(job, new Path("/appended"));
             }
             case "temporary-file" -> {
                 job.setPartitionerClass(RandomPartitioner.class);

@@ -128,6 +128,15 @@ class RepeatedTaskTest {
     }
 
     @Test
+    void jobFailsRatherThanAppendToALocalFileAgain() throws Exception {
+        Path file = directory.resolve("appended");
+
+        runJob("append", file.toString(), Fault.KILL_WORKER).assertFailure(1, "has written outside the cluster");
+
+        assertThat(Files.readAllLines(file)).containsExactlyInAnyOrderElementsOf(LINES);
+    }
+
+    @Test
     void temporaryFileOfTheLastReducerDoesNotRestartADatabaseJob() throws Exception {
         runSql("drop table if exists lines; create table lines (line varchar)");
         Path gate = Files.createTempDirectory(directory, "gate");

@@ -83,6 +83,7 @@ class TaskEnvironmentTest {
                 .add("existing", jar, JOBS, "existing IN OUT")
                 .add("map-files", jar, JOBS, "map-files IN OUT")
                 .add("version", jar, JOBS, "version IN OUT")
+                .add("jar", jar, JOBS, "jar IN OUT")
                 .add("pool", jar, JOBS, "pool IN OUT")
                 .add("link", jar, JOBS, "link IN OUT")
                 .run(cordon, input, "/input");
@@ -187,6 +188,36 @@ class TaskEnvironmentTest {
                 .assertSuccess();
         assertThat(marker).exists();
         assertThat(cordon.run("fs", "-test", "-e", "/discarded").exitStatus()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"map-free-name, 0, a.txt, b.txt", "map-free-name, 2, a.txt, b.txt", "reduce-free-name, 2, 0, 1"})
+    void tasksThatTakeTheNextFreeNameWriteOneFileEach(String kind, int reduceCount, String first, String second)
+            throws IOException {
+        String output = "/" + kind + reduceCount;
+        cordon.run("jar", jar, JOBS, "-Dreducers=" + reduceCount, kind, "/input", output)
+                .assertSuccess();
+
+        assertThat(cordon.downloadTree(output)).containsEntry("batch-0", first).containsEntry("batch-1", second);
+        assertThat(cordon.downloadTree(output + "-side").values()).containsExactlyInAnyOrder(first, second);
+    }
+
+    @Test
+    void fileThatTheFailedMapperMovedAwayStaysThere() throws IOException {
+        cordon.run("fs", "-put", input, "/unchecked").assertSuccess();
+
+        cordon.run("jar", jar, JOBS, "quarantine", "/unchecked", "/checked").assertFailure(1, "b.txt is malformed");
+
+        assertThat(cordon.downloadTree("/unchecked")).containsOnlyKeys("a.txt");
+        assertThat(cordon.run("fs", "-cat", "/rejected.txt").output()).isEqualTo("a\nc\nd\n");
+    }
+
+    @Test
+    void renameOntoAFileAcrossTheOutputDirectoryReturnsFalse() throws IOException {
+        cordon.run("jar", jar, JOBS, "-Dreducers=1", "rename", "/input", "/renamed")
+                .assertSuccess();
+
+        assertThat(cordon.downloadTree("/renamed").get("part-r-00000")).endsWith("false false false\n");
     }
 
     @Test

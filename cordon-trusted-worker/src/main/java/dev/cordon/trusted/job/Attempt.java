@@ -3,6 +3,7 @@ package dev.cordon.trusted.job;
 import dev.cordon.jvm.OpenFiles;
 import dev.cordon.jvm.ProcessStateGuard;
 import dev.cordon.jvm.TaskLocal;
+import dev.cordon.protocol.JobPlans;
 import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.catalog.TaskStage;
 import dev.cordon.protocol.task.FailureKind;
@@ -14,6 +15,7 @@ import dev.cordon.trusted.TaskException;
 import java.io.Closeable;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.mapred.JobConf;
@@ -75,10 +77,34 @@ public final class Attempt {
             throw new InterruptedIOException("The attempt was aborted, so it changes no file");
         }
         return TaskAttempt.newBuilder()
-                .setTaskId(kind + " " + taskId)
+                .setTaskId(getCatalogTaskId())
                 .setNumber(number)
                 .setStage(kind.equals(Task.Kind.REDUCE.name()) ? TaskStage.TASK_STAGE_REDUCE : TaskStage.TASK_STAGE_MAP)
+                .addAllEnclosedStages(listEnclosedStages())
                 .build();
+    }
+
+    /** Before a restart, separate tasks may have run these stages. */
+    private List<TaskStage> listEnclosedStages() {
+        if (!kind.equals(Task.Kind.REDUCE.name()) || !resources.getPlan().getHasOwnCommitter()) {
+            return List.of();
+        }
+        return JobPlans.defersMapStage(resources.getPlan())
+                ? List.of(TaskStage.TASK_STAGE_MAP, TaskStage.TASK_STAGE_REDUCE)
+                : List.of(TaskStage.TASK_STAGE_REDUCE);
+    }
+
+    private String getCatalogTaskId() {
+        return kind + " " + taskId;
+    }
+
+    /** Lets the task's renames outlast the job's failure, unless an open stream may have been about to replace a renamed file. */
+    private TaskException addFailedTask(TaskException error) {
+        return error.getFailure().getKind() == FailureKind.FAILURE_KIND_JOB && !pendingFiles.replacesMovedFile()
+                ? new TaskException(error.getFailure().toBuilder()
+                        .setFailedTaskId(getCatalogTaskId())
+                        .build())
+                : error;
     }
 
     /** Nested tasks are repeated together, so their changes of the cluster count as the enclosing task's. */
@@ -108,7 +134,7 @@ public final class Attempt {
             });
         } catch (Throwable e) {
             TaskException reason = abortReason.get();
-            throw reason != null ? reason : classifyFailure(e);
+            throw reason != null ? reason : addFailedTask(classifyFailure(e));
         } finally {
             CURRENT.set(null);
             job.removeAttempt(this);

@@ -43,6 +43,9 @@ public final class AttemptOutput implements AutoCloseable {
     private final Path copyDirectory;
     private final Set<String> deletedPaths = new ConcurrentSkipListSet<>();
 
+    private volatile boolean hasLookup;
+    private volatile boolean ignoresLookups;
+
     public AttemptOutput(TaskServices services, JobSpec spec) {
         files = services.files();
         outputPath = spec.getOutputPath();
@@ -85,6 +88,20 @@ public final class AttemptOutput implements AutoCloseable {
                 deletedPaths.add(entry.getPath());
             }
         }
+    }
+
+    /** Job code learns whether {@code local} exists, which another task could have changed. */
+    void recordLookup(@Nullable Path local) {
+        if (local != null
+                && !ignoresLookups
+                && !local.startsWith(directory.resolve(FileOutputCommitter.PENDING_DIR_NAME))) {
+            hasLookup = true;
+        }
+    }
+
+    /** Only Hadoop's committer runs from now on, which replaces whatever it finds. */
+    void ignoreLookups() {
+        ignoresLookups = true;
     }
 
     boolean isDeleted(String path) {
@@ -185,7 +202,9 @@ public final class AttemptOutput implements AutoCloseable {
                 }
             }
         }
-        return List.copyOf(entries.values());
+        return entries.values().stream()
+                .map(entry -> entry.toBuilder().setFollowsLookup(hasLookup).build())
+                .toList();
     }
 
     private static void addEntry(Map<String, FileEntry> entries, String path, OutputKind kind) {

@@ -8,6 +8,7 @@ import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.hadoop.TaskCounters;
 import dev.cordon.runtime.hadoop.TaskReporter;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.util.IdentityHashMap;
 import java.util.Locale;
@@ -131,6 +132,7 @@ public final class HadoopTask extends TaskReporter {
     }
 
     public void setUpJob() throws Exception {
+        undoEarlierAttempts();
         getCommitter().setupJob(createJobContext());
     }
 
@@ -151,6 +153,10 @@ public final class HadoopTask extends TaskReporter {
         try {
             body.run();
             attempt.getOpenFiles().flushStreams();
+            if (!attempt.getResources().getPlan().getHasOwnCommitter()
+                    && attempt.getOutput() instanceof AttemptOutput output) {
+                output.ignoreLookups();
+            }
             if (getCommitter().needsTaskCommit(context)) {
                 getCommitter().commitTask(context);
             }
@@ -172,12 +178,16 @@ public final class HadoopTask extends TaskReporter {
         }
     }
 
-    private void setUpTask() throws Exception {
+    private void undoEarlierAttempts() throws IOException {
         if (attempt.getResources().getPlan().getHasSideEffects()) {
             // An attempt's first read undoes the changes of earlier ones, and job code may make none. No resume records
             // this path.
             FileSystem.get(configuration).exists(new Path("/.cordon"));
         }
+    }
+
+    private void setUpTask() throws Exception {
+        undoEarlierAttempts();
         Path outputPath = FileOutputFormat.getOutputPath(configuration);
         if (outputPath != null) {
             FileOutputFormat.setWorkOutputPath(

@@ -145,6 +145,11 @@ public final class JarCache {
             return code.get();
         }
 
+        /** The local copy of the first jar, which is the job's own. Call after {@link #getCode}. */
+        Path getJobJar() {
+            return Objects.requireNonNull(localDirectory).resolve("1.jar");
+        }
+
         @Override
         public void close() {
             releaseEntry(this);

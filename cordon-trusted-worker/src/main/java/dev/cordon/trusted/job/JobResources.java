@@ -82,6 +82,7 @@ public final class JobResources {
             credentials.readFields(new DataInputStream(spec.getCredentials().newInput()));
             configuration.setCredentials(credentials);
         }
+        configuration.setJar("file:" + jars.getJobJar().toAbsolutePath());
         configuration.set("hadoop.tmp.dir", directory.toString());
         configuration.set(MRConfig.LOCAL_DIR, directory.toString());
         configuration.set(MRJobConfig.JOB_LOCAL_DIR, directory.toString());

@@ -92,6 +92,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
     @Override
     public FSDataInputStream open(Path path, int bufferSize) throws IOException {
         java.nio.file.Path local = findLocalPath(path);
+        recordLookup(path);
         return barrier.guardInput(barrier.call(() -> {
             java.nio.file.Path source = local;
             if (output != null && local != null && !Files.exists(local)) {
@@ -125,6 +126,9 @@ public final class TaskFileSystem extends ClusterFileSystem {
         if (local == null) {
             return bufferOutput(barrier.call(() -> cluster.create(makeQualified(path), overwrite)), 0);
         }
+        if (!overwrite) {
+            recordLookup(path);
+        }
         FileStatus existing = findOutputStatus(path, local);
         if (existing != null && (existing.isDirectory() || (!overwrite && (!replacesOutput || Files.exists(local))))) {
             throw new FileAlreadyExistsException(path + " already exists");
@@ -152,7 +156,10 @@ public final class TaskFileSystem extends ClusterFileSystem {
             return barrier.call(() -> cluster.rename(makeQualified(source), makeQualified(target)));
         }
         if (localSource == null || localTarget == null) {
-            return exists(source) && FileUtil.copy(this, source, this, target, true, false, getConf());
+            Path copy = exists(target) && getFileStatus(target).isDirectory()
+                    ? resolveName(target, source.getName())
+                    : target;
+            return exists(source) && !exists(copy) && FileUtil.copy(this, source, this, copy, true, false, getConf());
         }
         Path destination = isOutputDirectory(target) ? resolveName(target, source.getName()) : makeQualified(target);
         java.nio.file.Path localDestination = Objects.requireNonNull(findLocalPath(destination));
@@ -245,6 +252,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
     @Override
     public FileStatus getFileStatus(Path path) throws IOException {
         java.nio.file.Path local = findLocalPath(path);
+        recordLookup(path);
         FileStatus status = local == null
                 ? barrier.call(() -> cluster.getFileStatus(makeQualified(path)))
                 : findOutputStatus(path, local);
@@ -252,6 +260,12 @@ public final class TaskFileSystem extends ClusterFileSystem {
             throw new FileNotFoundException(path + " does not exist");
         }
         return status;
+    }
+
+    private void recordLookup(Path path) {
+        if (output != null) {
+            output.recordLookup(findLocalPath(path));
+        }
     }
 
     private String getAbsolutePath(Path path) {

@@ -35,7 +35,10 @@ record Committers(JobCode code, JobWiring wiring) {
 
     JobPlan.Builder addToPlan(JobPlan.Builder plan) {
         boolean isPlain = isPlain();
-        return plan.setHasOwnCommitter(!isPlain).setMapsInCommitTask(!isPlain && hasJobMethods() && haveStagesOneJvm());
+        boolean hasOneJvm = haveStagesOneJvm();
+        return plan.setHasOwnCommitter(!isPlain)
+                .setHasDifferentJvmOptions(!hasOneJvm)
+                .setMapsInCommitTask(!isPlain && hasJobMethods() && hasOneJvm);
     }
 
     private boolean isPlain() {

@@ -74,6 +74,7 @@ record ReplayPlanning(JobCode code, TrappedCode traps, StateSlicer.Sliced sliced
                         .setHasMutableStatics(mergeAnalyses().traits().getHasMutableStatics()))
                 .setPartitionCount(bySplit.getPartitionCount())
                 .setHasOwnCommitter(bySplit.getHasOwnCommitter())
+                .setHasDifferentJvmOptions(bySplit.getHasDifferentJvmOptions())
                 .setSplitsReduce(bySplit.getSplitsReduce())
                 .setKeepsReduceKey(bySplit.getKeepsReduceKey())
                 // A worker digests only the prefix's setup.

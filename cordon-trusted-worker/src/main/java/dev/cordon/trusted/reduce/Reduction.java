@@ -1,7 +1,9 @@
 package dev.cordon.trusted.reduce;
 
+import com.google.common.collect.Multimaps;
 import dev.cordon.protocol.JobPlans;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.files.OutputKind;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.shuffle.KeyRange;
 import dev.cordon.protocol.shuffle.PartitionQuery;
@@ -103,6 +105,7 @@ public final class Reduction extends Task {
             return;
         }
         fetched.fetchStores(message, query, this);
+        checkMapFiles();
         if (!hasOwnCommitter()) {
             if (KeyRanges.isFirstRange(query)) {
                 listMapFiles().forEach(file -> files.put(file.getPath(), file));
@@ -271,8 +274,23 @@ public final class Reduction extends Task {
     private List<FileEntry> listMapFiles() {
         return fetched.getFiles().stream()
                 .sorted(Comparator.comparingLong(FileEntry::getVersion))
-                .map(file -> file.toBuilder().clearVersion().build())
+                .map(file ->
+                        file.toBuilder().clearVersion().clearFollowsLookup().build())
                 .toList();
+    }
+
+    /** A map task may have chosen another name, appended or failed, had it seen another one's file. */
+    private void checkMapFiles() {
+        List<FileEntry> changes = fetched.getFiles().stream()
+                .filter(file -> file.getOutputKind() != OutputKind.OUTPUT_KIND_DIRECTORY)
+                .toList();
+        Multimaps.index(changes, FileEntry::getPath).asMap().forEach((path, entries) -> {
+            if (entries.size() > 1 && entries.stream().anyMatch(FileEntry::getFollowsLookup)) {
+                throw new TaskException(
+                        FailureKind.FAILURE_KIND_CONFLICTING_WRITES,
+                        "two map tasks changed " + path + " in the output directory");
+            }
+        });
     }
 
     private void restoreMapFiles(Attempt attempt) {

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -36,6 +37,7 @@ import org.apache.hadoop.mapreduce.OutputCommitter;
 import org.apache.hadoop.mapreduce.Reducer;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
+import org.apache.hadoop.mapreduce.lib.input.FileSplit;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.MultipleOutputs;
@@ -60,6 +62,19 @@ public final class EnvironmentJobs {
         }
     }
 
+    /** Writes {@code text} under the next free name in the output directory, and under a random one beside it. */
+    private static void writeFreeNames(JobContext context, String text) throws IOException {
+        Path output = FileOutputFormat.getOutputPath(context);
+        FileSystem files = output.getFileSystem(context.getConfiguration());
+        int number = 0;
+        while (files.exists(new Path(output, "batch-" + number))) {
+            number++;
+        }
+        writeText(files.create(new Path(output, "batch-" + number)), text);
+        writeText(
+                files.create(new Path(output.suffix("-side"), UUID.randomUUID().toString())), text);
+    }
+
     public static class LineMapper extends Mapper<LongWritable, Text, Text, LongWritable> {
         @Override
         protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
@@ -80,6 +95,16 @@ public final class EnvironmentJobs {
                 writeText(
                         last.getFileSystem(context.getConfiguration()).create(last),
                         "" + context.getTaskAttemptID().getTaskID().getId());
+            }
+            if (getKind(context).equals("map-free-name")) {
+                writeFreeNames(
+                        context, ((FileSplit) context.getInputSplit()).getPath().getName());
+            } else if (getKind(context).equals("quarantine")) {
+                Path input = ((FileSplit) context.getInputSplit()).getPath();
+                if (input.getName().equals("b.txt")) {
+                    FileSystem.get(context.getConfiguration()).rename(input, new Path("/rejected.txt"));
+                    throw new IOException("b.txt is malformed");
+                }
             }
             if (context.getConfiguration().getBoolean("fails", false)) {
                 throw new IOException("fails is true");
@@ -136,6 +161,26 @@ public final class EnvironmentJobs {
                         number++;
                     }
                     context.write(new Text("batch-" + number), null);
+                }
+                case "reduce-free-name" ->
+                    writeFreeNames(
+                            context, "" + context.getTaskAttemptID().getTaskID().getId());
+                case "jar" -> {
+                    Path jar = new Path(context.getJar());
+                    try (InputStream input =
+                            jar.getFileSystem(context.getConfiguration()).open(jar)) {
+                        context.write(new Text(input.readNBytes(2)), null);
+                    }
+                }
+                case "rename" -> {
+                    FileSystem files = FileSystem.get(context.getConfiguration());
+                    Path own = new Path(FileOutputFormat.getOutputPath(context), "a.txt");
+                    writeText(files.create(own), "own");
+                    context.write(
+                            new Text(files.rename(own, new Path("/input/a.txt")) + " "
+                                    + files.rename(own, new Path("/input")) + " "
+                                    + files.rename(new Path("/input/a.txt"), own)),
+                            null);
                 }
                 case "first-attempt" -> {
                     if (new File(context.getConfiguration().get("marker")).createNewFile()) {
