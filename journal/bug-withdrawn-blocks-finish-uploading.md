@@ -11,3 +11,8 @@
   was run on the earlier code, on which the script failed.
 - **Cost.** On a slow link, each ingest that adds values restarts the uploads in flight. New messages between
   coordinator, gateway and group.
+- **Open again.** On f25cd51d the script failed once in a run of all cases (one block), and then in 23 of 32 runs, eight at a
+  time. Likely cause, from reading: the command waits for the gateway's reset, but not for the group's leader to receive
+  `cancel_upload_number`, which crosses the same congested link; a block whose bytes the link already holds can arrive first.
+  No fix has been tried. One to try: the leader acknowledges the cancellation, and the command waits for that. The script is
+  not an expected-to-fail test, because it passes in some runs.

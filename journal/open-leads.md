@@ -56,3 +56,19 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - The script of revoked-results-reused-after-failover no longer caches a wrong result, since each job's first block is compared. A
   copy with 8 wrong files in the middle of 120 fails on bfbe6e28 and passes now. A second reader found the unit test less strict:
   no test saves and restores the revocations in the catalog.
+
+## From the latest testers, each seen once
+
+- `purge` does not list files that tasks wrote outside the output directory, or their descendants, and `purge --status` exits
+  with 0 (`ReportRedactor.taintOutput`).
+- After a restore and a repeated ingest, `purge --status` exits with 0 while the lost ingest's blob remains (`BlockIndex.isOrphan`).
+- Python 2 lines such as `{u'patient': u'Ng'}` in JSON Lines label nothing, and the names left in other notes
+  (`Fragments.restoreObject`). One name left from two CSV rows without a newline between them.
+- `Ng;Wu`, Python tuples, `ARRAY['...']` and NumPy's `[1 2]` label no item.
+- Eleven calls exited with 3 after only 2 to 6 s under faults; not examined.
+
+From their reading only:
+
+- A retention `DELETE` on the target table makes a resume repeat inserts.
+- Forced recovery across a lost `relabel` may leave the older file unreadable, or drop its dictionary segment.
+- `isNeededByBackup` needs a content hash, so `fs -put -f` of identical content may be unreadable after a restore.
