@@ -72,3 +72,4 @@ From their reading only:
 - A retention `DELETE` on the target table makes a resume repeat inserts.
 - Forced recovery across a lost `relabel` may leave the older file unreadable, or drop its dictionary segment.
 - `isNeededByBackup` needs a content hash, so `fs -put -f` of identical content may be unreadable after a restore.
+- `splitAsStream`, `Matcher.group`, `readTree`, `toArray`, `getPropsWithPrefix` and `getValByRegex` may hide a filter's operand too.

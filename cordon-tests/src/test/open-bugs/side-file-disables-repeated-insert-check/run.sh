@@ -6,8 +6,8 @@ read_output() { echo $("$CORDON" fs -cat "$1/part*"); }
 put_inputs() { for name; do mkdir -p t/$name; printf 'north\t1\nsouth\t2\n' >t/$name/rows; done; "$CORDON" fs -put t /t || exit 2; }
 run_batch() { run_id=$("$CORDON" batch night.yaml); [ $? = 1 ] || exit 2; }
 resume_batch() { "$CORDON" batch --resume "$run_id" night.yaml; echo "exit status of the resume: $?"; }
-mvn -B -q dependency:copy -Dartifact=com.h2database:h2:2.3.232 -DoutputDirectory=classes/lib >/dev/null 2>&1 || exit 2
-java=("$("$ROOT/bin/find-jdk")/bin/java" -Xmx256m -cp classes/lib/h2-2.3.232.jar)
+install -D "$HERE/../../../../target/bundled-libraries/h2.jar" classes/lib/h2.jar || exit 2
+java=("$("$ROOT/bin/find-jdk")/bin/java" -Xmx256m -cp classes/lib/h2.jar)
 port=$((42100 + RANDOM % 800)); url=jdbc:h2:tcp://127.0.0.1:$port/./reports
 "${java[@]}" -Dh2.bindAddress=127.0.0.1 org.h2.tools.Server -tcp -tcpPort $port -baseDir "$W" -ifNotExists >database.log 2>&1 &
 database_pid=$!
