@@ -1,18 +1,21 @@
 # Withdrawn blocks finish uploading
 
 - **Found by** a tester, which is a model; its part was earlier suspicions.
-- **Symptom.** Blocks were stored outside up to 25 s after the ingest that withdrew them had returned.
-- **Cause.** A cancelled upload went on draining from the socket's buffers.
-- **Fix.** The gateway resets the connection and confirms that, the group's leader discards what the network still
-  delivers, and the command waits for the confirmation. An upload that outlasts any change of the dictionary by 1 s is
-  cancelled and searched again. Bytes that had left the gateway's machine still cross; the audit log counts their block
-  as sent. On a fast link, where members take uploads too, only the leader discards.
-- **Test.** `InFlightLabelTest.aBlockThatIsCrossingWhenItsValueIsLabeledIsNeverStored` and `PoolWithdrawalTest`. Neither
-  was run on the earlier code, on which the script failed.
-- **Cost.** On a slow link, each ingest that adds values restarts the uploads in flight. New messages between
-  coordinator, gateway and group.
-- **Open again.** On f25cd51d the script failed once in a run of all cases (one block), and then in 23 of 32 runs, eight at a
-  time. Likely cause, from reading: the command waits for the gateway's reset, but not for the group's leader to receive
-  `cancel_upload_number`, which crosses the same congested link; a block whose bytes the link already holds can arrive first.
-  No fix has been tried. One to try: the leader acknowledges the cancellation, and the command waits for that. The script is
-  not an expected-to-fail test, because it passes in some runs.
+- **Symptom.** Blocks were stored outside up to 25 s after the ingest that withdrew them had returned. After a first fix,
+  one block still was, in 23 of 32 runs.
+- **Cause.** A cancelled upload went on draining from the socket's buffers. The first fix reset the connection and told the
+  group's leader to discard the upload. But the reset also failed the other uploads on that connection, and the gateway
+  forgot a failed upload: when its block was withdrawn next, nothing was cancelled, and the network delivered it. The
+  gateway's log named the late block as ended with `UNAVAILABLE`. By reading, there were three more gaps: nothing waited for
+  the leader to receive a cancellation, other members never received it, and a broken attachment counted as sending nothing.
+- **Fix.** The gateway cancels each upload that is withdrawn or fails. The leader passes that to every member, and
+  acknowledges when the live ones have. Only then does the gateway report the upload as ended, which the command waits for.
+  After an attachment breaks, its uploads are pending until its members follow a later epoch, or for the 20 s in which they
+  time out. An upload that outlasts any change of the dictionary by 1 s is cancelled and searched again.
+- **What remains.** Bytes that had left the gateway's machine still cross; the audit log counts their block as sent. A new
+  coordinator leader does not know its predecessor's uploads, and waits only for the gateways to reset their connections.
+- **Test.** `GroupUploadsTest.anUploadThatSharesAResetConnectionIsCancelledTooAndReportedAfterTheAcknowledgement`,
+  `UploadFenceTest`, `PoolWithdrawalTest` and `InFlightLabelTest.aBlockThatIsCrossingWhenItsValueIsLabeledIsNeverStored`.
+  The first and third fail without their parts of the fix. The script then passed 16 of 16 runs, four at a time, where 2 of 4 had failed.
+- **Cost.** On a slow link, each ingest that adds values restarts the uploads in flight, and waits one more round trip. After
+  the link broke or was closed during an upload, it waits up to 20 s. New messages between coordinator, gateway and group.

@@ -7,7 +7,7 @@ A developer (a model) who had not added them traced each field to its sources.
 | `UntrustedCode.unset_setting_names` | Constants of the code, names that `setup` computed from settings and sanitized lookup tables, and fixed names of Hadoop's cache | `SentTextsTest` |
 | `UntrustedCode.setting_prefixes` | Constants of the code | `SentTextsTest` |
 | `UploadFrame.upload_number` | A count of the uploads to one group in one epoch | `GroupUploadsTest` |
-| `LeaderCommand.cancel_upload_number` | The number of an upload that has started | `GroupUploadsTest`, for uploads that have not |
+| `LeaderCommand.cancel_upload_number` | The number of an upload that has started, and was cancelled or failed | `GroupUploadsTest`, for uploads that have not |
 
 **Names and prefixes.** No row is a source, so two inputs with different sensitive fields give equal bytes, even if the mapper
 builds a setting's name from such a field (`sentCodeIsEqualForTwoInputsWhoseSensitiveFieldsNameSettings`). A name may itself hold
@@ -18,6 +18,6 @@ notices an alias: that says that some name is labeled, and not which.
 
 **Upload numbers.** These were influenced, and no longer are: `bug-upload-number-counts-stopped-blocks.md`.
 
-**Cancellations.** One names only an upload that the pool was being sent, and whose connection it sees reset. The cause is not
-sent: a deletion, a replacement, a hold, a withdrawal, or any change of the dictionary during a slow upload. If the block never
+**Cancellations.** One names only an upload that had been given its number. The cause is not
+sent: a failure, a deletion, a replacement, a hold, a withdrawal, or any change of the dictionary during a slow upload. If the block never
 comes again, the pool may guess that it was withdrawn, which the threat model lists under late labels.

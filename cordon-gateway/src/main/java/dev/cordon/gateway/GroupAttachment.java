@@ -70,6 +70,7 @@ final class GroupAttachment {
     private final TaskTable tasks;
     private final ExecutorService threads;
     private final Set<Long> definedJobIds = new HashSet<>();
+    private final UploadCancellations cancellations;
     private final GroupUploads uploads;
     private final AtomicBoolean ended = new AtomicBoolean();
     private volatile long lastResultFrameNanos;
@@ -88,12 +89,14 @@ final class GroupAttachment {
         this.connections = new LinkConnections(resources.transport(), resources.meter(), epoch);
         this.commands = new CommandSender(resources.auditLog(), resources.meter());
         this.tasks = new TaskTable(resources.results());
+        this.cancellations = new UploadCancellations(number -> send(Outbound.Control.cancelUpload(number)));
         this.uploads = new GroupUploads(
                 resources.uploader(),
                 resources.minSpreadBytesPerSecond(),
                 group,
                 epoch,
                 connections,
+                cancellations,
                 finished -> this.events.accept(GatewayEvent.newBuilder().setUploadFinished(finished)));
         this.threads = Executors.newThreadPerTaskExecutor(Thread.ofPlatform()
                 .daemon()
@@ -141,9 +144,9 @@ final class GroupAttachment {
     }
 
     void cancelUploads(BlockIds blocks) throws IOException {
-        uploads.cancelUploads(blocks.getSanitizedIdsList())
-                .forEach(number -> send(Outbound.Control.cancelUpload(number)));
-        events.accept(GatewayEvent.newBuilder().setUploadsCancelled(blocks));
+        uploads.cancelUploads(
+                blocks.getSanitizedIdsList(),
+                () -> events.accept(GatewayEvent.newBuilder().setUploadsCancelled(blocks)));
     }
 
     void removeBlocks(List<String> sanitizedIds) throws IOException {
@@ -222,6 +225,12 @@ final class GroupAttachment {
             decoder.decodeEvent(event);
             if (event.hasStatus()) {
                 liveMembers = event.getStatus().getLiveMembers();
+            } else if (event.hasCancelledUploadNumber()) {
+                cancellations.onAcknowledged(event.getCancelledUploadNumber());
+            }
+            if (cancellations.isOverdue(System.nanoTime())) {
+                throw new TimeoutException("the leader did not acknowledge the cancellation of an upload within "
+                        + UploadCancellations.ACKNOWLEDGEMENT_TIMEOUT.toSeconds() + " s");
             }
         }
     }

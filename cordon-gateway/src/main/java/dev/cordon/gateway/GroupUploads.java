@@ -1,6 +1,5 @@
 package dev.cordon.gateway;
 
-import com.google.common.collect.Lists;
 import dev.cordon.protocol.link.WorkerGroup;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.pool.BlockUpload;
@@ -49,6 +48,7 @@ final class GroupUploads {
     private final long epoch;
     private final LinkConnections connections;
     private final UploadRouter router;
+    private final UploadCancellations cancellations;
     private final Consumer<UploadFinished.Builder> onFinished;
 
     private final BlockingQueue<BlockUpload> queue = new LinkedBlockingQueue<>();
@@ -73,10 +73,12 @@ final class GroupUploads {
             WorkerGroup group,
             long epoch,
             LinkConnections connections,
+            UploadCancellations cancellations,
             Consumer<UploadFinished.Builder> onFinished) {
         this.group = group;
         this.epoch = epoch;
         this.connections = connections;
+        this.cancellations = cancellations;
         this.onFinished = onFinished;
 
         this.uploader = uploader;
@@ -89,16 +91,17 @@ final class GroupUploads {
     }
 
     /**
-     * Returns the numbers of those uploads that had started, once no further byte of them can leave. They go
-     * unanswered, and those that share a connection with them fail.
+     * Runs {@code onConfirmed} once no further byte of the uploads can leave, and the group discards those that have left.
+     * They go unanswered, and those that share a connection with them fail.
      */
-    List<Long> cancelUploads(List<String> sanitizedIds) throws IOException {
+    void cancelUploads(List<String> sanitizedIds, Runnable onConfirmed) throws IOException {
         List<Transfer> transfers = new ArrayList<>();
         synchronized (this) {
             sanitizedIds.forEach(uploadsById::remove);
             for (String sanitizedId : sanitizedIds) {
                 if (transfersById.remove(sanitizedId) instanceof Transfer transfer) {
                     resetChannel(transfer.channel());
+                    cancellations.cancelUpload(transfer.uploadNumber());
                     transfers.add(transfer);
                 }
             }
@@ -114,7 +117,7 @@ final class GroupUploads {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("the gateway is stopping");
         }
-        return Lists.transform(transfers, Transfer::uploadNumber);
+        cancellations.addReport(onConfirmed);
     }
 
     /** Discards the bytes that the channel's socket has not sent. */
@@ -213,8 +216,13 @@ final class GroupUploads {
         router.endUpload(startNanos, finished.getSucceeded() ? upload.getBlock().getSanitizedBytes() : 0);
         String sanitizedId = upload.getBlock().getSanitizedId();
         if (uploadsById.get(sanitizedId) == upload && uploadsById.remove(sanitizedId, upload)) {
-            transfersById.remove(sanitizedId);
-            onFinished.accept(finished.setSanitizedId(sanitizedId));
+            // The network may still deliver the whole block of an upload that failed without the worker's answer.
+            if (transfersById.remove(sanitizedId) instanceof Transfer transfer
+                    && !finished.getSucceeded()
+                    && !finished.getIsDiskFull()) {
+                cancellations.cancelUpload(transfer.uploadNumber());
+            }
+            cancellations.addReport(() -> onFinished.accept(finished.setSanitizedId(sanitizedId)));
         }
     }
 }

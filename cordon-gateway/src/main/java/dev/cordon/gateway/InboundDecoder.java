@@ -75,6 +75,8 @@ final class InboundDecoder {
                 }
             }
             case ENDED_EPOCH -> events.accept(decoded.setEndedEpoch(decodeEpochBytes(event.getEndedEpoch())));
+            case CANCELLED_UPLOAD_NUMBER ->
+                checkRange(event.getCancelledUploadNumber(), Long.MAX_VALUE, "cancelled_upload_number");
             case EVENT_NOT_SET -> throw new ProtocolException("an event has no known kind");
         }
     }

@@ -26,6 +26,9 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +39,18 @@ class GroupUploadsTest {
     private final Provenance provenance = new Provenance(new byte[Provenance.KEY_BYTES]);
     private final Map<String, ByteString> contentsById = new HashMap<>();
     private final BlockingQueue<UploadFrame> frames = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Long> cancelledNumbers = new LinkedBlockingQueue<>();
+    private final BlockingQueue<String> reports = new LinkedBlockingQueue<>();
+    private final UploadCancellations cancellations = new UploadCancellations(cancelledNumbers::add);
+    private Transport worker;
+    private Transport gateway;
+    private AuditLog log;
+    private LinkConnections connections;
+    private GroupUploads uploads;
+    private final FutureTask<Void> sender = new FutureTask<>(() -> {
+        uploads.sendUploads(0, 0, () -> 1);
+        return null;
+    });
 
     /** Records the frames, and never answers. */
     private final class RecordingWorker extends LinkServiceGrpc.LinkServiceImplBase
@@ -57,48 +72,72 @@ class GroupUploadsTest {
         public void onCompleted() {}
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 3})
-    void uploadNumbersDoNotCountTheBlocksThatShowALabeledValue(int outdatedCount, @TempDir Path directory)
-            throws Exception {
+    @BeforeEach
+    void startWorker(@TempDir Path directory) throws IOException {
         ClusterDirectory cluster = ClusterDirectory.provisionLoopback(directory.resolve("cluster"), 1, 1, 1, 1);
-        try (Transport worker = cluster.openNodeTransport("untrusted-1");
-                Transport gateway = cluster.openNodeTransport("gateway-1");
-                AuditLog log = new AuditLog(directory, "gateway-1", new AuditReplicator(List.of()));
-                LinkConnections connections = new LinkConnections(gateway, new LinkMeter(directory), 1)) {
-            worker.startServer(List.of(GuardedService.allow(new RecordingWorker(), Role.GATEWAY)));
-            GroupUploads uploads = new GroupUploads(
-                    new BlockUploader((_, upload) -> readBlock(upload), provenance, log, 1 << 20),
-                    0,
-                    WorkerGroup.listGroups(gateway.getConfig())
-                            .sequencedValues()
-                            .getFirst(),
-                    1,
-                    connections,
-                    _ -> {});
-            addUpload(uploads, "first");
-            for (int index = 0; index < outdatedCount; index++) {
-                addUpload(uploads, "outdated " + index);
-                assertThat(uploads.cancelUploads(List.of(addUpload(uploads, "withdrawn " + index))))
-                        .isEmpty();
-            }
-            addUpload(uploads, "last");
-            FutureTask<Void> sender = new FutureTask<>(() -> {
-                uploads.sendUploads(0, 0, () -> 1);
-                return null;
-            });
-            Thread.startVirtualThread(sender);
-            try {
-                assertThat(List.of(frames.take(), frames.take()))
-                        .map(UploadFrame::getUploadNumber)
-                        .containsExactlyInAnyOrder(1L, 2L);
-            } finally {
-                sender.cancel(true);
-            }
-        }
+        worker = cluster.openNodeTransport("untrusted-1");
+        gateway = cluster.openNodeTransport("gateway-1");
+        log = new AuditLog(directory, "gateway-1", new AuditReplicator(List.of()));
+        connections = new LinkConnections(gateway, new LinkMeter(directory), 1);
+        worker.startServer(List.of(GuardedService.allow(new RecordingWorker(), Role.GATEWAY)));
+        uploads = new GroupUploads(
+                new BlockUploader((_, upload) -> readBlock(upload), provenance, log, 1 << 20),
+                0,
+                WorkerGroup.listGroups(gateway.getConfig()).sequencedValues().getFirst(),
+                1,
+                connections,
+                cancellations,
+                finished -> reports.add(finished.getSanitizedId()));
     }
 
-    private String addUpload(GroupUploads uploads, String text) {
+    @AfterEach
+    void stopWorker() throws IOException {
+        sender.cancel(true);
+        connections.close();
+        log.close();
+        gateway.close();
+        worker.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void uploadNumbersDoNotCountTheBlocksThatShowALabeledValue(int outdatedCount) throws Exception {
+        addUpload("first");
+        for (int index = 0; index < outdatedCount; index++) {
+            addUpload("outdated " + index);
+            uploads.cancelUploads(List.of(addUpload("withdrawn " + index)), () -> {});
+        }
+        addUpload("last");
+        Thread.startVirtualThread(sender);
+
+        assertThat(List.of(frames.take(), frames.take()))
+                .map(UploadFrame::getUploadNumber)
+                .containsExactlyInAnyOrder(1L, 2L);
+        assertThat(cancelledNumbers).isEmpty();
+    }
+
+    @Test
+    void anUploadThatSharesAResetConnectionIsCancelledTooAndReportedAfterTheAcknowledgement() throws Exception {
+        String withdrawnId = addUpload("withdrawn");
+        String sharingId = addUpload("sharing");
+        Thread.startVirtualThread(sender);
+        frames.take();
+        frames.take();
+
+        uploads.cancelUploads(List.of(withdrawnId), () -> reports.add(withdrawnId));
+
+        assertThat(List.of(cancelledNumbers.take(), cancelledNumbers.take())).containsExactly(1L, 2L);
+        cancellations.onAcknowledged(2);
+        assertThat(reports).isEmpty();
+        long timeoutNanos = System.nanoTime() + UploadCancellations.ACKNOWLEDGEMENT_TIMEOUT.toNanos();
+        assertThat(cancellations.isOverdue(timeoutNanos)).isTrue();
+
+        cancellations.onAcknowledged(1);
+        assertThat(List.of(reports.take(), reports.take())).containsExactlyInAnyOrder(withdrawnId, sharingId);
+        assertThat(cancellations.isOverdue(timeoutNanos)).isFalse();
+    }
+
+    private String addUpload(String text) {
         ByteString content = ByteString.copyFromUtf8(text);
         String sanitizedId = SanitizedBlock.computeId(content.toByteArray());
         contentsById.put(sanitizedId, content);

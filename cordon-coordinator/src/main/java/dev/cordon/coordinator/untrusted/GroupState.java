@@ -25,6 +25,9 @@ final class GroupState {
         boolean detaching;
 
         int leaderIndex = -1;
+        /** The members that any status of this epoch has listed as live. */
+        long followingMembers;
+
         long surplusBlockCount;
 
         /** Blocks that the group reported, was told to remove, and has not withdrawn. */

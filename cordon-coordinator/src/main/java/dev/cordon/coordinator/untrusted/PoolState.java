@@ -72,6 +72,7 @@ final class PoolState {
     private final JobCodes codes;
     private final Function<String, @Nullable BlockUpload> findUpload;
     private final GatewayConfirmations confirmations = new GatewayConfirmations();
+    private final EndedAttachments endedAttachments = new EndedAttachments();
     private final Set<String> excludedWorkerIds = new HashSet<>();
     private final BlockResidency residency;
     private final UploadPlanner uploads;
@@ -143,7 +144,8 @@ final class PoolState {
 
     /** What is being sent was searched under an earlier dictionary. */
     void onDictionaryChanged() {
-        streamAttachments().forEach(attachment -> attachment.uploads.onDictionaryChanged(clock.getNanos()));
+        Stream.concat(streamAttachments(), endedAttachments.streamAttachments())
+                .forEach(attachment -> attachment.uploads.onDictionaryChanged(clock.getNanos()));
         codes.onDictionaryChanged(clock.getNanos());
     }
 
@@ -359,6 +361,7 @@ final class PoolState {
                     .filter(group -> group.attachment == null && nowNanos >= group.nextAttachNanos)
                     .forEach(this::attach);
         }
+        endedAttachments.removeExpired(nowNanos);
         codes.listOverdueJobs(nowNanos).forEach(this::revokeCode);
         groups.values().forEach(group -> group.cancelUploads(_ -> false, nowNanos));
         boolean resuming =
@@ -405,7 +408,9 @@ final class PoolState {
                 .setUploadBytesPerSecond(uploads.getBytesPerSecond(clock.getNanos()))
                 .setMode(mode)
                 .putAllUsageByGateway(usageByGateway)
-                .addAllWithdrawingGatewayIds(listGatewayIds(streamAttachments().filter(this::isWithdrawing)))
+                .addAllWithdrawingGatewayIds(listGatewayIds(Stream.concat(
+                        streamAttachments().filter(this::isWithdrawing),
+                        endedAttachments.streamAttachments().filter(this::hasWithdrawnUploads))))
                 .addAllUnconfirmedGatewayIds(listGatewayIds(confirmations
                         .streamDrainingAttachments(clock.getNanos())
                         .filter(attachment -> attachment.hasRevokedCode
@@ -442,10 +447,15 @@ final class PoolState {
     }
 
     private boolean isWithdrawing(Attachment attachment) {
-        return attachment.uploads.isCancelling()
-                || attachment.uploads.hasOutdatedUploads()
+        return hasWithdrawnUploads(attachment)
                 || attachment.hasRevokedCode
                 || attachment.sentJobIds.stream().anyMatch(codes::isChecking);
+    }
+
+    private boolean hasWithdrawnUploads(Attachment attachment) {
+        return attachment.uploads.isCancelling()
+                || attachment.uploads.hasOutdatedUploads()
+                || attachment.uploads.hasUpload(id -> !residency.isExpected(id));
     }
 
     private static List<String> listGatewayIds(Stream<Attachment> attachments) {
@@ -502,6 +512,7 @@ final class PoolState {
 
     private void onDetached(GroupState group, Attachment attachment) {
         groupsByEpoch.remove(attachment.epoch);
+        endedAttachments.addAttachment(group.getNumber(), attachment, clock.getNanos());
         group.attachment = null;
         group.previousGatewayId = attachment.gateway.gatewayId;
         group.nextAttachNanos = clock.getNanos() + REATTACH_DELAY_NANOS;
@@ -522,6 +533,8 @@ final class PoolState {
             case STATUS -> {
                 GroupStatus status = event.getStatus();
                 attachment.leaderIndex = status.getLeaderIndex();
+                attachment.followingMembers |= status.getLiveMembers();
+                endedAttachments.onGroupStatus(group.getNumber(), status.getLiveMembers());
                 group.isStatusStale = false;
                 for (int index = 0; index < group.workers.getSize(); index++) {
                     if (((group.liveMembers ^ status.getLiveMembers()) >>> index & 1) != 0) {

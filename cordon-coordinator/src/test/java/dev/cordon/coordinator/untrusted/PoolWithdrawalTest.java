@@ -88,6 +88,27 @@ class PoolWithdrawalTest implements UntrustedPool.Listener, PoolState.Clock {
         assertThat(state.getStatus().getWithdrawingGatewayIdsList()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWithdrawnUploadOfABrokenAttachmentIsPendingUntilTheWorkerHasLeftItsEpoch(boolean isAttachedAgain) {
+        sendEvent(GatewayEvent.newBuilder().setDetached(true));
+        assertThat(state.getStatus().getWithdrawingGatewayIdsList()).isEmpty();
+
+        state.onBlocksChanged(List.of(), List.of(BLOCK));
+        advanceClock(OpenUploads.RESTART_DELAY_NANOS);
+        epoch = commands.getLast().getEpoch();
+        sendEvent(GatewayEvent.newBuilder().setStatus(GroupStatus.getDefaultInstance()));
+        assertThat(state.getStatus().getWithdrawingGatewayIdsList()).containsExactly(GATEWAY);
+
+        if (isAttachedAgain) {
+            sendEvent(
+                    GatewayEvent.newBuilder().setStatus(GroupStatus.newBuilder().setLiveMembers(1)));
+        } else {
+            advanceClock(EndedAttachments.EPOCH_TIMEOUT_NANOS);
+        }
+        assertThat(state.getStatus().getWithdrawingGatewayIdsList()).isEmpty();
+    }
+
     @Test
     void aSilentGatewayConfirmsNeitherACloseNorAWithdrawalUntilItReturns() {
         state.setMode(PoolMode.newBuilder().setLinkClosed(true).build());

@@ -36,8 +36,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -74,7 +72,10 @@ final class GroupLeader implements EpochFence.Session {
     /** For each uploaded block that is being replicated, the members that received it. */
     private final Map<String, Long> receiversByBlock = new HashMap<>();
 
-    private final Set<Long> cancelledUploadNumbers = ConcurrentHashMap.newKeySet();
+    private final List<Long> cancelledUploadNumbers = new ArrayList<>();
+
+    /** For each cancellation that the gateway awaits, the members that have yet to acknowledge it. */
+    private final Map<Long, Long> pendingMembersByUpload = new HashMap<>();
 
     private long excludedMembers;
     private long incompatibleMembers;
@@ -135,10 +136,6 @@ final class GroupLeader implements EpochFence.Session {
         post(() -> applyCommand(command));
     }
 
-    boolean isCancelled(long uploadNumber) {
-        return cancelledUploadNumbers.contains(uploadNumber);
-    }
-
     void onGatewayMessage() {
         lastGatewayMessageNanos = System.nanoTime();
     }
@@ -193,9 +190,28 @@ final class GroupLeader implements EpochFence.Session {
             }
             case REMOVE_BLOCKS ->
                 command.getRemoveBlocks().getSanitizedIdsList().forEach(replicas::removeBlock);
-            case CANCEL_UPLOAD_NUMBER -> cancelledUploadNumbers.add(command.getCancelUploadNumber());
+            case CANCEL_UPLOAD_NUMBER -> cancelUpload(command.getCancelUploadNumber());
             case IMPORT_BLOCK -> importBlock(command.getImportBlock());
             case APPOINTMENT, COMMAND_NOT_SET -> end();
+        }
+    }
+
+    private void cancelUpload(long uploadNumber) {
+        cancelledUploadNumbers.add(uploadNumber);
+        connections
+                .values()
+                .forEach(member -> member.send(MemberCommand.newBuilder().setCancelUploadNumber(uploadNumber)));
+        pendingMembersByUpload.put(uploadNumber, replicas.getLiveMembers());
+        acknowledgeCancellations();
+    }
+
+    /** Answers the cancellations that wait for no live member. */
+    private void acknowledgeCancellations() {
+        pendingMembersByUpload.replaceAll((_, members) -> members & replicas.getLiveMembers());
+        for (long uploadNumber : List.copyOf(pendingMembersByUpload.keySet())) {
+            if (pendingMembersByUpload.remove(uploadNumber, 0L)) {
+                sendToGateway(LeaderEvent.newBuilder().setCancelledUploadNumber(uploadNumber));
+            }
         }
     }
 
@@ -281,6 +297,11 @@ final class GroupLeader implements EpochFence.Session {
                         event.getUploadedBlockId(), MemberSets.of(member), (first, second) -> first | second);
                 replicas.stageUpload(member, event.getUploadedBlockId());
             }
+            case CANCELLED_UPLOAD_NUMBER -> {
+                pendingMembersByUpload.computeIfPresent(
+                        event.getCancelledUploadNumber(), (_, members) -> members & ~MemberSets.of(member));
+                acknowledgeCancellations();
+            }
             case HEARTBEAT, EVENT_NOT_SET -> {}
         }
     }
@@ -293,6 +314,7 @@ final class GroupLeader implements EpochFence.Session {
             if (MemberSets.contains(replicas.getLiveMembers(), member)) {
                 LOGGER.info("Member {} is gone", group.getMemberId(member));
                 replicas.removeMember(member);
+                acknowledgeCancellations();
             }
             dispatcher.removeMember(member);
         }
@@ -342,6 +364,7 @@ final class GroupLeader implements EpochFence.Session {
                 member,
                 transport.getChannel(group.getMemberId(member)),
                 epoch,
+                cancelledUploadNumbers,
                 (connection, event) -> post(() -> onMemberEvent(connection, event)),
                 connection -> post(() -> disconnect(connection)));
     }

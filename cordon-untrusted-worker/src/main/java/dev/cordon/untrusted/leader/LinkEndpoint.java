@@ -117,12 +117,8 @@ public final class LinkEndpoint extends LinkServiceGrpc.LinkServiceImplBase impl
         ByteString content =
                 ByteString.copyFrom(frames.stream().map(UploadFrame::getData).toList());
         frames.clear();
-        if (findLeader(first.getEpoch()) instanceof GroupLeader leader && leader.isCancelled(first.getUploadNumber())) {
-            response.fail(Status.CANCELLED);
-            return;
-        }
         try {
-            member.storeUpload(first.getEpoch(), first.getSanitizedId(), content)
+            member.storeUpload(first.getEpoch(), first.getUploadNumber(), first.getSanitizedId(), content)
                     .thenAccept(isReplicated -> {
                         if (isReplicated) {
                             response.send(UploadResponse.getDefaultInstance());

@@ -9,6 +9,7 @@ import dev.cordon.protocol.untrusted.UntrustedCode;
 import io.grpc.Channel;
 import io.grpc.stub.ClientCallStreamObserver;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -26,6 +27,7 @@ final class MemberConnection {
             int index,
             Channel channel,
             long epoch,
+            List<Long> cancelledUploadNumbers,
             BiConsumer<MemberConnection, MemberEvent> onEvent,
             Consumer<MemberConnection> onEnd) {
         this.index = index;
@@ -38,7 +40,7 @@ final class MemberConnection {
                             }
                         },
                         _ -> onEnd.accept(this)));
-        send(MemberCommand.newBuilder().setEpoch(epoch));
+        send(MemberCommand.newBuilder().setEpoch(epoch).addAllCancelledUploadNumbers(cancelledUploadNumbers));
     }
 
     int getIndex() {

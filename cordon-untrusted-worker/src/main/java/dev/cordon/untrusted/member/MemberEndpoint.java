@@ -115,14 +115,17 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
 
     /**
      * Stores a block from the gateway, and has the leader replicate it. The result tells whether that succeeded, and is
-     * false at once unless this member follows {@code epoch}.
+     * false at once unless this member follows {@code epoch} and the upload is not cancelled.
      */
-    public CompletableFuture<Boolean> storeUpload(long epoch, String blockId, ByteString content) throws IOException {
+    public CompletableFuture<Boolean> storeUpload(long epoch, long uploadNumber, String blockId, ByteString content)
+            throws IOException {
         FollowerSession session = current;
-        if (session == null || session.epoch != epoch || session.ended) {
+        if (session == null
+                || session.epoch != epoch
+                || session.ended
+                || !session.uploadFence.writeUnlessCancelled(uploadNumber, () -> store.writeBlock(blockId, content))) {
             return CompletableFuture.completedFuture(false);
         }
-        store.writeBlock(blockId, content);
         return session.reportUpload(blockId);
     }
 
@@ -160,6 +163,7 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
         private final Map<Long, Execution> executions = new ConcurrentHashMap<>();
         private final Map<Long, Future<?>> mergeAttempts = new ConcurrentHashMap<>();
         private final Map<String, CompletableFuture<Boolean>> uploads = new HashMap<>();
+        private final UploadFence uploadFence = new UploadFence();
         private volatile long epoch;
         private volatile long lastMessageNanos;
         private volatile boolean ended;
@@ -179,6 +183,7 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
                 return;
             }
             epoch = command.getEpoch();
+            command.getCancelledUploadNumbersList().forEach(number -> uploadFence.cancelUpload(number, () -> {}));
             // Sessions must become the store's listener in the order of their admission.
             synchronized (fence) {
                 if (epoch > 0 && fence.admit(EpochFence.SessionKind.FOLLOWER, this)) {
@@ -256,8 +261,14 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
                 case REMOVE_BLOCK_ID -> store.removeBlock(command.getRemoveBlockId());
                 case REPLICATED_BLOCK_ID -> endUpload(command.getReplicatedBlockId(), true);
                 case UNREPLICATED_BLOCK_ID -> endUpload(command.getUnreplicatedBlockId(), false);
+                case CANCEL_UPLOAD_NUMBER -> cancelUpload(command.getCancelUploadNumber());
                 case EPOCH, COMMAND_NOT_SET -> end();
             }
+        }
+
+        private void cancelUpload(long uploadNumber) {
+            uploadFence.cancelUpload(
+                    uploadNumber, () -> send(MemberEvent.newBuilder().setCancelledUploadNumber(uploadNumber)));
         }
 
         synchronized CompletableFuture<Boolean> reportUpload(String blockId) {

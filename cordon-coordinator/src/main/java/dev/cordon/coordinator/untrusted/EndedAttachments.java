@@ -1,0 +1,36 @@
+package dev.cordon.coordinator.untrusted;
+
+import dev.cordon.coordinator.untrusted.GroupState.Attachment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The attachments that ended with open uploads, while a worker may still store what the network delivers of them. */
+final class EndedAttachments {
+    /** A leader steps down after 8 s without its gateway, and a member leaves the epoch after 10 s without its leader. */
+    static final long EPOCH_TIMEOUT_NANOS = 20_000_000_000L;
+
+    private record Entry(int groupNumber, Attachment attachment, long endNanos) {}
+
+    private final List<Entry> entries = new ArrayList<>();
+
+    void addAttachment(int groupNumber, Attachment attachment, long nowNanos) {
+        if (attachment.uploads.hasUpload(_ -> true)) {
+            entries.add(new Entry(groupNumber, attachment, nowNanos));
+        }
+    }
+
+    /** {@code liveMembers} follow a later epoch, so they refuse the uploads of the ended ones. */
+    void onGroupStatus(int groupNumber, long liveMembers) {
+        entries.removeIf(entry ->
+                entry.groupNumber() == groupNumber && (entry.attachment().followingMembers & ~liveMembers) == 0);
+    }
+
+    void removeExpired(long nowNanos) {
+        entries.removeIf(entry -> nowNanos - entry.endNanos() >= EPOCH_TIMEOUT_NANOS);
+    }
+
+    Stream<Attachment> streamAttachments() {
+        return entries.stream().map(Entry::attachment);
+    }
+}
