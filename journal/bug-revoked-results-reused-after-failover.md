@@ -8,3 +8,4 @@
 - **Cost:** One catalog setting. A readmitted worker's stores are mapped again after a failover.
 - **Reproducer:** Its set-up now fails with "no wrong result was cached": it needs a worker that `-XX:AutoBoxCacheMax` makes
   wrong, and that no longer changes the job's output. The test above replaces it.
+- **On real processes:** `RevocationFailoverTest` leaves a revocation in the catalog alone, restarts the cluster, and counts the reused rows.

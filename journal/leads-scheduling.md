@@ -21,3 +21,5 @@
 | Link bytes are miscounted when a group leader sends into a cut and never returns | True by reading. Only that worker has counted those bytes, and they never arrived. |
 | The projected finish is too long early in a night; class loaders grow over 3,000 jobs | Not examined. |
 | `ChaosTest` once missed its 3% by the bytes that a killed gateway never read | Not reproduced. Reading showed two ways to miss that epoch's report, and both are closed. The leader kept only 8 reports of a worker, which attachments that keep timing out would displace; it keeps 256 (`PoolStateTest.restartedGatewayGetsTheReportOfItsEpochAfterManyOthers`). A restarted gateway was `UP` before its totals included the reports; it is `RECOVERING` until then. |
+| A disk stall of over 8 s ends open file tasks | Intended, by reading: the client repeats them, on another worker where it can, for at least 60 s. |
+| `WorkerDeaths` counts a pause after an old heap shortage | [Fixed](bug-old-heap-shortage-counts-as-death.md). |

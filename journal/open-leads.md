@@ -43,9 +43,9 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## From reading the availability fixes
 
-- `WorkerDeaths` may count a pause as a death after an old heap shortage. A disk stall of over 8 s ends open file tasks.
 - `FileTaskDispatcher.checkProgress` counts the client's own pause. A stalled export attempt may recreate the staging directory.
-- A stale `mismatches` file may exclude a replaced untrusted worker. Gateways that are all cut off from the workers stay `UP`.
+- An untrusted worker with a read-only disk stays `UP`; [reproduced](bug-unwritable-worker-shown-up.md).
+- A stale `mismatches` file may exclude a replaced untrusted worker. A gateway without a route to the link stays `UP`, as do gateways that each lack equally many trusted workers, but not all.
 
 ## Tests
 
@@ -53,9 +53,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
   gap equalled the bytes that the link had accepted and not delivered to the killed gateway. Two possible causes
   are [removed](leads-scheduling.md), but the failure was not reproduced.
 - Many new tests were not run without their fixes; each bug's file says so.
-- The script of revoked-results-reused-after-failover no longer caches a wrong result, since each job's first block is compared. A
-  copy with 8 wrong files in the middle of 120 fails on bfbe6e28 and passes now. A second reader found the unit test less strict:
-  no test saves and restores the revocations in the catalog.
 
 ## From the latest testers, each seen once
 

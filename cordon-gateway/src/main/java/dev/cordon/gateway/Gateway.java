@@ -113,8 +113,15 @@ public final class Gateway implements AutoCloseable {
     }
 
     private GatewayHeartbeat.Builder describeHealth() {
+        int unreachableCount = reachability.countUnreachableWorkers();
+        int workerCount = resources
+                .transport()
+                .getConfig()
+                .getMembers(Role.TRUSTED_WORKER)
+                .size();
         return GatewayHeartbeat.newBuilder()
-                .setUnreachableWorkerCount(reachability.countUnreachableWorkers())
+                .setUnreachableWorkerCount(unreachableCount)
+                .setReachesNoWorker(unreachableCount > 0 && unreachableCount == workerCount)
                 .setDiskFault(
                         disk.isStalled()
                                 ? "its disk has completed no write for " + DiskMonitor.STALL_SECONDS + " s"

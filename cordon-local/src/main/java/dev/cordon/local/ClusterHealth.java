@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -39,11 +40,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param states the state of each trusted node that answered, and of each node that the leader reports
  * @param reasons what each RECOVERING node waits for
+ * @param unwritableWorkerIds the workers that serve their blocks, and are RECOVERING only because they can store no more
  * @param poolStatus null when no leader answered
  */
 public record ClusterHealth(
         Map<String, NodeState> states,
         Map<String, String> reasons,
+        Set<String> unwritableWorkerIds,
         Map<String, WorkerStatus> trustedWorkers,
         @Nullable String leaderId,
         @Nullable PoolStatus poolStatus) {
@@ -74,7 +77,7 @@ public record ClusterHealth(
         }
         if (leaderId == null) {
             states.putAll(probeWithoutLeader(transport));
-            return new ClusterHealth(states, reasons, Map.of(), null, null);
+            return new ClusterHealth(states, reasons, Set.of(), Map.of(), null, null);
         }
         Channel leader = transport.getChannel(leaderId);
         Map<String, WorkerStatus> workers = tryCall(() -> CatalogServiceGrpc.newBlockingStub(leader)
@@ -101,7 +104,13 @@ public record ClusterHealth(
                     .forEach(worker -> states.put(
                             worker.getId(), worker.getLive() ? NodeState.NODE_STATE_UP : NodeState.NODE_STATE_DOWN));
         });
-        return new ClusterHealth(states, reasons, workers, leaderId, pool.orElse(null));
+        Map<String, String> diskFaults = new LinkedHashMap<>(Maps.transformValues(workers, WorkerStatus::getDiskFault));
+        diskFaults
+                .entrySet()
+                .removeIf(fault -> fault.getValue().isEmpty() || states.get(fault.getKey()) != NodeState.NODE_STATE_UP);
+        diskFaults.keySet().forEach(id -> states.put(id, NodeState.NODE_STATE_RECOVERING));
+        reasons.putAll(diskFaults);
+        return new ClusterHealth(states, reasons, diskFaults.keySet(), workers, leaderId, pool.orElse(null));
     }
 
     public NodeState getState(String nodeId) {
@@ -153,8 +162,10 @@ public record ClusterHealth(
         for (Member worker : transport.getConfig().getMembers(Role.TRUSTED_WORKER)) {
             answers.put(
                     worker.id(),
-                    CompletableFuture.supplyAsync(
-                            () -> probeWorker(transport, worker.id()).getState(), Thread::startVirtualThread));
+                    CompletableFuture.supplyAsync(() -> probeWorker(transport, worker.id()), Thread::startVirtualThread)
+                            .thenApply(status -> status.getDiskFault().isEmpty()
+                                    ? status.getState()
+                                    : NodeState.NODE_STATE_RECOVERING));
         }
         for (Member gateway : transport.getConfig().getMembers(Role.GATEWAY)) {
             answers.put(gateway.id(), probeConnection(transport.openChannel(gateway)));

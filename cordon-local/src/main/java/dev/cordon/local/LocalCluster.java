@@ -273,12 +273,16 @@ public final class LocalCluster {
         if (!unready.isEmpty()) {
             return unready;
         }
-        ClusterStatus status = getStatus(ClusterHealth.probe(transport));
+        ClusterHealth health = ClusterHealth.probe(transport);
+        ClusterStatus status = getStatus(health);
         if (status.blocksPendingUpload() == null) {
             return List.of("the coordinator leader");
         }
         return status.nodes().stream()
                 .filter(node -> node.state() != State.UP)
+                // Deleting files from a full disk needs a running cluster.
+                .filter(node ->
+                        !health.unwritableWorkerIds().contains(node.member().id()))
                 .map(node -> node.member().id())
                 .toList();
     }

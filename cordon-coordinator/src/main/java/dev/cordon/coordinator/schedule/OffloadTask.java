@@ -42,6 +42,10 @@ final class OffloadTask {
     double cpuNanos;
     /** Estimated until the result arrives. */
     double linkBytes;
+    /** The group's total of arrived bytes that includes this task's result, if it has one. Negative until the timeout. */
+    long expectedArrivedBytes = -1;
+
+    long transitDeadlineNanos = Long.MIN_VALUE;
 
     OffloadTask(long id, int group, Scan scan, int slice, long submittedNanos) {
         this.id = id;

@@ -315,6 +315,7 @@ public final class Scheduler implements UntrustedPool.Listener {
         switch (event.getEventCase()) {
             case HEARTBEAT -> {
                 session.connection.send(HEARTBEAT);
+                WorkerDeaths.onHeartbeat(session, event.getHeartbeat().getHeapShortageCount());
                 outcomes.onStalledTasks(session, event.getHeartbeat().getStalledJobIdsByTaskMap());
             }
             case PLAN_FINISHED -> {

@@ -29,10 +29,6 @@ final class TrustedDispatcher {
     private static final double MEASURED_PROGRESS_SHARE = 0.1;
 
     private static final int MAX_EXAMINED_RESULTS = 512;
-    /** When an offloaded task is duplicated in the trusted pool, whatever its job's placement. */
-    private static final long OVERDUE_NANOS = 60_000_000_000L;
-
-    private static final int OVERDUE_CPU_MULTIPLE = 20;
 
     private final JobQueue jobs;
     private final Map<String, WorkerSession> sessions;
@@ -347,13 +343,11 @@ final class TrustedDispatcher {
 
     /** Runs part of an unfinished offloaded task here: of an overdue one, or else of the one submitted last. */
     private boolean duplicateOffloadedTask(WorkerSession session, long nowNanos) {
-        if (untrusted.getRunningTasks().isEmpty()) {
-            return false;
-        }
-        OffloadTask oldest = untrusted.getRunningTasks().getFirst();
-        boolean overdue = nowNanos - oldest.submittedNanos > OVERDUE_NANOS + OVERDUE_CPU_MULTIPLE * oldest.cpuNanos;
-        for (OffloadTask task :
-                overdue ? List.of(oldest) : untrusted.getRunningTasks().reversed()) {
+        OffloadTask overdueTask = untrusted.findOverdueTask(nowNanos);
+        boolean overdue = overdueTask != null;
+        for (OffloadTask task : overdueTask != null
+                ? List.of(overdueTask)
+                : untrusted.getRunningTasks().reversed()) {
             MapTaskBuilder builder = new MapTaskBuilder(session, task.scan, task.slice, newId);
             TaskSize size = new TaskSize(MIN_TASK_NANOS, MIN_TASK_NANOS);
             for (OffloadTask.Part part : task.parts.reversed()) {

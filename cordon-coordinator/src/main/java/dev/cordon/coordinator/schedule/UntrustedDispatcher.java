@@ -7,11 +7,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the worker groups busy with offloaded jobs, as far as the link and the gateways' buffers allow. */
 final class UntrustedDispatcher {
@@ -36,12 +38,23 @@ final class UntrustedDispatcher {
 
     private static final long MIN_SUSPENSION_NANOS = 120_000_000_000L;
     private static final int MAX_SUSPENSION_DOUBLINGS = 4;
+    /** When an offloaded task is duplicated in the trusted pool, whatever its job's placement. */
+    private static final long OVERDUE_NANOS = 60_000_000_000L;
+
+    private static final int OVERDUE_CPU_MULTIPLE = 20;
+    /** The status that counts a result's last bytes may precede the result. */
+    private static final long RESULT_GRACE_NANOS = 2_000_000_000L;
 
     /** How a group has answered. It outlives the group's attachments. */
     private static final class Responsiveness {
         long activeNanos = Long.MIN_VALUE;
         long suspendedUntilNanos = Long.MIN_VALUE;
         int suspensionCount;
+        long backlogBytes;
+        /** The sum of the decreases of {@code backlogBytes}, so at most the result bytes that have arrived. */
+        long arrivedBytes;
+
+        long arrivalNanos = Long.MIN_VALUE;
     }
 
     private final Map<Integer, Responsiveness> responsivenessByGroup = new TreeMap<>();
@@ -89,9 +102,12 @@ final class UntrustedDispatcher {
 
     void onGroupStatus(int groupIndex, int threadCount, long backlogBytes) {
         Responsiveness responsiveness = responsivenessByGroup.computeIfAbsent(groupIndex, _ -> new Responsiveness());
-        if (backlogBytes > 0) {
+        if (backlogBytes < responsiveness.backlogBytes) {
+            responsiveness.arrivedBytes += responsiveness.backlogBytes - backlogBytes;
+            responsiveness.arrivalNanos = tickNanos;
             responsiveness.activeNanos = tickNanos;
         }
+        responsiveness.backlogBytes = backlogBytes;
         if (threadCount <= 0 || tickNanos < responsiveness.suspendedUntilNanos) {
             onGroupLost(groupIndex);
             return;
@@ -107,6 +123,34 @@ final class UntrustedDispatcher {
                 .filter(result -> result.task().group == group)
                 .forEach(result -> abandon(result.task(), false));
         groups.removeGroup(group);
+    }
+
+    /** The oldest task that has exceeded its timeout, unless a slow link explains that. */
+    @Nullable
+    OffloadTask findOverdueTask(long nowNanos) {
+        for (OffloadTask task : running.values()) {
+            if (nowNanos - task.submittedNanos <= OVERDUE_NANOS + OVERDUE_CPU_MULTIPLE * task.cpuNanos) {
+                break;
+            }
+            if (!mayBeInTransit(task, nowNanos)) {
+                return task;
+            }
+        }
+        return null;
+    }
+
+    /** Holds while the backlog that the group had at the task's timeout keeps arriving. Later results extend nothing. */
+    private boolean mayBeInTransit(OffloadTask task, long nowNanos) {
+        Responsiveness group = Objects.requireNonNull(responsivenessByGroup.get(task.group));
+        if (task.expectedArrivedBytes < 0) {
+            task.expectedArrivedBytes = group.arrivedBytes + group.backlogBytes;
+        }
+        if (group.backlogBytes > 0
+                && group.arrivedBytes < task.expectedArrivedBytes
+                && nowNanos < group.arrivalNanos + OVERDUE_NANOS) {
+            task.transitDeadlineNanos = nowNanos + RESULT_GRACE_NANOS;
+        }
+        return nowNanos < task.transitDeadlineNanos;
     }
 
     /**

@@ -9,6 +9,7 @@ import java.util.Map;
 /** Moves job code out of the workers' processes when several of them have ended, or stalled on a full heap, while they ran the same task. */
 final class WorkerDeaths {
     private static final int MAX_DEATH_COUNT = 3;
+    private static final long SHORTAGE_EXPIRY_NANOS = 30_000_000_000L;
 
     private record LostTask(ScheduledJob job, JobFailures.TaskKey key) {}
 
@@ -19,6 +20,16 @@ final class WorkerDeaths {
 
     WorkerDeaths(JobLifecycle lifecycle) {
         this.lifecycle = lifecycle;
+    }
+
+    /** A heap shortage that the session has outlived by {@link #SHORTAGE_EXPIRY_NANOS} does not explain its loss. */
+    static void onHeartbeat(WorkerSession session, long heapShortageCount) {
+        if (heapShortageCount != session.latestHeapShortageCount) {
+            session.latestHeapShortageCount = heapShortageCount;
+            session.latestHeapShortageNanos = session.lastEventNanos;
+        } else if (session.lastEventNanos - session.latestHeapShortageNanos > SHORTAGE_EXPIRY_NANOS) {
+            session.heapShortageCount = Math.max(session.heapShortageCount, heapShortageCount);
+        }
     }
 
     /** Call while the session still has its tasks. */

@@ -45,6 +45,8 @@ public final class WorkerSession {
     long incarnation;
 
     long heapShortageCount;
+    long latestHeapShortageCount;
+    long latestHeapShortageNanos;
     long lastEventNanos;
 
     private final Map<Long, Integer> definedGenerations = new HashMap<>();

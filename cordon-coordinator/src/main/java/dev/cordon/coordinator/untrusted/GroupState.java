@@ -58,7 +58,7 @@ final class GroupState {
     @Nullable
     Attachment attachment;
 
-    String previousGatewayId = "";
+    final GatewaySelector gatewaySelector = new GatewaySelector();
     long nextAttachNanos;
     long liveMembers;
     /** The members that were last seen with another protocol version. */

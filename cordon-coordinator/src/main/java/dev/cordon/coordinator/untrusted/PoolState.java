@@ -29,7 +29,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -349,12 +348,12 @@ final class PoolState {
         List.copyOf(gateways.values()).stream()
                 .filter(session -> nowNanos - session.lastMessageNanos > SESSION_TIMEOUT_NANOS)
                 .forEach(this::closeSession);
-        if (!gateways.values().stream().allMatch(gateway -> gateway.health.hasFault())) {
-            groups.values().stream()
-                    .filter(group -> group.attachment != null
-                            && !group.attachment.detaching
-                            && group.attachment.gateway.health.hasFault())
-                    .forEach(this::requestDetach);
+        for (GroupState group : groups.values()) {
+            if (group.attachment != null
+                    && !group.attachment.detaching
+                    && group.gatewaySelector.startMove(group.attachment.gateway, gateways.values(), nowNanos)) {
+                requestDetach(group);
+            }
         }
         if (isLinkEnabled() && (gateways.size() == gatewayIds.size() || nowNanos - startNanos > GATEWAY_WAIT_NANOS)) {
             groups.values().stream()
@@ -386,7 +385,7 @@ final class PoolState {
         if (gateways.isEmpty()) {
             return "no gateway is running";
         }
-        if (gateways.values().stream().allMatch(gateway -> gateway.health.hasFault())) {
+        if (gateways.values().stream().noneMatch(gateway -> gateway.health.isHealthy())) {
             return "no gateway is up; `cordon cluster status` gives the cause";
         }
         if (groups.values().stream().noneMatch(GroupState::isReachable)) {
@@ -479,12 +478,9 @@ final class PoolState {
         return Math.clamp(mode.getResumedMillis() + graceMillis - clock.getCurrentMillis(), 0, graceMillis);
     }
 
-    /** Prefers a gateway without a fault, then another than the last, whose route may be at fault, and then the least loaded. */
     private void attach(GroupState group) {
-        gateways.values().stream()
-                .min(Comparator.comparing((GatewaySession gateway) -> gateway.health.hasFault())
-                        .thenComparing(gateway -> gateway.gatewayId.equals(group.previousGatewayId))
-                        .thenComparingLong(this::countAttachments))
+        group.gatewaySelector
+                .selectGateway(gateways.values(), this::countAttachments)
                 .ifPresent(gateway -> {
                     group.attachment = new Attachment(gateway, ++lastEpoch);
                     groupsByEpoch.put(lastEpoch, group);
@@ -514,7 +510,7 @@ final class PoolState {
         groupsByEpoch.remove(attachment.epoch);
         endedAttachments.addAttachment(group.getNumber(), attachment, clock.getNanos());
         group.attachment = null;
-        group.previousGatewayId = attachment.gateway.gatewayId;
+        group.gatewaySelector.onDetached(attachment.gateway, attachment.leaderIndex < 0 && !attachment.detaching);
         group.nextAttachNanos = clock.getNanos() + REATTACH_DELAY_NANOS;
         loseGroup(group);
     }
@@ -532,6 +528,9 @@ final class PoolState {
         switch (event.getEventCase()) {
             case STATUS -> {
                 GroupStatus status = event.getStatus();
+                if (attachment.leaderIndex < 0) {
+                    group.gatewaySelector.onAttached(attachment.gateway, clock.getNanos());
+                }
                 attachment.leaderIndex = status.getLeaderIndex();
                 attachment.followingMembers |= status.getLiveMembers();
                 endedAttachments.onGroupStatus(group.getNumber(), status.getLiveMembers());

@@ -19,10 +19,12 @@ import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.protocol.task.WorkerHello;
 import io.grpc.Status;
 import java.util.List;
+import java.util.function.DoubleToLongFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -199,6 +201,64 @@ class FaultContainmentTest {
 
         assertThat(cluster.untrustedTasks).isNotEmpty();
         assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+    }
+
+    @Test
+    void forcedJobWaitsForAResultOnlyWhileItsBytesArrive() {
+        long jobId = submitForcedJob(seconds -> seconds < 5 ? 0 : 4_000_000 - 10_000 * (long) Math.min(seconds, 300));
+        cluster.runFor(300);
+        assertThat(cluster.listCalls(call -> call.command().hasMap())).isEmpty();
+
+        cluster.runFor(65);
+        assertThat(cluster.listCalls(call -> call.command().hasMap())).isNotEmpty();
+        cluster.runFor(200);
+        assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+    }
+
+    @Test
+    void laterResultsDoNotExtendTheTimeoutOfAStalledTask() {
+        submitForcedJob(seconds -> 200_000 - 30_000 * ((long) seconds % 5));
+        cluster.runFor(80);
+
+        assertThat(cluster.listCalls(call -> call.command().hasMap())).isNotEmpty();
+    }
+
+    /** The only group finishes no task. {@code getBacklogBytes} maps the time in seconds to the backlog in its status. */
+    private long submitForcedJob(DoubleToLongFunction getBacklogBytes) {
+        cluster.plan.setSliceKind(SliceKind.SLICE_KIND_BLOCK).setUntrustedCode(SealedCode.getDefaultInstance());
+        cluster.clock.repeat(
+                0.25,
+                () -> cluster.deliver(scheduler ->
+                        scheduler.onGroupStatus(0, 8, getBacklogBytes.applyAsLong(cluster.clock.getSeconds()))));
+        cluster.runFor(1);
+        return cluster.submit(
+                "/input", JobSpec.newBuilder().setReduceCount(3).setPlacement(Placement.PLACEMENT_UNTRUSTED));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "60, false"})
+    void lostSessionCountsAsADeathOnlySoonAfterAHeapShortage(int delaySeconds, boolean expectsOwnProcess) {
+        cluster.runFor(1);
+        for (ScriptedCluster.Worker worker : cluster.workers) {
+            worker.hello.setHeapShortageCount(1);
+            worker.heartbeat.setHeapShortageCount(1);
+        }
+        cluster.runFor(delaySeconds);
+        cluster.intercepts = call -> {
+            if (call.isPartition(1)) {
+                call.worker().kill(1);
+                call.worker().hello.clearIncarnation();
+            }
+            return call.isPartition(1);
+        };
+        cluster.submit();
+        cluster.runFor(60);
+
+        assertThat(cluster.workers.stream()
+                        .flatMap(worker -> worker.commands.stream())
+                        .anyMatch(command ->
+                                command.getDefineJob().getPlan().getIsolation() == Isolation.ISOLATION_PROCESS))
+                .isEqualTo(expectsOwnProcess);
     }
 
     @Test

@@ -175,6 +175,8 @@ final class ScriptedCluster implements JobCatalog, UntrustedPool {
         /** The rest of its next hello. */
         final WorkerHello.Builder hello = WorkerHello.newBuilder().setThreadCount(1);
 
+        final Heartbeat.Builder heartbeat = Heartbeat.newBuilder();
+
         private boolean isAlive = true;
         private @Nullable WorkerSession session;
 
@@ -184,7 +186,7 @@ final class ScriptedCluster implements JobCatalog, UntrustedPool {
                 if (isAlive && session == null) {
                     connect();
                 }
-                send(WorkerEvent.newBuilder().setHeartbeat(Heartbeat.getDefaultInstance()));
+                send(WorkerEvent.newBuilder().setHeartbeat(heartbeat));
             });
         }
 

@@ -21,6 +21,7 @@ import dev.cordon.protocol.pool.PoolMode;
 import dev.cordon.protocol.untrusted.UntrustedTask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -52,6 +53,7 @@ class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
     private final List<String> uploadedIds = new ArrayList<>();
     private final List<Runnable> heldImports = new ArrayList<>();
     private final Map<String, GatewayHeartbeat.Builder> heartbeatsByGateway = new HashMap<>();
+    private final Set<String> gatewayIdsWithoutLink = new HashSet<>();
     private boolean holdsImports;
     private boolean failsImports;
     private int importCount;
@@ -120,6 +122,69 @@ class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
         heartbeatsByGateway.clear();
         runFor(1);
         assertThat(state.getStatus().getRecoveryReasonsByGatewayMap()).isEmpty();
+    }
+
+    @Test
+    void partitionedGatewayKeepsTheGroupsUntilTheOtherReachesTheLink() {
+        gatewayIdsWithoutLink.add("gateway-1");
+        heartbeatsByGateway.put("gateway-2", GatewayHeartbeat.newBuilder().setUnreachableWorkerCount(1));
+        List.copyOf(attachments.keySet()).forEach(this::detach);
+        runFor(15);
+        assertAllGroupsAttachedTo("gateway-2");
+        Set<Long> epochs = Set.copyOf(attachments.keySet());
+        runFor(45);
+        assertThat(attachments).containsOnlyKeys(epochs);
+
+        runFor(3600);
+        assertAllGroupsAttachedTo("gateway-2");
+        // Each retry of gateway-1 takes two epochs for each of the two groups.
+        assertThat(findEpoch(0) - Collections.max(epochs)).isBetween(1L, 4 * 8L);
+
+        gatewayIdsWithoutLink.clear();
+        runFor(1000);
+        assertAllGroupsAttachedTo("gateway-1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void gatewayThatCannotUploadGetsNoGroupDuringALinkOutage(boolean isDiskFault) {
+        heartbeatsByGateway.put(
+                "gateway-2",
+                isDiskFault ? GatewayHeartbeat.newBuilder().setDiskFault("full") : createIsolatedHeartbeat());
+        runFor(12);
+        gatewayIdsWithoutLink.add("gateway-1");
+        List.copyOf(attachments.keySet()).forEach(this::detach);
+        runFor(5);
+        gatewayIdsWithoutLink.clear();
+        runFor(1);
+
+        assertAllGroupsAttachedTo("gateway-1");
+    }
+
+    @Test
+    void gatewaysThatAllReachNoWorkerAreRecoveringAndKeepTheirGroups() {
+        Set<Long> epochs = Set.copyOf(attachments.keySet());
+        heartbeatsByGateway.put("gateway-1", createIsolatedHeartbeat());
+        runFor(3);
+        heartbeatsByGateway.put("gateway-2", createIsolatedHeartbeat());
+        runFor(12);
+
+        assertThat(state.getStatus().getRecoveryReasonsByGatewayMap()).containsOnlyKeys("gateway-1", "gateway-2");
+        assertThat(state.getWaitingReason()).contains("no gateway is up");
+        assertThat(attachments).containsOnlyKeys(epochs);
+
+        heartbeatsByGateway.clear();
+        runFor(1);
+        assertThat(state.getStatus().getRecoveryReasonsByGatewayMap()).isEmpty();
+    }
+
+    private static GatewayHeartbeat.Builder createIsolatedHeartbeat() {
+        return GatewayHeartbeat.newBuilder().setUnreachableWorkerCount(3).setReachesNoWorker(true);
+    }
+
+    private void assertAllGroupsAttachedTo(String gatewayId) {
+        assertThat(state.getStatus().getWorkersList())
+                .allMatch(worker -> worker.getGatewayId().equals(gatewayId));
     }
 
     @Test
@@ -397,7 +462,7 @@ class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
             case ATTACH -> {
                 int group = command.getAttach().getGroup();
                 attachments.put(epoch, new Attachment(gateways.get(gatewayId), group));
-                if (liveMembers[group] == 0) {
+                if (liveMembers[group] == 0 || gatewayIdsWithoutLink.contains(gatewayId)) {
                     detach(epoch);
                     return;
                 }

@@ -62,8 +62,8 @@ abstract class LastingDiskFaults {
             JobReport report = workload.runJobs(() -> Files.createFile(marker));
 
             assertThat(report.getRowsMappedUntrusted()).as("%s", report).isPositive();
-            // A worker whose disk only refuses writes still serves its blocks.
-            if (fault == DiskFaultAgent.Fault.STALLED || role == Role.COORDINATOR || role == Role.GATEWAY) {
+            // An untrusted worker does not report a disk that only refuses writes.
+            if (fault == DiskFaultAgent.Fault.STALLED || role != Role.UNTRUSTED_WORKER) {
                 workload.waitUntilNotUp(nodeId);
             }
         } finally {

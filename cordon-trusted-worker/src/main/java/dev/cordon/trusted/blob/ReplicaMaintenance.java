@@ -64,6 +64,7 @@ final class ReplicaMaintenance {
 
     private volatile @Nullable Reconciliation lastReconciliation;
     private volatile String bindingFailure = "";
+    private volatile boolean isDiskFull;
 
     private volatile @Nullable WorkerHeartbeatResponse lastResponse;
     private @Nullable Trigger lastTrigger;
@@ -117,6 +118,7 @@ final class ReplicaMaintenance {
                 .setState(isUp ? NodeState.NODE_STATE_UP : NodeState.NODE_STATE_RECOVERING)
                 .setMissingBlockCount(last == null ? 0 : last.missingBlockCount)
                 .setRecoveryReason(reason)
+                .setDiskFault(disk.findFailure().map(Failures::describe).orElse(isDiskFull ? "its disk is full" : ""))
                 .setBoundMillis(binding.getBoundMillis())
                 .build();
     }
@@ -147,11 +149,12 @@ final class ReplicaMaintenance {
             return;
         }
         try {
+            long usableBytes = disk.findFailure().isPresent() ? 0 : store.getUsableBytes();
+            isDiskFull = usableBytes == 0;
             WorkerHeartbeat heartbeat = WorkerHeartbeat.newBuilder()
                     .setProtocolVersion(ProtocolVersion.CURRENT)
                     .setIncarnationId(getIncarnationId())
-                    .setStatus(getStatus().toBuilder()
-                            .setUsableBytes(disk.findFailure().isPresent() ? 0 : store.getUsableBytes()))
+                    .setStatus(getStatus().toBuilder().setUsableBytes(usableBytes))
                     .build();
             acceptResponse(coordinator.call(channel -> ReplicaServiceGrpc.newBlockingStub(channel)
                     .withDeadlineAfter(HEARTBEAT_TIMEOUT)

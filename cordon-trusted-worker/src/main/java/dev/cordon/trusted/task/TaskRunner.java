@@ -185,6 +185,7 @@ public final class TaskRunner implements AutoCloseable {
             NodeProcess.exitForRestart("The thread of an ended job cannot be stopped");
         }
         return heartbeat.toBuilder()
+                .setHeapShortageCount(HeapGuard.getShortageCount())
                 .putAllStalledJobIdsByTask(processes.getStalledJobIdsByTask())
                 .build();
     }
