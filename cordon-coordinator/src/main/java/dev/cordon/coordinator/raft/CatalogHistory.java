@@ -2,10 +2,12 @@ package dev.cordon.coordinator.raft;
 
 import com.google.common.collect.Sets;
 import dev.cordon.coordinator.catalog.Catalog;
+import dev.cordon.protocol.catalog.CoordinatorState;
 import dev.cordon.protocol.transport.Incarnation;
 import io.grpc.Status;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -47,6 +49,20 @@ final class CatalogHistory {
         knownRecoveryIds.addAll(ids);
     }
 
+    /**
+     * Adds the pending recoveries to each probe, and takes those of each answer. A candidate thus knows of its voters'
+     * recoveries, and a member knows of one whose beginner's floor made it skip its own check for a lost majority.
+     */
+    PeerProber exchangeRecoveryIds(PeerProber prober) {
+        return (memberId, request) -> {
+            Optional<CoordinatorState> answer = prober.probeMember(
+                    memberId,
+                    request.toBuilder().addAllRecoveryIds(listPendingRecoveryIds()).build());
+            answer.ifPresent(state -> addRecoveryIds(state.getPendingRecoveryIdsList()));
+            return answer;
+        };
+    }
+
     /** A leader starts to serve only once its catalog has recorded each of these as an incarnation. */
     List<String> listPendingRecoveryIds() {
         return List.copyOf(Sets.difference(knownRecoveryIds, appliedRecoveryIds));
@@ -56,6 +72,10 @@ final class CatalogHistory {
     Status checkCaller(String callerId, boolean isLeading) {
         if (getIncarnationId().isEmpty()) {
             return Status.UNAVAILABLE.withDescription("The catalog is not initialized yet");
+        }
+        // A call that is admitted now could run in the next incarnation.
+        if (!listPendingRecoveryIds().isEmpty()) {
+            return Status.UNAVAILABLE.withDescription("The catalog is beginning a new incarnation");
         }
         if (!incarnation.differsFrom(callerId)) {
             return Status.OK;

@@ -116,13 +116,7 @@ public final class RaftMember {
                 .getIncarnation()
                 .setCallerCheck(callerId -> history.checkCaller(callerId, stateMachine.getLeadingTerm() >= 0));
         disk = new DiskMonitor(List.of(config.directory(), directory.getPath()));
-        // A voter probes each candidate, which thus knows of the voter's forced recovery before it can lead.
-        PeerProber prober = (memberId, request) -> PeerProber.create(transport)
-                .probeMember(
-                        memberId,
-                        request.toBuilder()
-                                .addAllRecoveryIds(history.listPendingRecoveryIds())
-                                .build());
+        PeerProber prober = history.exchangeRecoveryIds(PeerProber.create(transport));
         guard = new RestartGuard(config.id(), coordinatorIds, prober, this::beginRecovery);
         leadership = new LeadershipCheck(config.id(), prober, stateMachine::getLeadingTerm, this::getRaftState);
         server = RaftServers.createServer(
@@ -475,6 +469,8 @@ public final class RaftMember {
         String reason = describeRecovery(report);
         return report.setState(reason.isEmpty() ? NodeState.NODE_STATE_UP : NodeState.NODE_STATE_RECOVERING)
                 .setRecoveryReason(reason)
+                // Read after the floor, which a member takes only after it has begun its recovery.
+                .addAllPendingRecoveryIds(history.listPendingRecoveryIds())
                 .setCallingWorkerCount(workerContacts.countWorkers())
                 .setLeader(stateMachine.getLeadingTerm() >= 0)
                 .setCompactedPurgeCount(getCompactedPurgeCount())

@@ -40,7 +40,7 @@ public final class Incarnation {
     private volatile Function<String, Status> callerCheck = _ -> Status.OK;
 
     /** @param adoptsFirstId whether the process stays in the incarnation of the first leader that answers it */
-    Incarnation(boolean adoptsFirstId) {
+    public Incarnation(boolean adoptsFirstId) {
         this.adoptsFirstId = adoptsFirstId;
     }
 
