@@ -57,7 +57,9 @@ final class CatalogHistory {
         return (memberId, request) -> {
             Optional<CoordinatorState> answer = prober.probeMember(
                     memberId,
-                    request.toBuilder().addAllRecoveryIds(listPendingRecoveryIds()).build());
+                    request.toBuilder()
+                            .addAllRecoveryIds(listPendingRecoveryIds())
+                            .build());
             answer.ifPresent(state -> addRecoveryIds(state.getPendingRecoveryIdsList()));
             return answer;
         };
