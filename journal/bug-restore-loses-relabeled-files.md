@@ -6,7 +6,7 @@ only deleted blobs.
 **Cause.** Both store the same content under new blob IDs, and collection knew nothing of backups.
 
 **Fix.** `catalog backup` records its position in the catalog. A retired version that it names stays while its path holds the
-same content, and so do superseded dictionary segments. Files that are replaced with other content, or by `fs -put -f`, are
+same content, and so do superseded dictionary segments. Files that are replaced with other content are
 still lost, as the manual says.
 
 **Test.** `CatalogIncarnationTest.relabeledVersionAndItsSegmentLastForTheLatestBackup`, which needs the new setting and so

@@ -33,7 +33,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - A driver that reads its own
   unclosed file fails.
 - Ingest refuses the header `"id", "name"`. After a downgrade, a reused job ID reported about twice its link bytes.
-- An unreadable file whose listed replica is on a dead worker may still block `ingest --wait`.
 
 ## Availability and lesser promises
 
@@ -56,9 +55,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## From the latest testers, each seen once
 
-- `purge` does not list files that tasks wrote outside the output directory, or their descendants, and `purge --status` exits
-  with 0 (`ReportRedactor.taintOutput`).
-- After a restore and a repeated ingest, `purge --status` exits with 0 while the lost ingest's blob remains (`BlockIndex.isOrphan`).
 - Python 2 lines such as `{u'patient': u'Ng'}` in JSON Lines label nothing, and the names left in other notes
   (`Fragments.restoreObject`). One name left from two CSV rows without a newline between them.
 - `Ng;Wu`, Python tuples, `ARRAY['...']` and NumPy's `[1 2]` label no item.
@@ -67,6 +63,4 @@ What the fixes left undone, and what testers suspected without a script. Develop
 From their reading only:
 
 - A retention `DELETE` on the target table makes a resume repeat inserts.
-- Forced recovery across a lost `relabel` may leave the older file unreadable, or drop its dictionary segment.
-- `isNeededByBackup` needs a content hash, so `fs -put -f` of identical content may be unreadable after a restore.
 - `splitAsStream`, `Matcher.group`, `readTree`, `toArray`, `getPropsWithPrefix` and `getValByRegex` may hide a filter's operand too.

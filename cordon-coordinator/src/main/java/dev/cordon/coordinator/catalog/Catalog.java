@@ -231,6 +231,7 @@ public final class Catalog {
         // An incomplete record may hold a report.
         parts.dropRecordsBefore(Long.MAX_VALUE);
         purgeCount++;
+        getRecoverySettings().recordPurge();
         // A mistyped path must not cost every job its log.
         if (!result.build().equals(ChangeResult.getDefaultInstance())) {
             lastPurgedJobId = jobs.getLastJobId();
@@ -514,6 +515,10 @@ public final class Catalog {
     /** Grows when a block is published with fewer than three replicas. Local to this member. */
     public long getUnderReplicatedAdditionCount() {
         return blockIndex.getUnderReplicatedAdditionCount();
+    }
+
+    public long getLastVersion() {
+        return namespace.getLastVersion();
     }
 
     public long getPurgeCount() {

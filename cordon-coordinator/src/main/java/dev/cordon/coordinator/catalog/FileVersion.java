@@ -56,6 +56,19 @@ final class FileVersion implements PathNode {
         return blocks;
     }
 
+    /** Only an ingested file has a content hash. Others are compared by their blocks' sizes and checksums. */
+    boolean hasSameContent(FileVersion other) {
+        return metadata.getContentHash().equals(other.metadata.getContentHash())
+                && (!metadata.getContentHash().isEmpty() || listChecksums().equals(other.listChecksums()));
+    }
+
+    private List<List<Long>> listChecksums() {
+        return blocks.stream()
+                .map(StoredBlock::toBlock)
+                .map(block -> List.of(block.getStoredBytes(), (long) block.getStoredCrc32C()))
+                .toList();
+    }
+
     FileEntry getEntry() {
         return captureEntry().get();
     }

@@ -483,7 +483,8 @@ final class Namespace {
      */
     void dropRetiredFiles() {
         stagedFiles.dropExpiredFiles();
-        SnapshotHeader backup = recoverySettings.getLatestBackup();
+        List<SnapshotHeader> backups =
+                List.of(recoverySettings.getLatestBackup(), recoverySettings.getLaggingCatalog());
         Set<List<Object>> keptContents = new HashSet<>();
         Set<PathNode> restorable = history.getUndoLog().listNodes();
         long renamedCount =
@@ -493,18 +494,20 @@ final class Namespace {
             if (file.isPinned()
                     || restorable.contains(file)
                     || file.getRetiredMillis() >= blockIndex.getHorizonMillis()
-                    || isNeededByBackup(file, backup)) {
+                    || backups.stream().anyMatch(backup -> isNeededByBackup(file, backup))) {
                 continue;
             }
             retiredFiles.remove(file);
             file.getBlocks().forEach(blockIndex::removeReference);
             String contentHash = file.getMetadata().getContentHash();
             List<String> bases = hasLegacyRules ? List.of() : file.getMetadata().getDictionaryBasesList();
+            long creatorJobId = hasLegacyRules ? 0 : file.getMetadata().getCreatorJobId();
             if ((keepsPaths || !contentHash.isEmpty())
                     && keptContents.add(List.of(
                             file.getPath(),
                             contentHash,
                             bases,
+                            creatorJobId,
                             file.getVersion() == 0,
                             file.getMetadata().getFormerPathsList()))) {
                 addRetiredFile(
@@ -513,6 +516,7 @@ final class Namespace {
                                 .setVersion(file.getVersion())
                                 .setContentHash(contentHash)
                                 .addAllDictionaryBases(bases)
+                                .setCreatorJobId(creatorJobId)
                                 .addAllFormerPaths(file.getMetadata().getFormerPathsList())
                                 .addAllRetiredPaths(file.getMetadata().getRetiredPathsList())
                                 .build(),
@@ -537,15 +541,13 @@ final class Namespace {
         return lastVersion;
     }
 
-    /** A relabeling or a release stores a file's content again, and a restore would otherwise lose both versions. */
+    /** A relabeling, a release or a repeated write stores a file's content again, and a restore would otherwise lose both versions. */
     private boolean isNeededByBackup(FileVersion retired, SnapshotHeader backup) {
-        String contentHash = retired.getMetadata().getContentHash();
         return !retired.getBlocks().isEmpty()
                 && retired.getVersion() <= backup.getLastVersion()
                 && retired.getRetiredMillis() >= backup.getCatalogMillis()
-                && !contentHash.isEmpty()
                 && findNode(retired.getPath()) instanceof FileVersion current
-                && current.getMetadata().getContentHash().equals(contentHash);
+                && current.hasSameContent(retired);
     }
 
     RecoverySettings getRecoverySettings() {

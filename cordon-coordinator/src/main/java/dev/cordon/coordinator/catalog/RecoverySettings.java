@@ -22,6 +22,15 @@ public final class RecoverySettings {
     /** The {@link SnapshotHeader} of the latest backup, with only its last version and its time. */
     public static final String LATEST_BACKUP = "recovery.latest-backup";
 
+    /**
+     * While a coordinator lacks committed records: a {@link SnapshotHeader} with the last version that its catalog can name. A
+     * forced recovery may start from that catalog.
+     */
+    public static final String LAGGING_CATALOG = "recovery.lagging-catalog";
+
+    /** The value of {@link #INCARNATIONS} at the latest purge. */
+    private static final String PURGED_INCARNATIONS = "recovery.purged-incarnations";
+
     /** The IDs of the incarnations after the first, oldest first and separated by commas. */
     private static final String INCARNATIONS = "recovery.incarnations";
 
@@ -80,8 +89,28 @@ public final class RecoverySettings {
 
     /** The default instance, which names no file version, when no backup is recorded. */
     SnapshotHeader getLatestBackup() {
+        return getHeader(LATEST_BACKUP);
+    }
+
+    /** The default instance while no coordinator lags. */
+    SnapshotHeader getLaggingCatalog() {
+        return getHeader(LAGGING_CATALOG);
+    }
+
+    void recordPurge() {
+        if (!getValue(INCARNATIONS).isEmpty()) {
+            putValue(PURGED_INCARNATIONS, getValue(INCARNATIONS));
+        }
+    }
+
+    /** Whether a purge has followed the latest restore or forced recovery. */
+    public boolean isLostHistoryPurged() {
+        return !getValue(INCARNATIONS).isEmpty() && getValue(INCARNATIONS).equals(getValue(PURGED_INCARNATIONS));
+    }
+
+    private SnapshotHeader getHeader(String name) {
         try {
-            return SnapshotHeader.parseFrom(getValue(LATEST_BACKUP));
+            return SnapshotHeader.parseFrom(getValue(name));
         } catch (InvalidProtocolBufferException e) {
             // An administrator can put any value, and applying a record must not fail.
             return SnapshotHeader.getDefaultInstance();

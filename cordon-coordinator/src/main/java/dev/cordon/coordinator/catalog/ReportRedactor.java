@@ -1,5 +1,7 @@
 package dev.cordon.coordinator.catalog;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.cordon.protocol.catalog.DerivedOutput;
 import dev.cordon.protocol.catalog.PathState;
 import dev.cordon.protocol.cataloglog.StoredJob;
@@ -7,6 +9,8 @@ import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.storage.PathDigests;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,15 +29,21 @@ final class ReportRedactor {
     private final Namespace namespace;
     private final NavigableSet<String> taintedPaths;
     private final NavigableMap<Long, FileVersion> renamedFiles = new TreeMap<>();
+    private final ListMultimap<Long, FileVersion> sideOutputsByJobId = ArrayListMultimap.create();
     private final List<DerivedOutput> derivedOutputs = new ArrayList<>();
     private int redactedCount;
 
     ReportRedactor(Namespace namespace, Set<String> purgedPaths) {
         this.namespace = namespace;
         taintedPaths = new TreeSet<>(purgedPaths);
-        namespace.listVersions(CatalogPaths.ROOT).stream()
-                .filter(file -> file.getMetadata().getFormerPathsCount() > 0)
-                .forEach(file -> renamedFiles.put(file.getVersion(), file));
+        for (FileVersion file : namespace.listVersions(CatalogPaths.ROOT)) {
+            if (file.getMetadata().getFormerPathsCount() > 0) {
+                renamedFiles.put(file.getVersion(), file);
+            }
+            if (file.getMetadata().getCreatorJobId() != 0) {
+                sideOutputsByJobId.put(file.getMetadata().getCreatorJobId(), file);
+            }
+        }
     }
 
     boolean isTainted(StoredJob job) {
@@ -78,6 +88,9 @@ final class ReportRedactor {
                 && !report.getOutputPath().isEmpty()) {
             taintOutput(job);
         }
+        if (!namespace.hasLegacyRules()) {
+            taintSideOutputs(job);
+        }
         JobReport.Builder redacted = report.toBuilder().clearCounters();
         if (!report.getFailure().isEmpty()) {
             redacted.setFailure("Erased by a purge of the job's input");
@@ -91,30 +104,51 @@ final class ReportRedactor {
 
     private void taintOutput(StoredJob job) {
         long firstVersion = job.getFirstOutputVersion();
-        Map<Long, FileVersion> movedFiles = renamedFiles.subMap(firstVersion, firstVersion + job.getOutputFileCount());
-        movedFiles
-                .values()
-                .forEach(file -> taintedPaths.addAll(file.getMetadata().getFormerPathsList()));
-        for (String path : listOutputPaths(job.getReport().getOutputPath(), movedFiles)) {
+        Collection<FileVersion> movedFiles = renamedFiles
+                .subMap(firstVersion, firstVersion + job.getOutputFileCount())
+                .values();
+        movedFiles.forEach(file -> taintedPaths.addAll(file.getMetadata().getFormerPathsList()));
+        addDerivedOutputs(job, List.of(job.getReport().getOutputPath()), movedFiles);
+    }
+
+    /** The files that tasks wrote outside the output directory. Later jobs may have read one that is collected by now. */
+    private void taintSideOutputs(StoredJob job) {
+        if (job.getReport().getState() == JobState.JOB_STATE_SUCCEEDED) {
+            job.getPathStatesList().stream()
+                    .filter(state -> state.getWritten() && !state.getDigest().equals(PathDigests.ABSENT))
+                    .forEach(state -> taintedPaths.add(state.getPath()));
+        }
+        List<FileVersion> storedFiles = new ArrayList<>();
+        for (FileVersion file : sideOutputsByJobId.get(job.getReport().getId())) {
+            taintedPaths.add(file.getPath());
+            taintedPaths.addAll(file.getMetadata().getFormerPathsList());
+            // A purge of a replaced version's path would erase the replacement too.
+            if (!file.isRetired() || (!file.getBlocks().isEmpty() && namespace.findNode(file.getPath()) == null)) {
+                storedFiles.add(file);
+            }
+        }
+        addDerivedOutputs(job, List.of(), storedFiles);
+    }
+
+    /** Adds {@code outputPaths}, then each directory that holds only {@code files}, and each of them in another directory. */
+    private void addDerivedOutputs(StoredJob job, List<String> outputPaths, Collection<FileVersion> files) {
+        Set<FileVersion> fileSet = Set.copyOf(files);
+        Set<String> paths = new LinkedHashSet<>(outputPaths);
+        Map<String, Boolean> isExclusiveByDirectory = new HashMap<>();
+        for (FileVersion file : files) {
+            String parent = CatalogPaths.getParent(file.getPath());
+            if (!paths.contains(parent)) {
+                boolean holdsOnlyOutput = isExclusiveByDirectory.computeIfAbsent(
+                        parent, _ -> fileSet.containsAll(namespace.listVersions(parent)));
+                paths.add(holdsOnlyOutput ? parent : file.getPath());
+            }
+        }
+        for (String path : paths) {
             taintedPaths.add(path);
             derivedOutputs.add(DerivedOutput.newBuilder()
                     .setJobId(job.getReport().getId())
                     .setOutputPath(path)
                     .build());
         }
-    }
-
-    /** The output path, then each directory that holds only {@code movedFiles}, and each of them in another directory. */
-    private Set<String> listOutputPaths(String outputPath, Map<Long, FileVersion> movedFiles) {
-        Set<String> paths = new LinkedHashSet<>(List.of(outputPath));
-        for (FileVersion file : movedFiles.values()) {
-            String parent = CatalogPaths.getParent(file.getPath());
-            if (!paths.contains(parent)) {
-                boolean holdsOnlyOutput = namespace.listVersions(parent).stream()
-                        .allMatch(other -> movedFiles.containsKey(other.getVersion()));
-                paths.add(holdsOnlyOutput ? parent : file.getPath());
-            }
-        }
-        return paths;
     }
 }

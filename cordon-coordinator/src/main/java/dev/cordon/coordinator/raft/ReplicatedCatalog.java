@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.raft;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -25,6 +26,7 @@ import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.ReplicaAnswers;
 import io.grpc.Status;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
 /** Linearizable reads and writes of the catalog, on the leader. Futures behave as in {@link JobCatalog}. */
 public final class ReplicatedCatalog implements ClusterCatalog {
+    private static final Duration REPLICATION_POLL_INTERVAL = Duration.ofMillis(20);
+
     private final RaftMember member;
     private final CatalogStateMachine stateMachine;
     private final CatalogClock clock;
@@ -84,6 +88,21 @@ public final class ReplicatedCatalog implements ClusterCatalog {
             return appendRecord(
                     LogRecord.newBuilder().setUser(user).setChange(TableReferences.encodeChange(checked.build())));
         });
+    }
+
+    /** On the leader: whether every configured coordinator holds the records that are committed now, within {@code timeout}. */
+    public boolean waitForAllCoordinators(Duration timeout) throws InterruptedException {
+        long committedIndex = member.getRaftState().getKnownPosition().getLastEntryIndex();
+        Stopwatch waitTime = Stopwatch.createStarted();
+        while (true) {
+            Map<String, Long> matchIndices = member.getRaftState().getMatchIndicesMap();
+            boolean isReplicated = member.listCoordinatorIds().stream()
+                    .allMatch(id -> id.equals(member.getId()) || matchIndices.getOrDefault(id, -1L) >= committedIndex);
+            if (isReplicated || waitTime.elapsed().compareTo(timeout) >= 0) {
+                return isReplicated;
+            }
+            Thread.sleep(REPLICATION_POLL_INTERVAL);
+        }
     }
 
     /** Grows after each publication whose replicas could not all be confirmed. */

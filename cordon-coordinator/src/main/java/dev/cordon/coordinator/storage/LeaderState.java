@@ -47,6 +47,7 @@ final class LeaderState {
                             ? heartbeat.status
                             : heartbeat.status.toBuilder()
                                     .setState(NodeState.NODE_STATE_DOWN)
+                                    .setIsLost(silenceMillis >= LOST_TIMEOUT_MILLIS)
                                     .build());
             if (silenceMillis >= LOST_TIMEOUT_MILLIS) {
                 lostWorkerIds.add(id);

@@ -215,9 +215,13 @@ final class ReplicaEndpoint extends ReplicaServiceGrpc.ReplicaServiceImplBase {
                     .withDescription("The disk of " + workerId + " belongs to another catalog")
                     .asRuntimeException();
         }
+        Set<String> earlierIds = state.getRecoverySettings().isLostHistoryPurged()
+                ? Set.copyOf(request.getEarlierBlobIdsList())
+                : Set.of();
         Orphans.Builder orphans = Orphans.newBuilder();
         for (String blobId : Iterables.filter(request.getBlobIdsList(), BlobNames::isValidId)) {
-            if (state.isOrphan(blobId)) {
+            if (state.isOrphan(blobId)
+                    || (earlierIds.contains(blobId) && state.findBlock(blobId).isEmpty())) {
                 orphans.addBlobIds(blobId);
             } else {
                 state.findBlock(blobId)

@@ -3,12 +3,15 @@ package dev.cordon.coordinator.storage;
 import dev.cordon.coordinator.CoordinatorContext;
 import dev.cordon.coordinator.audit.AccessLog;
 import dev.cordon.coordinator.catalog.Catalog;
+import dev.cordon.coordinator.catalog.RecoverySettings;
 import dev.cordon.coordinator.raft.ReplicatedCatalog;
 import dev.cordon.protocol.cataloglog.LogRecord;
+import dev.cordon.protocol.cataloglog.SnapshotHeader;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.NodeProcess;
 import io.grpc.Status;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.UUID;
@@ -26,6 +29,7 @@ public final class StorageManager {
     private static final long POLL_PERIOD_MILLIS = 100;
     private static final long HORIZON_PERIOD_MILLIS = 60_000;
     private static final long DICTIONARY_CHECK_PERIOD_MILLIS = 250;
+    private static final Duration REPLICATION_TIMEOUT = Duration.ofMillis(500);
 
     private final ReplicatedCatalog catalog;
     private final List<String> workerIds;
@@ -79,6 +83,22 @@ public final class StorageManager {
         return clock.millis();
     }
 
+    private void recordLaggingCatalog() throws ExecutionException, InterruptedException {
+        boolean isLagging = !catalog.waitForAllCoordinators(REPLICATION_TIMEOUT);
+        boolean isRecorded =
+                !catalog.getLocalSetting(RecoverySettings.LAGGING_CATALOG).isEmpty();
+        long lastVersion = isLagging ? catalog.readLocally(Catalog::getLastVersion) : 0;
+        if ((lastVersion != 0) != isRecorded) {
+            catalog.putSetting(
+                            RecoverySettings.LAGGING_CATALOG,
+                            SnapshotHeader.newBuilder()
+                                    .setLastVersion(lastVersion)
+                                    .build()
+                                    .toByteString())
+                    .get();
+        }
+    }
+
     private void appendDueRecords() {
         if (catalog.getLeadingTerm() < 0) {
             return;
@@ -97,6 +117,7 @@ public final class StorageManager {
             }
             if (clock.millis() >= nextHorizonMillis) {
                 long nowMillis = clock.millis();
+                recordLaggingCatalog();
                 long horizonMillis = catalog.readLocally(state -> state.computeHorizonMillis(nowMillis));
                 catalog.appendRecord(LogRecord.newBuilder().setAdvanceHorizonMillis(horizonMillis))
                         .get();

@@ -3,9 +3,13 @@ package dev.cordon.coordinator.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cordon.protocol.catalog.ChangeResult;
+import dev.cordon.protocol.catalog.ClusterSetting;
 import dev.cordon.protocol.catalog.Delete;
 import dev.cordon.protocol.catalog.DerivedOutput;
 import dev.cordon.protocol.catalog.PathDepth;
+import dev.cordon.protocol.catalog.Publish;
+import dev.cordon.protocol.catalog.TaskAttempt;
+import dev.cordon.protocol.catalog.TaskStage;
 import dev.cordon.protocol.cataloglog.JobRead;
 import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.cataloglog.LogResult;
@@ -16,6 +20,7 @@ import dev.cordon.protocol.run.DriverState;
 import dev.cordon.protocol.run.DriverStatus;
 import dev.cordon.protocol.run.Run;
 import io.grpc.Status;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,6 +78,53 @@ class PurgeAndReplaceTest {
         driver.endJob(jobId, JobState.JOB_STATE_SUCCEEDED);
 
         assertThat(purgePath("/queue").getRedactedJobCount()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"kept", "renamed", "collected", "renamed and collected"})
+    void purgeFollowsTheFilesThatTasksWroteOutsideTheOutputDirectory(String fate) {
+        writeFiles("/cohort", "/rejects/unrelated");
+        long jobId = driver.submitJob(driver.createJob("/first", "/cohort"))
+                .getJobReport()
+                .getId();
+        driver.applyChange(driver.createChange()
+                .setJobId(jobId)
+                .setAttempt(TaskAttempt.newBuilder().setTaskId("reduce-0").setStage(TaskStage.TASK_STAGE_REDUCE))
+                .setPublish(Publish.newBuilder().addFiles(driver.createFile("/rejects/rows", ""))));
+        driver.endJob(jobId, JobState.JOB_STATE_SUCCEEDED, driver.createFile("part", ""));
+        String sidePath = fate.contains("renamed") ? "/rejects/archived" : "/rejects/rows";
+        driver.renamePath("/rejects/rows", sidePath, false);
+        runJob("/second", sidePath, "part");
+        runJob("/other", "/rejects/unrelated", "part");
+        if (fate.contains("collected")) {
+            driver.deletePath(sidePath);
+            driver.advanceHorizonToNow();
+        }
+
+        assertThat(purgePath("/cohort").getDerivedOutputsList())
+                .extracting(DerivedOutput::getOutputPath)
+                .isEqualTo(
+                        fate.contains("collected")
+                                ? List.of("/first", "/second")
+                                : List.of("/first", sidePath, "/second"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void versionThatABackupNamesOutlastsOnlyAReplacementWithEqualBytes(boolean isEqual) {
+        writeFiles("/file");
+        FileEntry backedUp = driver.getFile("/file", 0);
+        driver.applyChange(driver.createChange()
+                .setPutSetting(ClusterSetting.newBuilder()
+                        .setName(RecoverySettings.LATEST_BACKUP)
+                        .setValue(RecoverySettings.describeBackup(
+                                driver.catalog.createSnapshot().getFirst().getHeader()))));
+        FileEntry.Builder replacement = driver.createFile("/file", "").toBuilder();
+        replacement.getBlocksBuilder(0).setStoredCrc32C(isEqual ? 0 : 1);
+        driver.replaceFiles(replacement.build());
+        driver.advanceHorizonToNow();
+
+        assertThat(driver.catalog.isOrphan(backedUp.getBlocks(0).getBlobId())).isEqualTo(!isEqual);
     }
 
     private long submitReader(String readPath, PathDepth depth) {

@@ -4,6 +4,7 @@ import static dev.cordon.tests.storage.CatalogIncarnationTest.ingestFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cordon.loader.Ingester;
+import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.ingest.WithdrawOutdatedBlocksResponse;
 import dev.cordon.protocol.node.Role;
@@ -58,6 +59,24 @@ class BlockWithdrawalTest {
                 .containsAll(notePaths)
                 .contains(lost.getPath())
                 .hasSize(NOTE_COUNT + 1);
+    }
+
+    @Test
+    void unreadableBlockDoesNotWaitForALostWorker() throws Exception {
+        FileEntry lost = cluster.catalog.getFile("/clean/0.csv");
+        cluster.stopNode("trusted-3");
+        for (String id : cluster.listIds(Role.TRUSTED_WORKER)) {
+            Files.deleteIfExists(cluster.getReplicaPath(id, lost.getBlocks(0).getBlobId()));
+        }
+        cluster.advanceClock(Duration.ofMinutes(2));
+        EmbeddedCluster.waitUntil(
+                "two workers are UP",
+                () -> cluster.catalog.listWorkers().stream()
+                                .filter(worker -> worker.getState() == NodeState.NODE_STATE_UP)
+                                .count()
+                        == 2);
+
+        assertThat(labelNameAndSearch()).contains(lost.getPath()).hasSize(NOTE_COUNT + 1);
     }
 
     /** Returns the paths of the files with a withdrawn block. */

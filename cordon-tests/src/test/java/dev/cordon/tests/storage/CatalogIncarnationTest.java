@@ -82,6 +82,8 @@ class CatalogIncarnationTest {
             assertThat(ReplicaIntegrityTest.runSum(cluster, jar, "/output")).isEqualTo("all\t3\n");
             long lostJobId = getOnlyJobId(cluster);
             ingestFiles(cluster, "/lost", 2 * FILE_COUNT, index -> "Lostname" + index + ",x\n");
+            String lostBlobId =
+                    cluster.catalog.getFile("/lost/0.csv").getBlocks(0).getBlobId();
             cluster.catalog.purgePath("/purged");
             assertThat(PurgeReceipt.collectConfirmations(cluster.transport).pendingNodeIds())
                     .isEmpty();
@@ -119,6 +121,18 @@ class CatalogIncarnationTest {
                             .getSanitizedView()
                             .getWithheldRows(1))
                     .containsExactly(1);
+
+            assertThat(cluster.countReplicas(lostBlobId)).isEqualTo(2);
+            cluster.stopNode("trusted-1");
+            cluster.startNode("trusted-1");
+            cluster.waitUntilWorkersAreUp();
+            FileEntry unpublished = cluster.writeBlobs("/unpublished", new byte[1]);
+            cluster.catalog.purgePath("/next");
+            assertThat(PurgeReceipt.collectConfirmations(cluster.transport).confirmedNodeIds())
+                    .containsAll(cluster.listIds(Role.TRUSTED_WORKER));
+            assertThat(cluster.countReplicas(lostBlobId)).isZero();
+            assertThat(List.of(unpublished, cluster.catalog.getFile("/kept/0.csv")))
+                    .allMatch(file -> cluster.countReplicas(file.getBlocks(0).getBlobId()) == 2);
         }
     }
 
@@ -260,6 +274,50 @@ class CatalogIncarnationTest {
 
             takeBackup(cluster, "second");
             waitForCollection(cluster, backedUp);
+        }
+    }
+
+    @Test
+    void relabeledVersionLastsForACoordinatorThatMissedTheRelabeling() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 3, 2)) {
+            List<String> ids = cluster.listIds(Role.COORDINATOR);
+            ingestFiles(cluster, "/table", 1, _ -> "Firstname,Secondname\n");
+            FileEntry deleted = cluster.writeFile("/deleted", new byte[1]);
+            cluster.copyCatalog(cluster.waitForLeader(), root.resolve("old-disk"));
+            cluster.stopNode(ids.getFirst());
+            relabelTable(cluster);
+            cluster.catalog.deletePath("/deleted", false);
+            waitForCollection(cluster, deleted);
+
+            ids.subList(1, 3).forEach(cluster::stopNode);
+            for (String id : ids) {
+                deleteTree(cluster.getPath(id, "catalog"));
+            }
+            recoverCatalog(cluster, Recovery.FORCED, root);
+            cluster.forgetIncarnation();
+            cluster.waitUntilWorkersAreUp();
+            FileEntry recovered = cluster.catalog.getFile("/table/0.csv");
+            assertThat(cluster.readFile(recovered)).asString(UTF_8).isEqualTo("name,note\nFirstname,Secondname\n");
+            relabelTable(cluster);
+            ingestFiles(cluster, "/next", 1, _ -> "Other,met nobody\nOther,met Firstname\nOther,met Secondname\n");
+            Block block = cluster.catalog.getFile("/next/0.csv").getBlocks(0);
+            assertThat(OriginalBlock.open(cluster.storage.blobs().readBlob(block))
+                            .getSanitizedView()
+                            .getWithheldRows(1))
+                    .containsExactly(1, 2);
+
+            cluster.startNode(ids.getLast());
+            waitUntil("the relabeled version is collected", () -> {
+                cluster.advanceClock(Duration.ofMinutes(2));
+                PurgeReceipt.collectConfirmations(cluster.transport);
+                return cluster.countReplicas(recovered.getBlocks(0).getBlobId()) == 0;
+            });
+        }
+    }
+
+    private static void relabelTable(EmbeddedCluster cluster) throws IOException {
+        try (Ingester ingester = createIngester(cluster)) {
+            ingester.relabelFiles("/table", PolicyParser.parse(POLICY.replace("scan", "sensitive")));
         }
     }
 

@@ -49,8 +49,10 @@ public final class BlobService extends BlobServiceGrpc.BlobServiceImplBase {
     }
 
     public static void register(WorkerContext context) throws IOException {
-        ReplicaReconciler reconciler = new ReplicaReconciler(context);
-        ReplicaMaintenance maintenance = new ReplicaMaintenance(context, reconciler, new CatalogBinding(context));
+        EarlierBlobs earlierBlobs = new EarlierBlobs(context.getConfig().directory());
+        ReplicaReconciler reconciler = new ReplicaReconciler(context, earlierBlobs);
+        ReplicaMaintenance maintenance =
+                new ReplicaMaintenance(context, reconciler, new CatalogBinding(context, earlierBlobs));
         context.addService(GuardedService.allow(
                         new BlobService(context, reconciler, maintenance),
                         Role.TRUSTED_WORKER,

@@ -34,6 +34,7 @@ final class CatalogBinding {
     private static final Duration POLL_PERIOD = Duration.ofMillis(50);
 
     private final WorkerContext context;
+    private final EarlierBlobs earlierBlobs;
     private final Incarnation incarnation;
     private final Path catalogIdFile;
     private final Path incarnationFile;
@@ -42,7 +43,8 @@ final class CatalogBinding {
     private @Nullable String catalogId;
     private @Nullable String incarnationId;
 
-    CatalogBinding(WorkerContext context) throws IOException {
+    CatalogBinding(WorkerContext context, EarlierBlobs earlierBlobs) throws IOException {
+        this.earlierBlobs = earlierBlobs;
         this.context = context;
         catalogIdFile = context.getConfig().directory().resolve("blobs/catalog_id");
         incarnationFile = context.getConfig().directory().resolve("incarnation");
@@ -98,6 +100,7 @@ final class CatalogBinding {
         if (!leader.getIncarnationId().equals(incarnationId)) {
             if (!leader.getIncarnationId().equals(incarnation.getId())) {
                 context.runIncarnationActions();
+                earlierBlobs.storeBlobIds(context.getBlobStore().listBlobIds());
             }
             DurableFiles.writeText(incarnationFile, leader.getIncarnationId());
             incarnationId = leader.getIncarnationId();

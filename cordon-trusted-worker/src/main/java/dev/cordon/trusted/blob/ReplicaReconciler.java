@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -48,6 +49,7 @@ final class ReplicaReconciler {
     private final CoordinatorCaller coordinator;
     private final LocalBlobStore store;
     private final BlobClient blobs;
+    private final EarlierBlobs earlierBlobs;
 
     private final AssignedBlockCache assignment = new AssignedBlockCache();
 
@@ -66,7 +68,8 @@ final class ReplicaReconciler {
         NOT_STORED
     }
 
-    ReplicaReconciler(WorkerContext context) {
+    ReplicaReconciler(WorkerContext context, EarlierBlobs earlierBlobs) {
+        this.earlierBlobs = earlierBlobs;
         this.context = context;
         workerId = context.getConfig().id();
         coordinator = context.getTransport().getCoordinator();
@@ -82,6 +85,7 @@ final class ReplicaReconciler {
     }
 
     Result reconcile() throws IOException {
+        Set<String> earlierIds = earlierBlobs.getBlobIds();
         Set<String> unassignedIds = store.listBlobIds();
         Collection<Block> assignedBlocks = coordinator.call(assignment::listBlocks);
         List<Block> heldBlocks = new ArrayList<>();
@@ -92,6 +96,9 @@ final class ReplicaReconciler {
         }
         boolean areSettled = settleBlobs(unassignedIds);
         context.runPurgeActions();
+        if (Collections.disjoint(earlierIds, unassignedIds)) {
+            earlierBlobs.clearBlobIds(earlierIds);
+        }
         for (List<Block> batch : Iterables.partition(neededBlocks, REPLICA_BATCH_SIZE)) {
             List<Block> copiedBlocks;
             copyLock.lock();
@@ -171,7 +178,9 @@ final class ReplicaReconciler {
     }
 
     private Orphans findOrphans(List<String> blobIds) throws IOException {
-        BlobIds request = createRequest(blobIds).build();
+        BlobIds request = createRequest(blobIds)
+                .addAllEarlierBlobIds(Iterables.filter(blobIds, earlierBlobs.getBlobIds()::contains))
+                .build();
         return coordinator.call(
                 channel -> ReplicaServiceGrpc.newBlockingStub(channel).findOrphans(request));
     }

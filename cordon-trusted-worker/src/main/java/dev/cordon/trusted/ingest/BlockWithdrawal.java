@@ -223,8 +223,9 @@ final class BlockWithdrawal {
         try {
             return searchBatch(destination, batch, indexHash);
         } catch (StatusRuntimeException failure) {
+            List<String> awaitedIds = listAwaitedWorkers();
             List<Target> targets = batch.stream()
-                    .map(target -> addLiveWorkers(target, workerIds))
+                    .map(target -> addLiveWorkers(target, workerIds, awaitedIds))
                     .toList();
             ReplicaAnswers answers = ReplicaAnswers.askWorkers(
                             transport, Lists.transform(targets, Target::block), CONFIRMATION_TIMEOUT)
@@ -240,13 +241,27 @@ final class BlockWithdrawal {
         }
     }
 
+    /** The configured workers, less the lost ones if most are live. Otherwise the cluster may be restarting. */
+    private List<String> listAwaitedWorkers() throws IOException {
+        List<WorkerStatus> workers = catalog.listWorkers();
+        long liveCount = workers.stream()
+                .filter(worker -> worker.getState() != NodeState.NODE_STATE_DOWN)
+                .count();
+        List<String> lostIds = workers.stream()
+                .filter(WorkerStatus::getIsLost)
+                .map(WorkerStatus::getWorkerId)
+                .toList();
+        return transport.getConfig().getMembers(Role.TRUSTED_WORKER).stream()
+                .map(Member::id)
+                .filter(id -> 2 * liveCount <= workers.size() || !lostIds.contains(id))
+                .toList();
+    }
+
     /** Lists every worker that may hold the block, since repair may have moved it after a restored backup. */
-    private Target addLiveWorkers(Target target, List<String> workerIds) {
+    private static Target addLiveWorkers(Target target, List<String> workerIds, List<String> awaitedIds) {
         List<String> askedIds = Stream.concat(
                         workerIds.stream(),
-                        transport.getConfig().getMembers(Role.TRUSTED_WORKER).stream()
-                                .map(Member::id)
-                                .filter(target.block().getReplicasList()::contains))
+                        awaitedIds.stream().filter(target.block().getReplicasList()::contains))
                 .distinct()
                 .toList();
         return new Target(
@@ -257,7 +272,7 @@ final class BlockWithdrawal {
                 target.id());
     }
 
-    /** A block that no disk holds can never be searched, so it is withdrawn. One on a silent worker waits for that worker. */
+    /** A block that no disk holds can never be searched, so it is withdrawn. One on a silent worker waits until that is lost. */
     private boolean retryBlock(Destination failed, Target target, String indexHash, ReplicaAnswers answers)
             throws IOException, InterruptedException {
         Block asked = target.block();
