@@ -23,3 +23,16 @@ The tests of the first nine were run once against the earlier sources, with the 
 | A restart of the whole cluster waits for every voter | With three it always did. With five, a voter that was lost earlier [was a regression](bug-silent-fifth-voter-blocks-restart.md). For one that is lost during the restart, [no safe rule exists](old-disk-rule.md#a-restart-while-another-voter-is-down). |
 | A restore loses files that were replaced since the backup | bfbe6e28 lost them too, and named only deleted ones. The old version is readable while its replicas exist. Keeping them for a backup would break the promise that replaced versions leave the disks within 17 minutes. The new version's blobs have no path outside the lost catalog, and belong to the lost history. Only a relabeled version is kept, whose content the current one holds anyway. |
 | A committed output can be lost with a majority of the coordinators, or with every copy | The same in bfbe6e28, whose `recovery.md` contradicted its `storage.md`. The record or the bytes then exist nowhere. Forced recovery lost [more than that](bug-forced-empty-replacements-outvote-surviving-catalog.md), which is fixed. |
+
+## `RecoveryProcedureTest` on bfbe6e28
+
+Its scenario was run on that release's sources, without the two assertions about new mechanisms (refused clients, the closed link),
+with `countReplicas` for the new check, and with an entry point that embeds a gateway. All four procedures fail.
+
+| Procedure | Failure |
+|---|---|
+| Both restores, and the replaced majority | The link is open. Labeling fails on a blob that has no replica, so the operator cannot repeat the lost changes. |
+| Forced | The catalog is empty. An earlier run timed out before the recovery, waiting for the deletion of the surplus replica. |
+
+No run reached the final assertions, and no labeled value was outside 8 s after the recovery. So the runs show that the test
+detects the lost dictionary and catalog, but not that it detects a leak.
