@@ -55,9 +55,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## From the latest testers, each seen once
 
-- Python 2 lines such as `{u'patient': u'Ng'}` in JSON Lines label nothing, and the names left in other notes
-  (`Fragments.restoreObject`). One name left from two CSV rows without a newline between them.
-- `Ng;Wu`, Python tuples, `ARRAY['...']` and NumPy's `[1 2]` label no item.
 - Eleven calls exited with 3 after only 2 to 6 s under faults; not examined.
 
 From their reading only:

@@ -142,6 +142,9 @@ class ExcludedValueTest {
             csv | 50,Quillfeather, Tobiah,83719230,ER, west
             jsonl | "{\\"id\\":50,\\"name\\":\\"Quillfeather, Tobiah\\",\\"mrn\\":83719230,\\"ward\\":\\"North\\"}"
             jsonl | {'id': 50, 'name': 'Quillfeather, Tobiah', 'mrn': 83719230, 'ward': 'North', 'alias': None}
+            jsonl | {u'id': 50, u'name': u'Quillfeather, Tobiah', u'mrn': 83719230L, u'ward': u'North', u'alias': None}
+            jsonl | { id: 50, name: 'Quillfeather, Tobiah', mrn: 83719230, ward: 'North' }
+            jsonl | {"id"=>50, "name"=>"Quillfeather, Tobiah", "mrn"=>83719230, "ward"=>"North"}
             """)
     void valuesOfAWrappedRecordAreLabeled(String format, String line) throws IOException {
         String rows = format.equals("csv")
@@ -156,5 +159,36 @@ class ExcludedValueTest {
         assertThat(List.of("Quillfeather, Tobiah", "83719230", "North", "None"))
                 .filteredOn(text -> !dictionary.findValuesInConstant(text).isEmpty())
                 .containsExactly("Quillfeather, Tobiah", "83719230");
+    }
+
+    @Test
+    void aPublicFieldAfterAStrayQuoteIsNoItem() throws IOException {
+        String file = "ssn,name,registered\n" + generateRows("078-05-11%d,Al,2026-01-05\n")
+                + "078-05-1199,\"Zelda,2026-03-14\n";
+
+        Dictionary dictionary = MemoryIngest.ingest(
+                        "{format: csv, columns: {registered: public}}", file.getBytes(UTF_8))
+                .dictionary();
+
+        assertThat(dictionary.findValuesInConstant("Zelda")).isNotEmpty();
+        assertThat(dictionary.findValuesInConstant("2026-03-14")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            # The header, a row, two rows without a line break between them, and their labeled values.
+            name,ward,mrn | Oswin Pell,ER,700012%d | Zelda Quill,ER,83719230Tobiah Drevany,ER,83719231 | Zelda Quill;83719230;Tobiah Drevany;83719231
+            mrn,ward,name | 700012%d,ER,Oswin Pell | 83719230,ER,Zelda Quill83719231,ER,Tobiah Drevany | Zelda Quill;83719230;Tobiah Drevany;83719231
+            name,mrn,ward | Oswin Pell,700012%d,ER | Zelda Quill,83719230,ERTobiah Drevany,83719231,ER | Zelda Quill;83719230;Tobiah Drevany;83719231
+            mrn,name,ward | 700012%d,Oswin Pell,12 | 83719230,Zelda Quill,1483719231,Tobiah Drevany,15 | Zelda Quill;83719230;Tobiah Drevany;83719231
+            """)
+    void valuesOfJoinedRecordsAreLabeled(String header, String row, String line, String values) throws IOException {
+        String file = header + "\n" + generateRows(row + "\n") + line + "\n";
+
+        Dictionary dictionary = MemoryIngest.ingest("{format: csv, columns: {ward: public}}", file.getBytes(UTF_8))
+                .dictionary();
+
+        assertThat(values.split(";"))
+                .noneMatch(value -> dictionary.findValuesInConstant(value).isEmpty());
     }
 }

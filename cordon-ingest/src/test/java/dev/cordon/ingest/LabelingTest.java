@@ -163,8 +163,10 @@ class LabelingTest {
         for (int index = 0; index < 60; index++) {
             values.add(generateText(random, 4 + random.nextInt(index + 1)));
         }
+        // An underscore ends a token as a space does, but makes no value a list of codes.
         Dictionary dictionary = MemoryIngest.ingest(
-                        "format: text", String.join("\n", values).getBytes(UTF_8))
+                        "format: text",
+                        String.join("\n", values).replace(' ', '_').getBytes(UTF_8))
                 .dictionary();
         List<String> distinctive = values.stream()
                 .map(value -> String.join("", splitTokens(value)))

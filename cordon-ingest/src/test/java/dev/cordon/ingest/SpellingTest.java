@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -337,7 +338,47 @@ class SpellingTest {
             asthma; sleep apnea ! has sleep apnea ! true ! false
             {"name": "Vornquist", "active": true} ! the true name ! false ! false
             {"ICD10": "Q87.41"} ! coded in ICD-10 ! false ! false
-            18 Mill Rd, Apt 4, Salem ! in Salem ! false ! false
+            18 Mill Rd, Apt 4, Salem ! in Salem ! true ! false
+            250.13,401.97 ! for 250.13 ! true ! true
+            99213,93017 ! billed 93017 ! true ! true
+            Q87.41,Z21.77, ! for Q87.41 ! true ! true
+            NA,NA,q84.44 ! for Q84.44 ! true ! true
+            250,401,428 ! for 401 ! true ! false
+            zq@example.org,tp@example.org ! mail tp@example.org ! true ! true
+            (618) 555-0124, (618) 555-0178 ! call 6185550178 ! true ! true
+            Zelda Quill, Tobiah Pell ! met Tobiah Pell ! true ! true
+            asthma,sleep apnea ! has sleep apnea ! true ! false
+            Ng;Wu ! met Wu ! true ! false
+            Ng/Wu ! met Wu ! true ! false
+            Ng & Wu ! met Wu ! true ! false
+            Quill^Zelda~Pell^Tobiah ! met Tobiah ! true ! false
+            Quillfeather;Drevany ! met Drevany ! true ! true
+            AT&T;Q76.43 ! for Q76.43 ! true ! true
+            Mu&ntilde;oz;Drevany ! 8 oz ! false ! false
+            Q87.41 Z21.77 ! for Z21.77 ! true ! true
+            Q87.41 Marfan syndrome ! for Q87.41 ! true ! false
+            name=Drevany;mrn=483920 ! chart 483920 ! true ! true
+            ('Vornquist', 'Drevany') ! met Drevany ! true ! true
+            [(483920, 'x'), (483977, 'y')] ! chart 483977 ! true ! true
+            ARRAY['Vornquist','O''Zrien']::text[] ! met O'Zrien ! true ! true
+            c("Vornquist", "Drevany") ! met Drevany ! true ! true
+            {u'name': u'Drevany'} ! met Drevany ! true ! true
+            {name=Drevany, mrn=483920} ! met Drevany ! true ! true
+            {name: 'Drevany'} ! met Drevany ! true ! true
+            Row(name='Drevany', mrn=483920) ! chart 483920 ! true ! true
+            [73819234 73819777] ! chart 73819777 ! true ! true
+            [17 23] ! bed 23 ! true ! false
+            ["Vornquist", "Drevany", "Pel ! met Drevany ! true ! false
+            {"dob":"1952-07-19T00:00:00.000Z"} ! born 1952-07-19 ! true ! true
+            ["1944-03-31T23:00:00Z"] ! born 1944-04-01 ! true ! false
+            [np.int64(53819234), np.int64(53819777)] ! chart 53819234 ! true ! true
+            [np.str_('Q78.41'), np.str_('Z29.76')] ! for Q78.41 ! true ! true
+            [Decimal('63819234'), Decimal('63819777')] ! chart 63819234 ! true ! true
+            [Decimal('63819234'), Decimal('63819777')] ! a decimal ! false ! false
+            [4837.0, 9122.0] ! number 4837 ! true ! false
+            Ana Muñozar;Eva Peñalor ! Ana Mu?ozar called ! true ! true
+            {"codes": "Q87.41,Z21.77"} ! for Z21.77 ! true ! true
+            3/14/2026 10:22:33 ! in 2026 ! false ! false
             1,234,567.50 ! bed 234 ! false ! false
             """)
     void labelsTheItemsOfAList(String value, String note, boolean expectedInSubject, boolean expectedElsewhere)
@@ -347,5 +388,28 @@ class SpellingTest {
         assertThat(isWithheld(formatRow("", value, "", "", note))).isEqualTo(expectedInSubject);
         assertThat(isWithheld(person, formatRow("P-1", "", "", "", note))).isEqualTo(expectedInSubject);
         assertThat(isWithheld(person, formatRow("P-2", "", "", "", note))).isEqualTo(expectedElsewhere);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            18 Mill Rd, Salem, MA ! MA ! false
+            2026-03-14 10:22:33 ! 2026-03-14 ! false
+            SW1A 1AA ! SW1A ! false
+            Ng;Wu ! Wu ! true
+            250.13,401.97 ! 401.97 ! true
+            """)
+    void aPublicFieldMayHoldAPartOfAValueButNoItem(String value, String reference, boolean expectedWithheld)
+            throws IOException {
+        assertThat(isWithheld(formatRow("P-1", value, "", reference, ""))).isEqualTo(expectedWithheld);
+        assertThat(isWithheld(formatRow("P-1", value, "", "", ""), formatRow("P-1", "", "", reference, "")))
+                .isEqualTo(expectedWithheld);
+    }
+
+    @Test
+    void decodesEveryItemOfALongList() throws IOException {
+        String list =
+                IntStream.range(1000, 3000).mapToObj(number -> number + ".0").collect(Collectors.joining(";"));
+
+        assertThat(isWithheld(formatRow("P-1", list, "", "", "number 2999"))).isTrue();
     }
 }

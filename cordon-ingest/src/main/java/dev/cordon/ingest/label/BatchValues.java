@@ -25,7 +25,7 @@ final class BatchValues {
     /** A shorter piece of a malformed record, such as the start of Andrew, is too often a common word. */
     private static final int MIN_UNCERTAIN_LENGTH = 4;
 
-    private static final int MAX_SUBJECTS = 4;
+    private static final int MAX_SUBJECTS = 16;
     private static final int MAX_TRIED_QUOTES = 16;
 
     final EntrySet entries = new EntrySet();
@@ -153,8 +153,8 @@ final class BatchValues {
 
     /** Adds the bytes of the current spelling from {@code start} to {@code end}. */
     private void addSubjectValue(int start, int end, long subjectKey) {
-        if (entries.addEntry(
-                Entries.combineKeys(text.computeKey(start, end - start), subjectKey) | Entries.OWN_VALUE)) {
+        int flag = text.getOrigin() == Reading.Origin.PART ? Entries.SHORT_VALUE : Entries.OWN_VALUE;
+        if (entries.addEntry(Entries.combineKeys(text.computeKey(start, end - start), subjectKey) | flag)) {
             ValueMatcher.addByteRange(text, start, end - start, Entries.OWN_VALUE | Entries.MARKER, entryConsumer);
         }
     }
@@ -202,6 +202,8 @@ final class BatchValues {
         }
         if (parsed.getStatus() == Status.MISALIGNED) {
             removeStrayQuotes(line).ifPresent(this::addFields);
+            JoinedRecords.splitRecords(parsed, schema.getColumnCount(), labels.framing.getShapes())
+                    .forEach(this::addFragments);
         }
         // The line may come from an export with another delimiter.
         for (char delimiter : Policy.DELIMITERS) {
@@ -291,7 +293,8 @@ final class BatchValues {
         if (!text.isOwnValue(0, text.getTokenCount())) {
             return;
         }
-        byte[] bytes = fragment.text().getBytes(UTF_8);
+        byte[] bytes =
+                (text.getOrigin() == Reading.Origin.WHOLE ? fragment.text() : text.getSpelling()).getBytes(UTF_8);
         int shape = ColumnShapes.computeShape(bytes, 0, bytes.length);
         boolean isKnownSensitive = fragment.isCertain() && fragment.column() >= 0 && column.isSensitive();
         boolean isOrdinary = !isKnownSensitive
@@ -299,7 +302,13 @@ final class BatchValues {
                         || (ColumnShapes.isStructured(shape)
                                 ? isOrdinaryCode(fragment, shape)
                                 : isOrdinaryText(fragment)));
+        // The delimiters within a piece may separate fields rather than items.
+        boolean mayBePublicField = !fragment.isCertain()
+                && text.getOrigin() == Reading.Origin.ITEM
+                && fragment.text().indexOf(schema.getDelimiter()) >= 0
+                && labels.framing.getShapes().occursInPublicColumn(shape);
         if (!isOrdinary
+                && !mayBePublicField
                 && (fragment.isCertain()
                         || (text.getLength() >= MIN_UNCERTAIN_LENGTH && isDictionaryValue(text, column))
                         || fragment.text().matches("\\p{Lu}{3}"))) {

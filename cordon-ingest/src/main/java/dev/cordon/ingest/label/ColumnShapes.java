@@ -1,5 +1,7 @@
 package dev.cordon.ingest.label;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.Schema;
 import java.util.HashSet;
@@ -20,11 +22,12 @@ final class ColumnShapes {
     /** With fewer records, no line is recognized as one. */
     private static final int MIN_RECORDS = 20;
     /** A record may have one shape that the sample lacks in this many columns. */
-    private static final int COLUMNS_PER_MISFIT = 8;
+    static final int COLUMNS_PER_MISFIT = 8;
 
     private static final int MAX_KNOWN_VALUE_BYTES = 64;
 
     private final List<Set<Integer>> shapesByColumn;
+    private final List<Set<Integer>> lengthsByColumn;
     private final Schema schema;
     private final FieldLabels labels;
     /** The keys of the unlabeled values, each combined with its column; and those of public and common values. */
@@ -39,6 +42,8 @@ final class ColumnShapes {
         shapesByColumn = Stream.<Set<Integer>>generate(HashSet::new)
                 .limit(schema.getColumnCount())
                 .toList();
+        lengthsByColumn =
+                shapesByColumn.stream().<Set<Integer>>map(_ -> new HashSet<>()).toList();
     }
 
     static int computeShape(RecordParser record, int field) {
@@ -87,6 +92,7 @@ final class ColumnShapes {
         for (int column = 0; column < shapesByColumn.size(); column++) {
             if (!labels.isLabeled(column) || schema.getColumn(column).isSensitive()) {
                 shapesByColumn.get(column).add(computeShape(record, column));
+                lengthsByColumn.get(column).add(record.getFieldText(column).length());
             }
             if (!labels.isLabeled(column) && record.getFieldLength(column) <= MAX_KNOWN_VALUE_BYTES) {
                 knownValues.addEntry(computeValueKey(record, column) | Entries.VALUE);
@@ -108,6 +114,18 @@ final class ColumnShapes {
         return shapesByColumn.get(column).contains(shape);
     }
 
+    boolean hasLength(int column, String field) {
+        return lengthsByColumn.get(column).contains(field.length());
+    }
+
+    /** Whether {@code field} has no shape of {@code column}; false if the sample is too small to tell. */
+    boolean isMisfit(int column, String field) {
+        byte[] bytes = field.getBytes(UTF_8);
+        return recordCount >= MIN_RECORDS
+                && !hasShape(column, computeShape(bytes, 0, bytes.length))
+                && !hasShape(column, WORDS);
+    }
+
     /** Whether a public field holds {@code value} unlabeled, or a common_values field holds it. */
     boolean isPublicValue(NormalizedText value) {
         return knownValues.getFlags(value.computeKey()) != 0;
@@ -127,16 +145,21 @@ final class ColumnShapes {
         return recordCount >= MIN_RECORDS && shapesByColumn.stream().noneMatch(shapes -> shapes.contains(shape));
     }
 
+    boolean occursInPublicColumn(int shape) {
+        return IntStream.range(0, shapesByColumn.size())
+                .anyMatch(column ->
+                        hasShape(column, shape) && schema.getColumn(column).isPublic());
+    }
+
     /** Whether a public column has this structured shape, and no column whose values enter the dictionary. */
     boolean isPublicShape(int shape) {
-        List<Schema.Column> columns = IntStream.range(0, shapesByColumn.size())
-                .filter(column -> hasShape(column, shape))
-                .mapToObj(schema::getColumn)
-                .toList();
         return isStructured(shape)
                 && recordCount >= MIN_RECORDS
-                && columns.stream().anyMatch(Schema.Column::isPublic)
-                && columns.stream().noneMatch(column -> column.isSensitive() && !column.common());
+                && occursInPublicColumn(shape)
+                && IntStream.range(0, shapesByColumn.size())
+                        .filter(column -> hasShape(column, shape))
+                        .mapToObj(schema::getColumn)
+                        .noneMatch(column -> column.isSensitive() && !column.common());
     }
 
     /** The fields of an aligned line that have no shape of their column; none if the sample is too small to tell. */

@@ -19,7 +19,8 @@ final class Entries {
     static final int IDENTIFIER = 1 << 4;
     /** An own value of some subject. On a {@link #combineKeys combined key}, it names that subject. */
     static final int OWN_VALUE = 1 << 5;
-    /** A labeled value that is common or too short for the dictionary, or a word of one. Only a job's constants are searched. */
+    /** A labeled value that is common or too short for the dictionary, or a word of one. Only a job's constants are
+     * searched. On a {@link #combineKeys combined key}: a part of a value, which counts only in the subject's scan fields. */
     static final int SHORT_VALUE = 1 << 6;
     /** An entry that values share: a prefix, the length of a number, or an own value without its subject. */
     static final int MARKER = 1 << 7;

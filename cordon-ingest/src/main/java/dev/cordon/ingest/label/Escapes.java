@@ -277,7 +277,7 @@ final class Escapes {
         return decoded.toString();
     }
 
-    private static String decodeEntities(String text) {
+    static String decodeEntities(String text) {
         return text.contains("&")
                 ? HtmlEscape.unescapeHtml(replaceMatches(
                         ENTITY, text, entity -> findEntity(entity.group(1)).orElse(entity.group())))

@@ -6,12 +6,14 @@ import dev.cordon.ingest.table.Schema;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Assigns the pieces of a malformed record to the columns that they may belong to. */
 final class Fragments {
@@ -22,8 +24,12 @@ final class Fragments {
     /** A string, which may lack its closing quote, or a bare word. */
     private static final Pattern JSON_VALUE = Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\\\\?(\")?|[^\"{}\\[\\],]++");
 
-    private static final Pattern PYTHON_TOKEN =
-            Pattern.compile("'((?:[^'\\\\]++|\\\\.)*+)'|\"(?:[^\"\\\\]++|\\\\.)*+\"|\\bNone\\b");
+    /** The start of an object whose first name is not spelled as in JSON. */
+    private static final Pattern PRINTED_OBJECT = Pattern.compile("[^{\"]*+\\{\\s*+(?:[^\"\\s]|\"[^\"]*+\"\\s*+=)");
+
+    private static final Pattern PRINTED_TOKEN = Pattern.compile("(?:\\b[bu])?"
+            + "(?:'(?<single>(?:[^'\\\\]++|\\\\.)*+)'(?!\\w)|\"(?<double>(?:[^\"\\\\]++|\\\\.)*+)\")(?<colon>\\s*+(?::|=>))?"
+            + "|(?<=[{,])\\s*+:?(?<name>[A-Za-z_]\\w*+)\\s*+(?::|=>?)|\\b(?<long>\\d++)L\\b|\\b(?:None|nil)\\b");
     private static final Pattern NAME_END = Pattern.compile("(?<!\\\\)\"[\\s,\"]{0,3}:");
     private static final Pattern BEFORE_NAME = Pattern.compile("(?s).*(?:,(?=\\s*\")|\\{)");
 
@@ -102,21 +108,28 @@ final class Fragments {
                         .collect(Collectors.joining(",")));
     }
 
-    /** Gives the syntax of JSON to an object that was encoded twice, or that Python printed. */
+    /** Gives the syntax of JSON to an object that was encoded twice, or that a program printed in its own notation. */
     private static String restoreObject(String line) {
         String content = line.strip();
         if (content.startsWith("\"{") && content.endsWith("}\"")) {
             return content.substring(1, content.length() - 1).replaceAll("\\\\([\"\\\\])", "$1");
         }
-        if (!content.startsWith("{'")) {
-            return line;
+        return PRINTED_OBJECT.matcher(content).lookingAt()
+                ? PRINTED_TOKEN.matcher(content).replaceAll(token -> Matcher.quoteReplacement(formatJsonToken(token)))
+                : line;
+    }
+
+    private static String formatJsonToken(MatchResult token) {
+        String colon = token.group("colon") != null || token.group("name") != null ? ":" : "";
+        if (token.group("single") instanceof String text) {
+            return '"' + text.replace('"', '\'') + '"' + colon;
         }
-        return PYTHON_TOKEN
-                .matcher(content)
-                .replaceAll(token -> Matcher.quoteReplacement(
-                        token.group(1) instanceof String text
-                                ? '"' + text.replace('"', '\'') + '"'
-                                : token.group().equals("None") ? "null" : token.group()));
+        return Stream.of("double", "name")
+                .map(token::group)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .map(text -> '"' + text + '"' + colon)
+                .orElse(Objects.requireNonNullElse(token.group("long"), "null"));
     }
 
     /** Reads the members of a line that is not valid JSON. It is cut at each name, so a stray quote spoils one member. */

@@ -92,11 +92,18 @@ final class NormalizedText {
 
     /** Moves to the text's next spelling. Returns false when there is none. */
     boolean decodeEscapes() {
-        if (mayHaveEscapes) {
+        boolean mayHaveReadings = !splitsCamelCase
+                && (mayHaveEscapes || ListItems.mayHaveItems(source, sourceOffset, sourceOffset + sourceLength));
+        if (mayHaveEscapes || mayHaveReadings) {
             if (spellings == null) {
                 spellings = new Spellings(getSpelling(), !splitsCamelCase);
             }
-            spellings.addDecodings(getSpelling());
+            if (mayHaveEscapes) {
+                spellings.addDecodings();
+            }
+            if (mayHaveReadings) {
+                spellings.addReadings();
+            }
             mayHaveEscapes = false;
         }
         String decoded = spellings == null ? null : spellings.pollSpelling();
@@ -115,7 +122,13 @@ final class NormalizedText {
 
     /** Whether the current spelling is one of the {@link PossibleValues} that stay out of the dictionary. */
     boolean isOwnValueOnly() {
-        return spellings != null && spellings.isOwnValueOnly(getSpelling());
+        return spellings != null && spellings.getCurrentReading().isOwnValueOnly();
+    }
+
+    Reading.Origin getOrigin() {
+        return spellings == null
+                ? Reading.Origin.WHOLE
+                : spellings.getCurrentReading().origin();
     }
 
     boolean isDecoded() {

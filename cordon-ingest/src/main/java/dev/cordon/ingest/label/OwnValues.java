@@ -85,22 +85,25 @@ final class OwnValues {
             return;
         }
         boolean isNumber = value.isNumber(0, tokenCount);
+        boolean isPart = value.getOrigin() == Reading.Origin.PART;
         // As in the blood group O+.
         boolean hasSign = value.getLength() == 1
                 && !isNumber
                 && CharMatcher.anyOf("+-\u2212").matchesAnyOf(value.getSpelling());
-        addBytes(value.copyTokens(0, tokenCount), isNumber, isSubject, hasSign);
+        addBytes(value.copyTokens(0, tokenCount), isNumber, isSubject, hasSign, isPart);
         if (tokenCount == 1 && value.getUnpaddedStart(0) > 0) {
-            addBytes(value.copyUnpaddedToken(0), true, isSubject, false);
+            addBytes(value.copyUnpaddedToken(0), true, isSubject, false, isPart);
         }
     }
 
     void addWord(NormalizedText value, int firstToken, int endToken) {
-        addBytes(value.copyTokens(firstToken, endToken), value.isNumber(firstToken, endToken), false, false);
+        addBytes(value.copyTokens(firstToken, endToken), value.isNumber(firstToken, endToken), false, false, false);
     }
 
-    private void addBytes(byte[] bytes, boolean isNumber, boolean isSubject, boolean hasSign) {
-        PublicFields publicFields = isSubject ? PublicFields.ALL : choosePublicFields(bytes.length, isNumber, hasSign);
+    private void addBytes(byte[] bytes, boolean isNumber, boolean isSubject, boolean hasSign, boolean isPart) {
+        PublicFields publicFields = isPart
+                ? PublicFields.NONE
+                : isSubject ? PublicFields.ALL : choosePublicFields(bytes.length, isNumber, hasSign);
         values.add(new Value(bytes, publicFields));
         int bit = getFilterBit(bytes.length == 1 ? bytes[0] & 0xFF : bytes[0] & 0xFF | (bytes[1] & 0xFF) << 8);
         filter[bit >> 6] |= 1L << bit;

@@ -1,71 +1,105 @@
 package dev.cordon.ingest.label;
 
+import dev.cordon.ingest.label.Reading.Origin;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The texts that undoing notations in any order gives, breadth first. */
+/** The texts that undoing notations and, in a labeled value, taking items give in any order, breadth first. */
 final class Spellings {
     private static final int MAX_COUNT = 128;
+    /** Each item of a value raises {@link #MAX_COUNT} by this, so that a long list is decoded to its end. */
+    private static final int MAX_COUNT_PER_ITEM = 8;
+
     private static final long MAX_TOTAL_LENGTH = 64 << 20;
+    private static final int MAX_ITEM_DEPTH = 16;
 
-    private final Set<String> known = new HashSet<>();
-    /** The results of {@link Escapes#maskLetters}, which are not decoded further. */
-    private final Set<String> masked = new HashSet<>();
+    /** @param isMasked whether this is a result of {@link Escapes#maskLetters}, which is not decoded further */
+    private record Spelling(Reading reading, int itemDepth, boolean isMasked) {}
 
-    /** The results of {@link PossibleValues}, which are not decoded further either. */
-    private final Map<String, PossibleValues.Reading> readingsByText = new HashMap<>();
-
-    private final Queue<String> pending = new ArrayDeque<>();
+    private final Map<String, Origin> originsByText = new HashMap<>();
+    private final Queue<Spelling> pending = new ArrayDeque<>();
     private final boolean isValue;
+    private Spelling current;
+    private long remainingCount = MAX_COUNT - 1;
     private long totalLength;
     private boolean isIncomplete;
 
     /** @param isValue as in {@link Escapes#listDecodings} */
     Spellings(String original, boolean isValue) {
         this.isValue = isValue;
-        known.add(original);
+        current = new Spelling(new Reading(original, Origin.WHOLE), 0, false);
+        originsByText.put(original, Origin.WHOLE);
     }
 
-    void addDecodings(String spelling) {
-        if (masked.contains(spelling) || (readingsByText.containsKey(spelling) && !known.contains(spelling))) {
+    /** Adds the decodings of the current spelling. */
+    void addDecodings() {
+        if (current.isMasked()) {
             return;
         }
-        Escapes.maskLetters(spelling, isValue).filter(masked::add).ifPresent(pending::add);
-        isIncomplete = isIncomplete || Escapes.isUndecodable(spelling);
-        for (String decoded : Escapes.listDecodings(spelling, isValue)) {
-            if (known.contains(decoded)) {
+        Reading reading = current.reading();
+        // A masked text has lost the letter case that decides whether an item enters the dictionary.
+        Escapes.maskLetters(reading.text(), isValue)
+                .map(masked -> new Reading(
+                        masked, reading.isOwnValueOnly() ? reading.origin().limitTo(Origin.GUESS) : Origin.WHOLE))
+                .ifPresent(masked -> addSpelling(new Spelling(masked, current.itemDepth(), true)));
+        isIncomplete = isIncomplete || Escapes.isUndecodable(reading.text());
+        for (String text : Escapes.listDecodings(reading.text(), isValue)) {
+            Reading decoded = new Reading(text, reading.origin());
+            if (isKnown(decoded)) {
                 continue;
             }
-            if (known.size() == MAX_COUNT || totalLength > MAX_TOTAL_LENGTH) {
+            if (remainingCount == 0 || totalLength > MAX_TOTAL_LENGTH) {
                 isIncomplete = true;
             } else {
-                known.add(decoded);
-                pending.add(decoded);
-                totalLength += decoded.length();
+                addSpelling(new Spelling(decoded, current.itemDepth(), false));
+                remainingCount--;
+                totalLength += text.length();
             }
         }
-        if (isValue) {
-            PossibleValues.listReadings(spelling)
-                    .filter(reading -> readingsByText.putIfAbsent(reading.text(), reading) == null)
-                    .forEach(reading -> pending.add(reading.text()));
+    }
+
+    /** Adds the {@link PossibleValues} of the current spelling of a value. */
+    void addReadings() {
+        if (current.isMasked() || current.itemDepth() == MAX_ITEM_DEPTH) {
+            return;
         }
+        Reading parent = current.reading();
+        PossibleValues.listReadings(parent.text()).forEach(item -> {
+            Reading reading = new Reading(item.text(), item.origin().limitTo(parent.origin()));
+            if (addSpelling(new Spelling(reading, current.itemDepth() + 1, false))) {
+                remainingCount += MAX_COUNT_PER_ITEM;
+            }
+        });
     }
 
-    boolean isOwnValueOnly(String spelling) {
-        return readingsByText.get(spelling) instanceof PossibleValues.Reading reading
-                && reading.isOwnValueOnly()
-                && !known.contains(spelling);
+    /** A text is produced again if it turns out to have a more certain origin. */
+    private boolean isKnown(Reading reading) {
+        return originsByText.get(reading.text()) instanceof Origin origin && origin.compareTo(reading.origin()) <= 0;
     }
 
-    /** Returns null when no spelling remains. */
+    private boolean addSpelling(Spelling spelling) {
+        if (isKnown(spelling.reading())) {
+            return false;
+        }
+        originsByText.put(spelling.reading().text(), spelling.reading().origin());
+        return pending.add(spelling);
+    }
+
+    Reading getCurrentReading() {
+        return current.reading();
+    }
+
+    /** Moves to the next spelling. Returns null when none remains. */
     @Nullable
     String pollSpelling() {
-        return pending.poll();
+        if (pending.isEmpty()) {
+            return null;
+        }
+        current = pending.remove();
+        return current.reading().text();
     }
 
     /** Whether the text may have a spelling that was not produced. */

@@ -350,10 +350,14 @@ final class ValueMatcher {
         }
         return subjectKey == ANY_SUBJECT
                 || ((scope != Scope.PUBLIC || !isAmount || key == subjectKey || text.hasWord())
-                        && (dictionary.getFlags(Entries.combineKeys(key, subjectKey)) != 0
+                        && (hasSubjectEntry(key, subjectKey)
                                 || (subject.undecodedKey() != subjectKey
-                                        && dictionary.getFlags(Entries.combineKeys(key, subject.undecodedKey()))
-                                                != 0)));
+                                        && hasSubjectEntry(key, subject.undecodedKey()))));
+    }
+
+    private boolean hasSubjectEntry(long key, long subjectKey) {
+        int ignoredFlags = scope == Scope.PUBLIC ? Entries.SHORT_VALUE : 0;
+        return (dictionary.getFlags(Entries.combineKeys(key, subjectKey)) & ~ignoredFlags) != 0;
     }
 
     private boolean isDictionaryValue(long key, int flags, int firstToken, int endToken) {

@@ -1,0 +1,209 @@
+package dev.cordon.ingest.label;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import dev.cordon.ingest.label.Reading.Origin;
+import dev.cordon.ingest.table.FieldKinds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Cuts a labeled value into items. Any punctuation may separate them, so no list needs a known syntax for its items to
+ * be withheld from its subject's notes. The syntax only decides how certain an item is; see {@link Origin}.
+ */
+final class ListItems {
+    /** A longer part is a clause of prose. */
+    private static final int MAX_PART_WORDS = 8;
+    /** Shorter codes between spaces are often the groups of one value, such as a postal code or a phone number. */
+    private static final int MIN_SPACED_CODE_LENGTH = 6;
+
+    private static final Pattern COLLECTION = Pattern.compile("(?s)[\\w.]*+[\\[{(].*[\\]})]");
+
+    /** A string with its type or prefix, or bare text. The suffix marks a member's name, or a collection's type. */
+    private static final Pattern ELEMENT = Pattern.compile(
+            "(?:(?:[\\w.]*+[(=]|[buN])*+"
+                    + "(?:\"(?<double>(?:[^\"\\\\]++|\\\\.)*+)\"|'(?<single>(?:[^'\\\\]++|\\\\.|(?<=\\w)''(?=\\w))*+)')(?!\\w)"
+                    + "(?<colon>\\s*+(?::(?!:)|=>))?|(?<bare>[^,{}\\[\\]\\s:](?:[^,{}\\[\\]:]++|:(?!\\s*+[\"']))*+)(?<opening>[\\[{:])?)");
+
+    private static final Pattern MEMBER = Pattern.compile("(?s)\\W*+\\p{L}[\\w ]{0,40}+(?::|=>?)\\s*+(?<value>.+)");
+    private static final Pattern KEYWORD = Pattern.compile("(?i)\\W*+(?:true|false|null|none|nan)?\\W*+");
+    private static final Pattern AMOUNT = Pattern.compile("[^\\d,]{0,4}\\d{1,2}(?:,\\d{3})++(?:\\.\\d++)?");
+    private static final Pattern NAME = Pattern.compile("\\p{Lu}\\S*+(?:\\s++\\p{Lu}\\S*+){0,8}");
+    private static final Pattern CODE =
+            Pattern.compile("(?=.*\\d)(?=.*[A-Za-z])[\\w.-]{3,}+|(?=(?:\\D*+\\d){5})[\\w.-]++"
+                    + "|(?=(?:\\D*+\\d){9})[\\d ().-]++|[^\\s@]++@\\S++");
+
+    private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
+    private static final CharMatcher ENCLOSING =
+            CharMatcher.anyOf("\"'()[]{}<>.+").or(CharMatcher.whitespace());
+    private static final CharMatcher WITHIN_WORD = CharMatcher.anyOf("._@-")
+            .or(CharMatcher.forPredicate(character -> Character.isUnicodeIdentifierPart(character) && character > ' '))
+            .or(CharMatcher.inRange(Character.MIN_SURROGATE, Character.MAX_SURROGATE))
+            .precomputed();
+    private static final CharMatcher WITHIN_PHRASE =
+            WITHIN_WORD.or(CharMatcher.anyOf(" \u00A0\u2010\u2011'’?\uFFFD")).precomputed();
+
+    private static final CharMatcher LIST_SEPARATOR = CharMatcher.anyOf(";|");
+    private static final Splitter LIST = createSplitter(LIST_SEPARATOR);
+    private static final Splitter COMMA = createSplitter(CharMatcher.is(','));
+    private static final Splitter SPACE = createSplitter(CharMatcher.whitespace());
+    private static final Splitter DASH = Splitter.on(" - ").trimResults();
+
+    private ListItems() {}
+
+    private static Splitter createSplitter(CharMatcher separator) {
+        return Splitter.on(separator).trimResults().omitEmptyStrings();
+    }
+
+    /** Returns false only if the ASCII text in {@code bytes[start, end)} has no items. It may be a quoted field. */
+    static boolean mayHaveItems(byte[] bytes, int start, int end) {
+        int quoteCount = end - start > 1 && bytes[start] == '"' && bytes[end - 1] == '"' ? 1 : 0;
+        boolean hasWords = false;
+        boolean hasCode = false;
+        boolean hasLetter = false;
+        int digitCount = 0;
+        for (int index = start + quoteCount; index < end - quoteCount; index++) {
+            char character = (char) bytes[index];
+            boolean isInner = index > start && index + 1 < end;
+            if (WITHIN_WORD.matches(character)) {
+                hasLetter |= Character.isLetter(character);
+                digitCount += DIGIT.matches(character) ? 1 : 0;
+                hasCode |= character == '@'
+                        || digitCount >= (hasLetter ? 1 : ValueMatcher.MIN_DIGITS)
+                        || (character == '-' && isInner && bytes[index - 1] == ' ');
+            } else if (WITHIN_PHRASE.matches(character)
+                    || (character == '/' && isInner && areDigits(bytes[index - 1], bytes[index + 1]))) {
+                hasWords = true;
+                hasLetter = false;
+                digitCount = 0;
+            } else {
+                return true;
+            }
+        }
+        return hasWords && hasCode;
+    }
+
+    private static boolean areDigits(int first, int second) {
+        return Character.isDigit(first) && Character.isDigit(second);
+    }
+
+    /** Cuts {@code text} at each character that is neither {@code kept} nor one of {@code keptInNumbers} between digits. */
+    private static List<String> splitAtOthers(String text, CharMatcher kept, String keptInNumbers) {
+        List<String> pieces = new ArrayList<>();
+        for (int start = 0, end = 0; end <= text.length(); end++) {
+            if (end < text.length()
+                    && (kept.matches(text.charAt(end))
+                            || (keptInNumbers.indexOf(text.charAt(end)) >= 0
+                                    && end > 0
+                                    && end + 1 < text.length()
+                                    && areDigits(text.charAt(end - 1), text.charAt(end + 1))))) {
+                continue;
+            }
+            if (end > start) {
+                pieces.add(text.substring(start, end));
+            }
+            start = end + 1;
+        }
+        return pieces;
+    }
+
+    /** An item may be a list itself. */
+    static Stream<Reading> listItems(String value) {
+        Stream<Reading> items = CharMatcher.anyOf("]})").matchesAnyOf(value)
+                        && COLLECTION.matcher(value).matches()
+                ? ELEMENT.matcher(value).results().flatMap(element -> readElement(element, value))
+                : splitText(value);
+        return items.filter(item -> !KEYWORD.matcher(item.text()).matches());
+    }
+
+    private static Stream<Reading> readElement(MatchResult element, String collection) {
+        if (element.group("bare") instanceof String bare) {
+            if (bare.equals(collection)) {
+                return splitText(bare);
+            }
+            if (element.group("opening") != null) {
+                return Stream.of(new Reading(bare, Origin.PART));
+            }
+            List<String> words = SPACE.splitToList(bare);
+            return Stream.concat(
+                            Stream.of(bare.strip()),
+                            words.stream().allMatch(DIGIT::matchesAnyOf) ? words.stream() : Stream.of())
+                    .flatMap(text -> readMember(text, Origin.ELEMENT));
+        }
+        String text = Objects.requireNonNullElse(element.group("double"), element.group("single"))
+                .strip();
+        return element.group("colon") == null || (isCodeOrName(text) && !FieldKinds.isPropertyName(text))
+                ? Stream.of(new Reading(text, Origin.ELEMENT))
+                : Stream.of();
+    }
+
+    /** Gives {@code text}, and its value if it has the form {@code name=value}. */
+    private static Stream<Reading> readMember(String text, Origin origin) {
+        Matcher member = MEMBER.matcher(text);
+        return (member.matches() ? Stream.of(text, member.group("value")) : Stream.of(text))
+                .map(item -> new Reading(item, origin));
+    }
+
+    private static Stream<Reading> splitText(String text) {
+        // The semicolon of an entity separates nothing; the decoded spelling is split instead.
+        if (text.contains(";") && !Escapes.decodeEntities(text).equals(text)) {
+            return Stream.of();
+        }
+        if (LIST_SEPARATOR.matchesAnyOf(text)) {
+            return LIST.splitToStream(text).flatMap(item -> readMember(item, Origin.ITEM));
+        }
+        if (WITHIN_WORD.matchesAllOf(text) || AMOUNT.matcher(text).matches()) {
+            return Stream.of();
+        }
+        List<String> pieces = COMMA.splitToStream(text).distinct().toList();
+        List<String> words = splitAtOthers(text, WITHIN_WORD, ":");
+        Stream<String> parts = Stream.of(
+                        pieces.stream(),
+                        splitAtOthers(text, WITHIN_PHRASE, "/:").stream().flatMap(DASH::splitToStream),
+                        words.stream().filter(ListItems::isCode))
+                .flatMap(stream -> stream)
+                .filter(part -> part.length() < text.length())
+                .distinct()
+                .filter(ListItems::isPart);
+        return Stream.concat(
+                selectItems(pieces, words)
+                        .filter(item -> item.length() < text.length())
+                        .map(item -> new Reading(item, Origin.ITEM)),
+                parts.map(part -> new Reading(part, Origin.PART)));
+    }
+
+    /** Commas and spaces also occur within names and addresses, so they make a list only of codes or full names. */
+    private static Stream<String> selectItems(List<String> pieces, List<String> words) {
+        Predicate<String> isFullName =
+                piece -> piece.contains(" ") && NAME.matcher(piece).matches();
+        if (words.stream().allMatch(word -> word.length() >= MIN_SPACED_CODE_LENGTH && isCode(word))) {
+            return words.stream();
+        }
+        List<String> codes = pieces.stream().filter(ListItems::isCode).toList();
+        if (pieces.stream().allMatch(isFullName)) {
+            return pieces.stream();
+        }
+        return 2 * codes.size() >= pieces.size() ? codes.stream() : Stream.of();
+    }
+
+    private static boolean isPart(String piece) {
+        long length = piece.codePoints().filter(Character::isLetterOrDigit).count();
+        return length >= (DIGIT.matchesAnyOf(piece) ? 3 : 2)
+                && CharMatcher.is(' ').countIn(piece) < MAX_PART_WORDS;
+    }
+
+    private static boolean isCode(String item) {
+        return (DIGIT.matchesAnyOf(item) || item.contains("@"))
+                && CODE.matcher(ENCLOSING.trimFrom(item)).matches();
+    }
+
+    static boolean isCodeOrName(String item) {
+        return isCode(item) || NAME.matcher(ENCLOSING.trimFrom(item)).matches();
+    }
+}
