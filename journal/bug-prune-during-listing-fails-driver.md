@@ -4,5 +4,5 @@
 - **Showed as:** A driver failed when a partition vanished between its glob and its listing.
 - **Cause:** Only a version conflict made the client compute the splits again.
 - **Fix:** A directory that an earlier listing showed and that is gone lists as empty, so the check of its parent reports the conflict.
-- **Test:** `ResumeTest.splitsAreComputedAgainWhenAListedDirectoryIsGone`
+- **Test:** `ResumeInterruptionTest.splitsAreComputedAgainWhenAListedDirectoryIsGone`
 - **Cost:** None.

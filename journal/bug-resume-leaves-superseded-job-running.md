@@ -4,5 +4,5 @@
 - **Showed as:** An interrupted resume's job committed after a later resume had confirmed other output.
 - **Cause:** The first marker was current again, so nothing was submitted and nothing killed.
 - **Fix:** A driver has one marker, which is deleted before it runs again. The end of a command kills the run's jobs that it neither submitted nor adopted.
-- **Test:** `ResumeTest.resumeEndsTheJobOfAnInterruptedResumeAndUsesTheJarThatItStartedWith`. Without the fixes it fails earlier, at its second job; the reproducer shows this bug alone.
+- **Test:** `ResumeInterruptionTest.resumeEndsTheJobOfAnInterruptedResumeAndUsesTheJarThatItStartedWith`. Without the fixes it fails earlier, at its second job; the reproducer shows this bug alone.
 - **Cost:** None.

@@ -4,5 +4,5 @@
 - **Showed as:** A resume with the same `--deadline` moved it to the next day.
 - **Cause:** A time of day counted from the present.
 - **Fix:** It counts from the run's first start.
-- **Test:** `ResumeTest.resumeKeepsAMissedDeadlineAndRefusesAnotherRunOrManifest`
+- **Test:** `ResumeInterruptionTest.resumeKeepsAMissedDeadlineAndRefusesAnotherRunOrManifest`
 - **Cost:** None.

@@ -1,11 +1,8 @@
 # resume-repeats-driver-after-later-driver-changed-files
 
-Open. Found by a tester, which is a model. No fix has been tried. Its script is in `cordon-tests/src/test/open-bugs`. The tester's report:
-
-- **Kind**: wrong answer, loss. **Promise**: C10, P2, P3.
-- **Trigger**: plain use. A night fails in an unrelated job and is resumed; nobody has changed any input. A later, succeeded entry of the same manifest (`after`) had (1) archived the first one's input, (2) added another source to the same running totals, or (3) deleted an intermediate directory.
-- **Expected**: only the failed job runs; the committed outputs stay.
-- **Got**: exit status 0. (1) The committed report is replaced by an empty one. (2) Both sources are added twice (3 becomes 5). (3) The intermediate is recomputed, so its new version recalls the accumulating driver, which counts the day twice.
-- **Cause**: `CompletionMarker.validateOrDelete` and the stage key compare the state at the *driver's* end with the present one, so a change by a later driver of the same run counts as the user's correction. `DriverInputs.applyOwnChanges` and `hasChangedInput` cover only the driver's own changes: the fix of resume-repeats-driver-that-moved-its-files holds only if the move is in the same `main`. commands.md says "called again once anything differs ... a cluster path", so the letter of that page is kept, but the resumed run does not equal an uninterrupted one.
-- **Same mistake elsewhere** (by reading): two drivers that rewrite one run log or watermark file.
-- **Repeats**: 2 of 2 runs; the control exits with 0.
+- **Found by:** an independent tester, a model.
+- **Showed as:** A resume for an unrelated failure emptied a report or counted a day twice, after a later driver had archived the input, added to the same totals, or deleted an intermediate directory.
+- **Cause:** The state at a driver's end was compared with the present one, so a change by the run's own later drivers counted as a user's correction.
+- **Fix:** Each call of a driver records its net changes of the cluster (`CallRecorder`). A resume undoes those of later drivers, path by path, before it compares (`ResumePlanner`). A driver whose input the run has consumed is skipped if nothing else differs, and fails otherwise, as after a change of the jar.
+- **Test:** `ResumeSideEffectsTest.changesOfLaterDriversRecallNoDriver`.
+- **Cost:** Each driver of a batch writes one record, and one more before each change of an existing path. A correction is refused once a later driver has removed any input file, even an old partition. Moves by tasks and subprocesses are not recorded.

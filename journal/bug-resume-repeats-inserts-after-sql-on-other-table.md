@@ -1,10 +1,8 @@
 # resume-repeats-inserts-after-sql-on-other-table
 
-Open. Found by a tester, which is a model. No fix has been tried. Its script is in `cordon-tests/src/test/open-bugs`. The tester's report:
-
-- **Kind**: wrong answer (duplicate database rows). **Promise**: C10, P2; commands.md: a job is not repeated after "`CREATE`, `INSERT` or an `UPDATE` of another table", and fails if the driver "has deleted only from other tables".
-- **Trigger**: plain use. A resume for an unrelated failure; the succeeded loading driver runs a query and one of: (1) `update job_log ... where name = 'load_visits'` before loading `visits`; (2) `delete from claims_rejects` before loading `claims`; (3) any `UPDATE` of another table, when the reducer inserts through JDBC and not `DBOutputFormat`; (4) two `CREATE ... IF NOT EXISTS` in one `execute`.
-- **Expected**: 2 rows in each table (the job is reused, or the driver fails). **Got**: 4 in each, and exit status 0.
-- **Cause**: `ExternalAccesses.namesOnlyOtherTables` tests `statement.contains(name)`, which matches literals and longer names (1, 2), and always matches the empty name (3). `DriverCalls.ADDITION` accepts one statement only (4). `mayHaveUndone` then counts "may have" as "has", and `ExternalJobs.validateRepetition` returns early.
-- **Same mistake elsewhere** (by reading): an `UPDATE` of the target table, or its retention `DELETE ... WHERE day < ?`, undoes no insert either.
-- **Repeats**: 2 of 2 runs; the control exits with 0.
+- **Found by:** an independent tester, a model.
+- **Showed as:** A resume inserted a job's rows again after harmless SQL of its driver: an `UPDATE` with the table's name in a literal, a `DELETE` from a table with a longer name, or two `CREATE` statements in one call.
+- **Cause:** Names were matched as substrings, and "may have undone the writes" counted as "has undone them".
+- **Fix:** `SqlChanges` gives one of three answers for the job's table. Unchanged: the job is reused. Emptied or dropped: it runs again. Unknown, as after a subprocess, a procedure or a retention `DELETE`: the driver fails. A `DELETE` by a condition such as `day = ?` allows the job only if the database reports as many rows as the job wrote.
+- **Test:** `SqlChangesTest`, and the tables `replaced` and `retained` of `ResumeSideEffectsTest.loadOfAFailedDriverIsReusedIfItsInputHasTheSameContentAndRefusedOtherwise`.
+- **Cost:** The table of a reducer's own JDBC calls is unknown, so such a job is refused even if its driver has emptied the table. The equal row count is evidence, not proof.

@@ -1,9 +1,8 @@
 # side-file-disables-repeated-insert-check
 
-Open. Found by a tester, which is a model. No fix has been tried. Its script is in `cordon-tests/src/test/open-bugs`. The tester's report:
-
-- **Kind**: wrong answer (duplicate database rows). **Promise**: C10; commands.md: a job that "has written there and has not failed, and only its settings ... differ: the driver fails".
-- **Trigger**: a `DBOutputFormat` driver sets a load timestamp, and its reducer also writes one cluster file (a summary, or rejected rows). A resume for an unrelated failure.
-- **Expected**: 2 rows; the driver is refused, as it is in the control. **Got**: 4 rows and exit status 0.
-- **Cause**: `ExternalJobs.validateRepetition` returns if `earlier.getPathStatesList()` has any written path. That exemption is meant for unknown output formats that only write cluster files, but also covers jobs with a recorded JDBC write.
-- **Repeats**: 2 of 2 runs; the control exits with 0.
+- **Found by:** an independent tester, a model.
+- **Showed as:** A `DBOutputFormat` job with a changed setting inserted its rows again in a resume, because its reducer also wrote a cluster file.
+- **Cause:** The check exempted each job that wrote a cluster file. It also exempted a changed jar, arguments or input, a failed job, and a job with another output directory or number.
+- **Fix:** Those exemptions are removed. A job that had a write permit runs again only if its driver [has removed the rows](bug-resume-repeats-inserts-after-sql-on-other-table.md), or if the only transaction of its `DBOutputFormat` failed.
+- **Test:** `ExternalJobsTest`.
+- **Cost:** A correction needs a new run for that driver, also if the job's writes are idempotent, if its `POST` or socket only reads, or if its own output format writes only cluster files.

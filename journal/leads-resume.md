@@ -21,5 +21,10 @@ manual allows a rerun of a job whose output is gone, but here the resume's own c
 - If a setting now names another table or URL, with the same arguments and input, the job is refused too, since the check does
   not compare targets. That refusal is often needless, and is **not fixed**. Unequal names alone prove nothing: a view, a
   host's alias or a URL's options can name the same table.
-- The check is bypassed when the driver's jar or arguments differ, when an original input has changed, or when the driver has
-  run a subprocess. An appending job then repeats its rows. This is **not fixed** either.
+- A changed jar, arguments or original input, and a subprocess, [no longer bypass the check](bug-side-file-disables-repeated-insert-check.md).
+
+## The seeded test on bfbe6e28
+
+`ResumeTest.resumeAfterAnyChangeEqualsANewRunAndRepeatsNothingOtherwise` was copied into that release and run. Unchanged, it fails
+before any comparison, since the release refuses the directory that the `cache` driver adds as a cache file. Without that driver,
+**its comparison fails**: after the change of the local file, the resume succeeds with `ICU 10` in `chain`, where a new run has `ICU 80`.

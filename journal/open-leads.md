@@ -15,8 +15,8 @@ What the fixes left undone, and what testers suspected without a script. Develop
   that a record's stream collects into a set.
 - `intern()` among one job's tasks on a worker; `leads-library-rules.md` says why it has no single right result.
 - A disk error that a shared library swallows other than in a quiet `close` is not seen.
-- A resume does not see what tasks read outside the cluster, or what `-libjars` classes do in a driver. After a subprocess,
-  a driver that had failed repeats its database job. A resumed driver that skips jobs gives the next ones their IDs.
+- A resume does not see what tasks read outside the cluster, or what `-libjars` classes do in a driver.
+  A resumed driver that skips jobs gives the next ones their IDs.
 - A driver's method near 64 KB may no longer fit after `AccessRewriter`.
 
 ## Labels and tasks, from the last reviews
@@ -59,5 +59,4 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 From their reading only:
 
-- A retention `DELETE` on the target table makes a resume repeat inserts.
 - `splitAsStream`, `Matcher.group`, `readTree`, `toArray`, `getPropsWithPrefix` and `getValByRegex` may hide a filter's operand too.

@@ -10,20 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells by its text whether a statement may change a database. {@link ProcessStateRewriter} makes job code call it. */
 public final class SqlStatements {
-    private static final Pattern COMMENT = Pattern.compile("(?s)/\\*.*?\\*/|(?m:^\\s*--[^\\n]*)");
+    private static final Pattern COMMENT_OR_LITERAL = Pattern.compile("(?s)/\\*.*?\\*/|--[^\\n]*|'[^']*'");
     private static final Pattern QUERY = Pattern.compile(
             "(?is)(?!.*\\binto\\b)[\\s(]*(select|show|set|use|describe|values|alter\\s+session|with(?!.*\\b(delete|update|insert|merge)\\b))\\b[^;]*;?\\s*");
     private static final Pattern CHANGE =
             Pattern.compile("(?i)(^|[;()])\\s*(insert|update|delete|merge|upsert)\\s+[^\\s(]");
-    private static final Pattern LITERAL = Pattern.compile("'[^']*'");
     private static final Map<Object, String> TEXTS_BY_STATEMENT =
             new MapMaker().weakKeys().makeMap();
 
     private SqlStatements() {}
-
-    public static String removeComments(String text) {
-        return COMMENT.matcher(text).replaceAll(" ");
-    }
 
     /** Whether {@code text} only reads, or configures its session. */
     public static boolean isQuery(String text) {
@@ -34,8 +29,9 @@ public final class SqlStatements {
         return CHANGE.matcher(extractSyntax(text)).find();
     }
 
-    private static String extractSyntax(String text) {
-        return LITERAL.matcher(removeComments(text)).replaceAll("''");
+    /** Removes the comments of {@code text}, and empties its literals. */
+    public static String extractSyntax(String text) {
+        return COMMENT_OR_LITERAL.matcher(text).replaceAll(match -> text.charAt(match.start()) == '\'' ? "''" : " ");
     }
 
     /** {@code statement} is the text, or a prepared statement. */

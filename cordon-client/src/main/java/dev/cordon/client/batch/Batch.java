@@ -1,5 +1,8 @@
 package dev.cordon.client.batch;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
+import com.google.common.graph.Traverser;
 import dev.cordon.client.driver.Driver;
 import dev.cordon.client.driver.DriverResult;
 import dev.cordon.client.driver.DriverRunner;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 
@@ -39,9 +43,14 @@ public final class Batch implements Closeable {
     /** Opens the jars, and fails when one is missing. */
     public Batch(Manifest manifest) throws IOException {
         this.manifest = manifest;
+        Map<String, Manifest.Entry> entriesByName = Maps.uniqueIndex(manifest.entries(), Manifest.Entry::name);
+        Traverser<String> dependencies = Traverser.forGraph(
+                name -> Objects.requireNonNull(entriesByName.get(name)).after());
         try {
             for (Manifest.Entry entry : manifest.entries()) {
-                drivers.put(entry.name(), createDriver(entry));
+                drivers.put(
+                        entry.name(),
+                        createDriver(entry, ImmutableSet.copyOf(dependencies.breadthFirst(entry.after()))));
             }
         } catch (IOException e) {
             close();
@@ -52,6 +61,7 @@ public final class Batch implements Closeable {
     /** Returns each job's result by name, in order of completion. A job after one that failed fails without running. */
     public Map<String, DriverResult> run(DriverRunner runner, int maxConcurrency, Listener... listeners)
             throws InterruptedException {
+        runner.registerDrivers(Map.copyOf(drivers));
         List<Manifest.Entry> waiting = new ArrayList<>(manifest.entries());
         waiting.sort(Comparator.comparingInt(Manifest.Entry::priority).reversed());
         Map<String, DriverResult> results = new LinkedHashMap<>();
@@ -89,13 +99,13 @@ public final class Batch implements Closeable {
         }
     }
 
-    private Driver createDriver(Manifest.Entry entry) throws IOException {
+    private Driver createDriver(Manifest.Entry entry, Set<String> upstreamNames) throws IOException {
         JobJar jar = jars.get(entry.jar());
         if (jar == null) {
             jar = new JobJar(entry.jar());
             jars.put(entry.jar(), jar);
         }
-        return new Driver(entry.name(), jar, entry.className(), entry.arguments(), entry.priority());
+        return new Driver(entry.name(), jar, entry.className(), entry.arguments(), entry.priority(), upstreamNames);
     }
 
     private DriverResult runDriver(DriverRunner runner, Manifest.Entry entry) {

@@ -32,6 +32,9 @@ final class AccessRewriter extends BufferedMethod {
             if (instruction instanceof MethodInsnNode call
                     && DriverCalls.isObserved(call.owner, call.name, call.desc)) {
                 instructions.insertBefore(call, reportCall(call, firstFreeLocal));
+                if (DriverCalls.hasObservedResult(call.owner, call.name)) {
+                    instructions.insert(call, reportResult(call, firstFreeLocal));
+                }
             } else if (instruction instanceof InvokeDynamicInsnNode lambda) {
                 for (Object argument : lambda.bsmArgs) {
                     if (argument instanceof Handle target
@@ -71,6 +74,29 @@ final class AccessRewriter extends BufferedMethod {
         maxLocals = Math.max(maxLocals, local);
         code.add(createCall("beforeCall", "(Ljava/lang/String;[Ljava/lang/Object;)V"));
         code.add(reloads);
+        return code;
+    }
+
+    /** Takes the receiver and the statement's text from the locals of {@link #reportCall}. */
+    private static InsnList reportResult(MethodInsnNode call, int firstFreeLocal) {
+        Type result = Type.getReturnType(call.desc);
+        InsnList code = new InsnList();
+        code.add(new InsnNode(result.getSize() == 2 ? DUP2 : DUP));
+        if (result.getSort() != Type.OBJECT) {
+            String box = switch (result.getSort()) {
+                case Type.BOOLEAN -> "java/lang/Boolean";
+                case Type.LONG -> "java/lang/Long";
+                default -> "java/lang/Integer";
+            };
+            code.add(new MethodInsnNode(
+                    INVOKESTATIC, box, "valueOf", Type.getMethodDescriptor(Type.getObjectType(box), result), false));
+        }
+        code.add(new VarInsnNode(ALOAD, firstFreeLocal));
+        code.add(
+                call.desc.startsWith("(Ljava/lang/String;")
+                        ? new VarInsnNode(ALOAD, firstFreeLocal + 1)
+                        : new InsnNode(ACONST_NULL));
+        code.add(createCall("afterSqlCall", "(Ljava/lang/Object;Ljava/lang/Object;Ljava/lang/String;)V"));
         return code;
     }
 

@@ -10,6 +10,7 @@ import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 
@@ -18,8 +19,14 @@ import java.util.concurrent.ExecutionException;
  *
  * @param name identifies the driver within its batch
  * @param priority a higher value runs first
+ * @param upstreamNames the drivers that it is after, directly or through others
  */
-public record Driver(String name, JobJar jar, String className, List<String> arguments, int priority) {
+public record Driver(
+        String name, JobJar jar, String className, List<String> arguments, int priority, Set<String> upstreamNames) {
+    public Driver(String name, JobJar jar, String className, List<String> arguments, int priority) {
+        this(name, jar, className, arguments, priority, Set.of());
+    }
+
     /** As in {@code hadoop jar}, a first word that names no class of the jar is an argument of its Main-Class. */
     public static Driver parse(JobJar jar, List<String> words, int priority) throws IOException {
         if (!words.isEmpty() && jar.containsClass(words.getFirst())) {

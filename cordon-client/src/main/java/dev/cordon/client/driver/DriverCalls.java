@@ -1,6 +1,5 @@
 package dev.cordon.client.driver;
 
-import dev.cordon.jvm.SqlStatements;
 import dev.cordon.protocol.catalog.PathDepth;
 import java.io.File;
 import java.net.URL;
@@ -9,6 +8,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -43,9 +43,6 @@ public final class DriverCalls {
     private static final Pattern SETTING_METHOD =
             Pattern.compile("org/apache/hadoop/(conf/Configuration|mapred/JobConf)\\.get\\w*");
     private static final Pattern SETTING_VARIABLE = Pattern.compile("\\$\\{(?:env\\.(\\w+)|([^${} ]+))");
-    private static final Pattern UPDATE = Pattern.compile("(?is)\\s*update\\b[^;]*;?\\s*");
-    private static final Pattern DELETION =
-            Pattern.compile("(?is)(?!.*\\bcascade\\b)\\s*(delete|truncate|drop\\s+table)\\b[^;]*;?\\s*");
     private static final Pattern CALENDAR_METHOD = Pattern.compile(
             "java/sql/(Date|Timestamp)\\.<init>|java/text/\\w*DateFormat\\.format|"
                     + "java/time/\\w+\\.(ofEpoch.*|ofInstant|atZone|atOffset|truncatedTo)|java/time/(?!Instant)\\w+\\.now"
@@ -58,8 +55,6 @@ public final class DriverCalls {
                     + "|org/apache/(http|hc)/.*/methods/Http(Get|Head|Post|Put|Patch|Delete)\\.<init>");
     private static final Pattern URL_METHOD = Pattern.compile("java/net/URL\\.open(Stream|Connection)");
 
-    private static final Pattern ADDITION =
-            Pattern.compile("(?is)\\s*(create(?!\\s+or\\b)|insert(?!\\s+overwrite\\b))\\b[^;]*;?\\s*");
     private static final Pattern WRITING_NAME =
             Pattern.compile("(?i).*(write|output|print|create|delete|mkdir|append|store|touch|toLocal).*");
     private static final Pattern COPYING_NAME = Pattern.compile("(?i).*\\.(copy|move|rename).*");
@@ -90,6 +85,10 @@ public final class DriverCalls {
                         .anyMatch(pattern -> pattern.matcher(method).matches());
     }
 
+    static boolean hasObservedResult(String owner, String name) {
+        return owner.startsWith("java/sql/") && name.matches("prepareStatement|execute((Large)?Update)?");
+    }
+
     static boolean isObservedReference(String owner, String name) {
         String method = owner + "." + name;
         return owner.equals("java/nio/file/Files")
@@ -106,6 +105,14 @@ public final class DriverCalls {
     public static void beforeCall(String method, @Nullable Object[] operands) {
         findAccesses(WALKER.getCallerClass())
                 .ifPresent(accesses -> recordCall(accesses, method, Arrays.asList(operands)));
+    }
+
+    /** See {@link ExternalAccesses#recordSqlResult}. */
+    public static void afterSqlCall(@Nullable Object result, Object receiver, @Nullable String text)
+            throws SQLException {
+        if (result != null && findAccesses(WALKER.getCallerClass()).orElse(null) instanceof ExternalAccesses accesses) {
+            accesses.recordSqlResult(result, receiver, text);
+        }
     }
 
     private static Optional<ExternalAccesses> findAccesses(Class<?> caller) {
@@ -134,7 +141,7 @@ public final class DriverCalls {
         } else if (CALENDAR_METHOD.matcher(method).matches()) {
             accesses.recordDate();
         } else if (SQL_METHOD.matcher(method).matches()) {
-            text.ifPresent(statement -> recordStatement(accesses, statement));
+            text.ifPresent(accesses::recordSql);
         } else if (COMMAND_METHOD.matcher(method).matches()) {
             if (method.matches(".*/Http(Get|Head)\\..*") || operands.stream().anyMatch(DriverCalls::isHttpQuery)) {
                 accesses.recordUnverifiableRead();
@@ -184,19 +191,6 @@ public final class DriverCalls {
             case OpenOption[] options -> List.of(options).contains(StandardOpenOption.WRITE);
             case null, default -> false;
         };
-    }
-
-    private static void recordStatement(ExternalAccesses accesses, String text) {
-        String statement = SqlStatements.removeComments(text);
-        if (SqlStatements.isQuery(statement)) {
-            accesses.recordUnverifiableRead();
-        } else if (UPDATE.matcher(statement).matches()) {
-            accesses.recordUpdate(statement, false);
-        } else if (DELETION.matcher(statement).matches()) {
-            accesses.recordUpdate(statement, true);
-        } else {
-            accesses.recordWrite(!ADDITION.matcher(statement).matches());
-        }
     }
 
     private static List<String> listLocalPaths(String method, List<@Nullable Object> operands) {

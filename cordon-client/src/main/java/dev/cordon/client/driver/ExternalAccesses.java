@@ -1,16 +1,19 @@
 package dev.cordon.client.driver;
 
+import com.google.common.collect.MapMaker;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Files;
 import dev.cordon.client.TemporaryFiles;
+import dev.cordon.jvm.SqlStatements;
 import dev.cordon.protocol.catalog.PathDepth;
 import java.io.File;
 import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -18,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a driver has read and changed outside the cluster, so that a resume can tell whether to call it again. Thread-safe. */
 public final class ExternalAccesses {
@@ -27,21 +31,23 @@ public final class ExternalAccesses {
     private static final String DATE = "date";
 
     private final Runnable writeCheck;
+    private final boolean isResume;
+    private final Map<Object, String> textsByStatement =
+            new MapMaker().weakKeys().makeMap();
     /** By a kind, a colon and a name. The kind of a local file's content is a {@link PathDepth}. */
     private final Map<String, String> firstStatesByKey = new ConcurrentHashMap<>();
 
     private final Set<String> writtenPaths = ConcurrentHashMap.newKeySet();
     private final Set<String> writtenProperties = ConcurrentHashMap.newKeySet();
-    private final Set<String> updateStatements = ConcurrentHashMap.newKeySet();
+    private final SqlChanges sqlChanges = new SqlChanges();
     private volatile boolean hasUnverifiableRead;
     private volatile boolean hasWritten;
     private volatile boolean hasInspectedFiles;
     private volatile boolean hasRunCommand;
-    private volatile boolean mayHaveDeleted;
-    private volatile boolean hasDeletedRows;
 
     /** {@code writeCheck} precedes each change of another system, and throws to prevent it. */
-    public ExternalAccesses(Runnable writeCheck) {
+    public ExternalAccesses(Runnable writeCheck, boolean isResume) {
+        this.isResume = isResume;
         this.writeCheck = writeCheck;
     }
 
@@ -87,18 +93,16 @@ public final class ExternalAccesses {
         hasUnverifiableRead = true;
     }
 
-    /** A change of a database or another system. {@code mayDelete} unless it is known only to add. */
-    void recordWrite(boolean mayDelete) {
+    /** Precedes a change of a database or another system. */
+    private void recordWrite() {
         writeCheck.run();
         hasWritten = true;
-        if (mayDelete) {
-            mayHaveDeleted = true;
-        }
     }
 
     /** A subprocess or a request, which may read or delete anything, or nothing. */
     void recordCommand() {
-        recordWrite(true);
+        recordWrite();
+        sqlChanges.recordUnknownChange();
         hasUnverifiableRead = true;
         hasRunCommand = true;
     }
@@ -115,39 +119,46 @@ public final class ExternalAccesses {
         return hasWritten;
     }
 
-    /** An UPDATE, or with {@code deletes} a DELETE, TRUNCATE or DROP TABLE. */
-    void recordUpdate(String statement, boolean deletes) {
-        recordWrite(false);
-        if (deletes) {
-            hasDeletedRows = true;
+    /** {@code text} may hold several statements. */
+    void recordSql(String text) {
+        for (String statement : SqlChanges.splitStatements(text)) {
+            if (SqlStatements.isQuery(statement)) {
+                recordUnverifiableRead();
+            } else {
+                recordWrite();
+                sqlChanges.recordStatement(statement);
+            }
         }
-        updateStatements.add(statement.toLowerCase(Locale.ROOT));
     }
 
-    public boolean mayHaveDeleted() {
-        return mayHaveDeleted || hasDeletedRows;
-    }
-
-    /** Whether the driver may have undone what an earlier job wrote to {@code table}, which is empty if it is unknown. */
-    public boolean mayHaveUndone(String table) {
-        return hasDeletedRows || !namesOnlyOtherTables(table);
-    }
-
-    /** Whether each change that may have removed rows was a statement that does not name {@code table}. */
-    public boolean namesOnlyOtherTables(String table) {
-        String name = table.toLowerCase(Locale.ROOT).replaceAll(".*\\.|\\W", "");
-        return !mayHaveDeleted && updateStatements.stream().noneMatch(statement -> statement.contains(name));
-    }
-
-    /** After the driver has ended: what it read as it found it, and what it wrote as it left it.
-     *
-     * @param includesAmbientState whether to list the date and the whole environment, which often reach only a log line
+    /**
+     * Follows a call of {@code receiver} that has prepared or executed a statement. {@code text} is null for the execution of a
+     * prepared one.
      */
-    public Map<String, String> listStates(boolean includesAmbientState) {
-        Map<String, String> states = new HashMap<>(firstStatesByKey);
-        if (!includesAmbientState) {
-            states.keySet().removeAll(Set.of(DATE + ":", VARIABLE + ":"));
+    void recordSqlResult(Object result, Object receiver, @Nullable String text) throws SQLException {
+        String statement = text != null ? text : textsByStatement.get(receiver);
+        if (!isResume || statement == null) {
+            return;
         }
+        switch (result) {
+            case Statement prepared -> textsByStatement.put(prepared, statement);
+            case Number rowCount -> sqlChanges.recordRowCount(statement, rowCount.longValue());
+            case Boolean hasResultSet
+            when !hasResultSet
+                    && receiver instanceof Statement executed
+                    && SqlChanges.findSelectiveDeletion(statement).isPresent() ->
+                sqlChanges.recordRowCount(statement, executed.getUpdateCount());
+            default -> {}
+        }
+    }
+
+    public SqlChanges getSqlChanges() {
+        return sqlChanges;
+    }
+
+    /** After the driver has ended: what it read as it found it, and what it wrote as it left it. */
+    public Map<String, String> listStates() {
+        Map<String, String> states = new HashMap<>(firstStatesByKey);
         for (String path : writtenPaths) {
             for (PathDepth depth : PathDepth.values()) {
                 states.computeIfPresent(depth + ":" + path, (key, _) -> readState(key));
@@ -159,12 +170,24 @@ public final class ExternalAccesses {
         return states;
     }
 
+    /**
+     * Whether {@code states}, a result of {@link #listStates}, still hold.
+     *
+     * @param comparesAmbientState whether to compare the date and the whole environment, which often reach only a log line
+     */
+    public static boolean areCurrent(Map<String, String> states, boolean comparesAmbientState) {
+        return states.entrySet().stream()
+                .filter(state -> comparesAmbientState
+                        || !Set.of(DATE + ":", VARIABLE + ":").contains(state.getKey()))
+                .allMatch(state -> readState(state.getKey()).equals(state.getValue()));
+    }
+
     private void recordState(String key) {
         firstStatesByKey.computeIfAbsent(key, ExternalAccesses::readState);
     }
 
     /** The current state for a key of {@link #listStates}. It is a digest, because a variable may hold a password. */
-    public static String readState(String key) {
+    private static String readState(String key) {
         String kind = key.substring(0, key.indexOf(':'));
         String name = key.substring(kind.length() + 1);
         Object state = switch (kind) {

@@ -1,17 +1,24 @@
 package dev.cordon.client.submit;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import dev.cordon.client.JobClient;
 import dev.cordon.client.driver.Driver;
 import dev.cordon.client.driver.DriverResult;
 import dev.cordon.client.driver.DriverRunner;
 import dev.cordon.protocol.catalog.RunClient;
 import dev.cordon.protocol.job.JobReport;
+import dev.cordon.protocol.transport.Failures;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.StorageClient;
 import dev.cordon.storage.hadoop.AccessListener;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.fs.FileSystem;
@@ -35,6 +42,9 @@ public final class ClusterRunner implements DriverRunner {
     private final RowLayouts rowLayouts;
     private final SplitCache splits;
     private final AtomicInteger activePollCount = new AtomicInteger();
+    private final CallJournal journal;
+    private final PathStates pathStates;
+    private volatile Map<String, Driver> driversByName = Map.of();
 
     public ClusterRunner(Transport transport, RunOptions options, JobListener listener) throws IOException {
         this.options = options;
@@ -53,25 +63,73 @@ public final class ClusterRunner implements DriverRunner {
         uploader = new ContentUploader(files, storage.catalog());
         rowLayouts = new RowLayouts(storage.catalog());
         splits = new SplitCache(storage.catalog());
+        journal = new CallJournal(files, options);
+        pathStates = PathStates.fromCatalog(storage.catalog());
     }
 
     /** Succeeds only when the driver exits with status 0 and every job that it submitted has committed. */
     @Override
     public DriverResult run(Driver driver) throws InterruptedException {
         try {
-            CompletionMarker marker = new CompletionMarker(this, driver);
-            if (options.mode() == RunOptions.Mode.RESUME && marker.validateOrDelete()) {
+            CallHistory history = new CallHistory(journal.listCalls(), pathStates);
+            ResumePlanner planner = new ResumePlanner(history, driversByName, this::computeDriverKey);
+            if (planner.canSkip(driver)) {
                 return DriverResult.SUCCESS;
             }
-            DriverSession session = new DriverSession(this, driver);
-            DriverResult result = session.finish(driver.run(session));
-            if (result.isSuccess() && !options.runId().isEmpty()) {
-                marker.writeIfNeeded(session);
+            SortedSet<String> consumedPaths = planner.listConsumedInputs(driver);
+            ConsumedInputGuard guard = new ConsumedInputGuard(
+                    consumedPaths,
+                    history.listCalls(driver.name()),
+                    history.listLaterCalls(driver.name(), driver.upstreamNames()),
+                    pathStates);
+            if (planner.hasSucceeded(driver) && !consumedPaths.isEmpty()) {
+                throw guard.refuse(
+                        "its code, its arguments or something else that it used has changed since it succeeded");
             }
-            return result;
+            DriverSession session = new DriverSession(this, driver, guard);
+            if (planner.hasSucceeded(driver)) {
+                session.getRecorder().orElseThrow().recordStart();
+            }
+            DriverResult result = session.finish(driver.run(session));
+            return result.exitStatus() == Failures.EXIT_UNAVAILABLE ? result : recordEnd(session, result);
         } catch (IOException e) {
             return DriverResult.fromException(e);
         }
+    }
+
+    private static DriverResult recordEnd(DriverSession session, DriverResult result) {
+        try {
+            if (session.getRecorder().orElse(null) instanceof CallRecorder recorder) {
+                for (JobReport job : session.getReports().values()) {
+                    session.getInputs().recordTaskAccesses(job.getId());
+                }
+                recorder.recordEnd(result.isSuccess() ? DriverCompletions.encodeCompletion(session) : ByteString.EMPTY);
+            }
+            return result;
+        } catch (IOException e) {
+            return result.isSuccess() ? DriverResult.fromException(e) : result;
+        }
+    }
+
+    @Override
+    public void registerDrivers(Map<String, Driver> driversByName) {
+        this.driversByName = driversByName;
+    }
+
+    /** A digest of the driver's jar, class and arguments, and of the platform. */
+    String computeDriverKey(Driver driver) throws IOException {
+        Hasher hasher = Hashing.sha256().newHasher();
+        hasher.putUnencodedChars(uploader.uploadLocalJar(driver.jar().getCopy()));
+        hasher.putUnencodedChars(platform + '\0' + driver.className());
+        driver.arguments().forEach(argument -> hasher.putUnencodedChars('\0' + argument));
+        return hasher.hash().toString();
+    }
+
+    /** Empty outside a run. */
+    Optional<CallRecorder> createRecorder(Driver driver, DriverInputs inputs) {
+        return options.runId().isEmpty()
+                ? Optional.empty()
+                : Optional.of(new CallRecorder(journal, pathStates, inputs, driver.name()));
     }
 
     /** Returns when the job has ended, or after a wait that grows with the number of jobs being polled. */

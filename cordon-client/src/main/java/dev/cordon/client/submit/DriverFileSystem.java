@@ -184,7 +184,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
             session.getStaging().createDirectory(getAbsolutePath(path));
             return true;
         }
-        session.getInputs().recordCreation(getAbsolutePath(path));
+        session.recordCreation(getAbsolutePath(path));
         return isExplaining() || call(() -> getCluster().mkdirs(makeQualified(path), permission));
     }
 

@@ -1,18 +1,22 @@
 package dev.cordon.client.submit;
 
+import static dev.cordon.client.submit.PathStates.isWithin;
+import static dev.cordon.client.submit.PathStates.listAncestors;
+
 import dev.cordon.protocol.InputManifest;
 import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.catalog.PathState;
 import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.job.InputFile;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.PathDigests;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +25,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.mapreduce.JobID;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +43,7 @@ final class DriverInputs {
 
     private final Set<String> writtenTrees = ConcurrentHashMap.newKeySet();
     private final Set<String> createdPaths = ConcurrentHashMap.newKeySet();
+    private final Set<String> taskOutputPaths = ConcurrentHashMap.newKeySet();
 
     /** The entries of each listed directory just before the driver's first change below it. */
     private final Map<String, List<PathStatus>> unchangedListingsByKey = new ConcurrentHashMap<>();
@@ -45,12 +51,12 @@ final class DriverInputs {
     /** The trees whose content the driver or its jobs have computed. */
     private final Set<String> producedTrees = ConcurrentHashMap.newKeySet();
 
-    private final Set<String> openedPaths = ConcurrentHashMap.newKeySet();
+    private final Set<InputFile> openedFiles = ConcurrentHashMap.newKeySet();
 
     /** Those that were opened before a submission, which they may have influenced. */
-    private final Set<String> openedInputPaths = ConcurrentHashMap.newKeySet();
+    private final Set<InputFile> openedInputFiles = ConcurrentHashMap.newKeySet();
 
-    private final List<JobInput> jobInputs = new CopyOnWriteArrayList<>();
+    private final Map<JobID, JobInput> inputsByJob = new ConcurrentHashMap<>();
 
     private record JobInput(InputManifest manifest, Set<String> producedTrees) {}
 
@@ -78,7 +84,10 @@ final class DriverInputs {
 
     void recordFile(FileEntry file) {
         if (!isWithin(file.getPath(), producedTrees)) {
-            openedPaths.add(file.getPath());
+            openedFiles.add(InputFile.newBuilder()
+                    .setPath(file.getPath())
+                    .setVersion(file.getVersion())
+                    .build());
         }
         recordState(
                 createKey(file.getPath(), PathDepth.PATH_DEPTH_STATUS),
@@ -102,6 +111,7 @@ final class DriverInputs {
         for (PathState state : catalog.listJobPathStates(jobId)) {
             if (state.getWritten()) {
                 recordCreation(state.getPath());
+                taskOutputPaths.add(state.getPath());
             } else {
                 recordState(createKey(state.getPath(), state.getDepth()), state.getDigest());
             }
@@ -154,20 +164,29 @@ final class DriverInputs {
         }
     }
 
-    void recordJobInput(InputManifest manifest) {
-        openedInputPaths.addAll(openedPaths);
-        jobInputs.add(new JobInput(manifest, Set.copyOf(producedTrees)));
+    void recordJobInput(JobID jobId, InputManifest manifest) {
+        openedInputFiles.addAll(openedFiles);
+        inputsByJob.put(jobId, new JobInput(manifest, Set.copyOf(producedTrees)));
+    }
+
+    /** A job that has failed has no result that depends on its input. */
+    void discardJobInput(JobID jobId) {
+        inputsByJob.remove(jobId);
+    }
+
+    /** The files that the driver's jobs depend on, apart from those that the driver or its jobs have written. */
+    Stream<InputFile> streamOriginalInputs() {
+        return Stream.concat(
+                        inputsByJob.isEmpty() ? Stream.empty() : openedInputFiles.stream(),
+                        inputsByJob.values().stream()
+                                .flatMap(input -> input.manifest.getFiles().stream()
+                                        .filter(file -> !isWithin(file.getPath(), input.producedTrees))))
+                .filter(file -> !taskOutputPaths.contains(file.getPath()));
     }
 
     /** Whether the driver has moved, deleted or replaced a file that it or its jobs read, so that a second call would not repeat the first. */
     boolean hasChangedInput() {
-        return Stream.concat(
-                        openedInputPaths.stream(),
-                        jobInputs.stream()
-                                .flatMap(input -> input.manifest.getFiles().stream()
-                                        .map(file -> file.getPath())
-                                        .filter(path -> !isWithin(path, input.producedTrees))))
-                .anyMatch(path -> isWithin(path, writtenTrees));
+        return streamOriginalInputs().anyMatch(file -> isWithin(file.getPath(), writtenTrees));
     }
 
     private void captureListings(String path) throws IOException {
@@ -202,19 +221,6 @@ final class DriverInputs {
         }
     }
 
-    private static boolean isWithin(String path, Set<String> trees) {
-        return !trees.isEmpty() && listAncestors(path).stream().anyMatch(trees::contains);
-    }
-
-    /** Includes the absolute {@code path} itself. */
-    private static List<String> listAncestors(String path) {
-        List<String> ancestors = new ArrayList<>(List.of("/"));
-        for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
-            ancestors.add(path.substring(0, end));
-        }
-        return ancestors;
-    }
-
     /** After the driver has ended: its inputs as it found them, and what it wrote as it left it. */
     Map<String, String> listStates() throws IOException {
         Map<String, String> states = new HashMap<>(statesByKey);
@@ -231,24 +237,28 @@ final class DriverInputs {
     }
 
     /** The current state for a key of {@link #listStates}. */
-    static String readState(CatalogClient catalog, String key) throws IOException {
+    private static String readState(CatalogClient catalog, String key) throws IOException {
         return readStatuses(catalog, key).map(PathDigests::computeDigest).orElse(PathDigests.ABSENT);
     }
 
     private static Optional<List<PathStatus>> readStatuses(CatalogClient catalog, String key) throws IOException {
         String path = key.substring(1);
-        int depth = key.charAt(0) - '0';
+        PathDepth depth = getDepth(key);
         try {
             return Optional.of(
-                    depth == PathDepth.PATH_DEPTH_STATUS_VALUE
+                    depth == PathDepth.PATH_DEPTH_STATUS
                             ? List.of(catalog.getStatus(path, false))
-                            : catalog.listStatus(path, depth == PathDepth.PATH_DEPTH_TREE_VALUE, false));
+                            : catalog.listStatus(path, depth == PathDepth.PATH_DEPTH_TREE, false));
         } catch (FileNotFoundException e) {
             return Optional.empty();
         }
     }
 
-    private static String createKey(String path, PathDepth depth) {
+    static PathDepth getDepth(String key) {
+        return Objects.requireNonNull(PathDepth.forNumber(key.charAt(0) - '0'));
+    }
+
+    static String createKey(String path, PathDepth depth) {
         return depth.getNumber() + path;
     }
 }

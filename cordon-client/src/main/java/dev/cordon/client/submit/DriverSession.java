@@ -84,6 +84,8 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     private final Driver driver;
     private final CordonFileSystem files;
     private final DriverInputs inputs;
+    private final Optional<CallRecorder> recorder;
+    private final ConsumedInputGuard guard;
     private final DriverKnowledge knowledge;
     private final ReadSet readSet;
     private final StagingArea staging = new StagingArea();
@@ -95,7 +97,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
 
     private final AtomicInteger lastJobNumber = new AtomicInteger();
     private final ThreadLocal<DirectoryPrefetcher> prefetchers = ThreadLocal.withInitial(this::createPrefetcher);
-    private final ExternalAccesses external = new ExternalAccesses(this::checkExternalWrite);
+    private final ExternalAccesses external;
     /** The submissions for which a running job was adopted. Its tasks may yet read a file that has changed. */
     private final Map<JobID, Submission> unverifiedSubmissions = new ConcurrentHashMap<>();
     /** For each directory whose absence an output format has asked for, the rule of the next job that writes it. */
@@ -116,7 +118,10 @@ final class DriverSession implements DriverEnvironment, AccessListener {
 
     private record Submission(JobSpec spec, InputManifest manifest) {}
 
-    DriverSession(ClusterRunner runner, Driver driver) throws IOException {
+    DriverSession(ClusterRunner runner, Driver driver, ConsumedInputGuard guard) throws IOException {
+        this.guard = guard;
+        external = new ExternalAccesses(
+                this::checkExternalWrite, runner.getOptions().mode() == RunOptions.Mode.RESUME);
         this.runner = runner;
         this.driver = driver;
         knowledge = new DriverKnowledge(driver.arguments());
@@ -128,6 +133,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         files = CordonFileSystem.create(storage, this).trackPendingFiles(new PendingFiles());
         readSet = new ReadSet(runner.getStorage().catalog());
         inputs = new DriverInputs(runner.getStorage().catalog(), versionsByPath);
+        recorder = runner.createRecorder(driver, inputs);
         workingDirectory = files.getHomeDirectory();
         // Hadoop's own classes read the files of options such as -conf.
         for (String argument : driver.arguments()) {
@@ -206,13 +212,38 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         }
     }
 
+    /** Precedes the driver's own deletion or replacement of anything at or below {@code path}. */
     void recordWrite(String path) throws IOException {
+        guard.checkWrite(path);
+        recordOwnChange(path);
+    }
+
+    private void recordOwnChange(String path) throws IOException {
         hasChangedFiles = true;
         if (!reports.isEmpty()) {
             hasUnrepeatableChange = true;
         }
+        recordChange(path);
+    }
 
+    private void recordChange(String path) throws IOException {
         inputs.recordWrite(path);
+        if (recorder.isPresent()) {
+            recorder.get().recordWrite(path);
+        }
+    }
+
+    /** Precedes the creation of the directory {@code path}. */
+    void recordCreation(String path) throws IOException {
+        inputs.recordCreation(path);
+        if (recorder.isPresent()) {
+            recorder.get().recordCreation(path);
+        }
+    }
+
+    /** Empty outside a run. */
+    Optional<CallRecorder> getRecorder() {
+        return recorder;
     }
 
     /** Whether the driver has renamed a cluster path, or has changed one after a submission. */
@@ -222,9 +253,9 @@ final class DriverSession implements DriverEnvironment, AccessListener {
 
     void recordRename(String source, String target) throws IOException {
         hasUnrepeatableChange = true;
-
-        recordWrite(source);
+        recorder.ifPresent(calls -> calls.recordRename(source, target));
         recordWrite(target);
+        recordOwnChange(source);
         inputs.recordRename(source, target);
     }
 
@@ -441,10 +472,17 @@ final class DriverSession implements DriverEnvironment, AccessListener {
             runner.getListener().onExplanation(driver, spec, runner.getJobs().explainJob(spec));
             exitDriver(driverConfiguration);
         }
-        inputs.recordJobInput(manifest);
-        if (!spec.getOutputPath().isEmpty()) {
-            inputs.recordWrite(spec.getOutputPath());
-            inputs.recordProduct(spec.getOutputPath());
+        guard.checkJob(spec, manifest);
+        inputs.recordJobInput(jobId, manifest);
+        String outputPath = spec.getOutputPath();
+        if (!outputPath.isEmpty()) {
+            if (spec.getOutputRule() != OutputRule.OUTPUT_RULE_ADD
+                    && spec.getOutputRule() != OutputRule.OUTPUT_RULE_ACCEPT) {
+                guard.checkWrite(outputPath);
+                recorder.ifPresent(calls -> calls.recordOutput(outputPath));
+            }
+            recordChange(outputPath);
+            inputs.recordProduct(outputPath);
         }
         submissionLock.readLock().lock();
         try {
@@ -529,7 +567,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
             for (DriverFileSystem fileSystem : unclosedFileSystems) {
                 fileSystem.deleteMarkedPaths();
             }
-            return result;
+            return guard.findRefusal().map(DriverResult::fromException).orElse(result);
         } catch (IOException e) {
             return driverResult.isSuccess() ? DriverResult.fromException(e) : driverResult;
         }
@@ -565,6 +603,10 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     private JobReport recordReport(JobID jobId, JobReport report) {
         if (report.getState() == JobState.JOB_STATE_FAILED) {
             knowledge.recordDataRead();
+        }
+        if (report.getState() == JobState.JOB_STATE_FAILED || report.getState() == JobState.JOB_STATE_KILLED) {
+            inputs.discardJobInput(jobId);
+            recorder.ifPresent(calls -> calls.discardOutput(report.getOutputPath()));
         }
         reports.put(jobId, report);
         if (report.getState() != JobState.JOB_STATE_RUNNING) {

@@ -9,6 +9,7 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.cordon.client.driver.HadoopResources;
 import dev.cordon.client.driver.JobJar;
+import dev.cordon.client.driver.SqlChanges;
 import dev.cordon.protocol.InputManifest;
 import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.job.JobSpec;
@@ -177,12 +178,15 @@ final class StagedJob {
                     .putUnencodedChars(session.getRunner().getPlatform());
             settings.forEach((name, value) -> stageKey.putUnencodedChars('\0' + name + '\0' + value));
             String table = job.get(DBConfiguration.OUTPUT_TABLE_NAME_PROPERTY, "");
+            SqlChanges sqlChanges = session.getExternalAccesses().getSqlChanges();
+            SqlChanges.Effect effect = sqlChanges.getEffect(table);
             spec.setRunId(options.runId())
                     .setClientId(session.getRunner().getClient().getClientId())
-                    .setRepeatsSideEffects(session.getExternalAccesses().mayHaveUndone(table))
-                    .setDeletesOtherTables(session.getExternalAccesses().namesOnlyOtherTables(table))
+                    .setRepeatsSideEffects(effect != SqlChanges.Effect.UNCHANGED)
+                    .setTableEmptied(effect == SqlChanges.Effect.REMOVED)
+                    .setDeletedRowCount(sqlChanges.getDeletedRowCount(table))
                     .setMaySkipJobs(session.maySkipJobs())
-                    .setDriverKey(new CompletionMarker(session.getRunner(), session.getDriver()).computeDriverKey())
+                    .setDriverKey(session.getRunner().computeDriverKey(session.getDriver()))
                     .setStageName(session.getDriver().name() + "/" + jobId.getId())
                     .setStageKey(stageKey.hash().toString());
         }

@@ -132,10 +132,7 @@ final class JobTable {
         if (spec.getRunId().isEmpty() || spec.getStageName().isEmpty()) {
             return null;
         }
-        List<StoredJob> driverJobs = jobs.descendingMap().values().stream()
-                .filter(job -> job.getSpec().getRunId().equals(spec.getRunId())
-                        && getDriverName(job.getSpec()).equals(getDriverName(spec)))
-                .toList();
+        List<StoredJob> driverJobs = listDriverJobs(spec);
         if (spec.getStageJobId() != 0) {
             return driverJobs.stream()
                     .filter(job -> job.getReport().getId() == spec.getStageJobId())
@@ -166,6 +163,14 @@ final class JobTable {
                 .filter(job -> !hasClient(job, spec.getClientId()))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** The jobs of the same run and driver as {@code spec}, latest first. */
+    private List<StoredJob> listDriverJobs(JobSpec spec) {
+        return jobs.descendingMap().values().stream()
+                .filter(job -> job.getSpec().getRunId().equals(spec.getRunId())
+                        && getDriverName(job.getSpec()).equals(getDriverName(spec)))
+                .toList();
     }
 
     private static String getDriverName(JobSpec spec) {
@@ -298,16 +303,22 @@ final class JobTable {
                         && ExternalJobs.hasSameWork(job, spec, manifests.resolveManifest(spec)));
     }
 
-    /** Precedes a submission, and the end of the job that it supersedes. The user has seen the failure of a failed job. */
+    /** Precedes a submission, and the end of the job that it supersedes. A driver may retry its own failed job. */
     void validateRepetition(JobSpec spec) {
-        if (!jobIdsBySubmission.containsKey(spec.getSubmissionId())
-                && findStageJob(spec) instanceof StoredJob earlier
-                && !earlier.getWorkDigest().isEmpty()
-                && !hasFailed(earlier)
-                && !isReusable(earlier, spec)
-                && TaskAccesses.areCurrent(namespace, listPathStates(earlier))) {
-            ExternalJobs.validateRepetition(earlier, spec, manifests.resolveManifest(spec), jobs.values());
+        if (spec.getClientId().isEmpty() || jobIdsBySubmission.containsKey(spec.getSubmissionId())) {
+            return;
         }
+        StoredJob stageJob = findStageJob(spec);
+        if (stageJob != null && isReusable(stageJob, spec)) {
+            return;
+        }
+        listDriverJobs(spec).stream()
+                .filter(job -> !job.getWorkDigest().isEmpty()
+                        && (!hasClient(job, spec.getClientId())
+                                || job.getReport().getId() == spec.getStageJobId())
+                        && ExternalJobs.isSameJob(job, spec, manifests.resolveManifest(spec)))
+                .findFirst()
+                .ifPresent(earlier -> ExternalJobs.validateRepetition(earlier, spec));
     }
 
     private void validateOutput(StoredJobOrBuilder job) {
@@ -368,7 +379,7 @@ final class JobTable {
                 .putAllLinkBytesByIncarnation(job.getLinkBytesByIncarnationMap())
                 .setSettingsDigest(job.getSettingsDigest())
                 .setInputDigest(job.getInputDigest())
-                .setWorkDigest(job.getWorkDigest())
+                .setWorkDigest(ExternalJobs.hasRolledBack(job, report) ? "" : job.getWorkDigest())
                 .setFirstOutputVersion(job.getFirstOutputVersion())
                 .setOutputFileCount(job.getOutputFileCount())
                 .putAllJobIdsByCreatedPath(job.getJobIdsByCreatedPathMap())

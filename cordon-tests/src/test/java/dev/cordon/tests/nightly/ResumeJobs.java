@@ -177,11 +177,19 @@ public final class ResumeJobs extends Configured implements Tool {
         String mode = arguments[0];
         FileSystem files = FileSystem.get(getConf());
         Path root = new Path(arguments[1]);
-        Path input = new Path(root, "days/*");
+        Path input = new Path(root, getConf().get("input", "days/*"));
         Path output = new Path(root, "out/" + getConf().get("output.name", mode));
         passGate(getConf().get("driver.gate"));
         switch (mode) {
             case "plain" -> runJob(createJob(input, output));
+            case "sum" -> {
+                files.delete(output, true);
+                Job job = createJob(input, output);
+                job.setReducerClass(LongSumReducer.class);
+                runJob(job);
+            }
+            case "move" -> files.rename(input, new Path(root, "archived"));
+            case "delete" -> files.delete(input, true);
             case "lookup" -> {
                 getConf().set("rate.path", root + "/rates/rate");
                 runJob(createJob(input, output));
@@ -275,7 +283,7 @@ public final class ResumeJobs extends Configured implements Tool {
                 runJob(job);
                 files.rename(output, target);
             }
-            case "reload", "append", "unlocked" -> loadTable(mode, input, output);
+            case "reload", "append", "unlocked", "replaced", "retained" -> loadTable(mode, input, output);
             case "queried" -> {
                 HttpURLConnection connection = (HttpURLConnection)
                         URI.create(getConf().get("factor.url")).toURL().openConnection();
@@ -333,6 +341,7 @@ public final class ResumeJobs extends Configured implements Tool {
             }
             default -> throw new IllegalArgumentException(mode);
         }
+        passGate(getConf().get("end.gate"));
         return 0;
     }
 
@@ -362,6 +371,14 @@ public final class ResumeJobs extends Configured implements Tool {
             statement.execute(table.equals("unlocked") ? "delete from runs" : "update runs set state = 1");
             if (table.equals("reload")) {
                 statement.execute("delete from " + table);
+            } else if (table.equals("replaced")) {
+                try (PreparedStatement deletion =
+                        connection.prepareStatement("delete from replaced where amount = ?")) {
+                    deletion.setLong(1, 10);
+                    deletion.executeUpdate();
+                }
+            } else if (table.equals("retained")) {
+                statement.execute("delete from retained where amount < 5");
             } else {
                 statement.executeQuery("/* earlier rows */ with earlier as (select * from " + table
                         + ") select count(*) from earlier");

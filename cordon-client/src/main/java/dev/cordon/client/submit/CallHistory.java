@@ -1,0 +1,137 @@
+package dev.cordon.client.submit;
+
+import static dev.cordon.client.submit.PathStates.ABSENT;
+import static dev.cordon.client.submit.PathStates.UNKNOWN;
+import static dev.cordon.client.submit.PathStates.isWithin;
+
+import dev.cordon.protocol.catalog.PathDepth;
+import dev.cordon.protocol.run.DriverCall;
+import dev.cordon.protocol.run.PathChange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Tells the changes that a run's own drivers have made to the files of one of them from those of users. */
+final class CallHistory {
+    private final List<DriverCall> calls;
+    private final PathStates cluster;
+    private final Map<String, Long> firstEndsByDriver = new HashMap<>();
+
+    /** {@code calls} are in descending order of their sequence numbers. */
+    CallHistory(List<DriverCall> calls, PathStates cluster) {
+        this.calls = calls;
+        this.cluster = cluster;
+        calls.stream()
+                .filter(DriverCall::getEnded)
+                .forEach(call -> firstEndsByDriver.put(call.getDriverName(), call.getSequence()));
+    }
+
+    /** Latest first. */
+    List<DriverCall> listCalls(String driverName) {
+        return calls.stream()
+                .filter(call -> call.getDriverName().equals(driverName))
+                .toList();
+    }
+
+    Optional<DriverCall> findLastCall(String driverName) {
+        return listCalls(driverName).stream().findFirst();
+    }
+
+    /** The calls of the drivers whose first call ended after that of {@code driverName}, latest first. */
+    List<DriverCall> listLaterCalls(String driverName, Set<String> upstreamNames) {
+        return calls.stream()
+                .filter(call -> getFirstEnd(call.getDriverName()) > getFirstEnd(driverName)
+                        && !upstreamNames.contains(call.getDriverName()))
+                .toList();
+    }
+
+    private long getFirstEnd(String driverName) {
+        return firstEndsByDriver.getOrDefault(driverName, Long.MAX_VALUE);
+    }
+
+    /**
+     * The input files of the driver that it or a later driver has moved, deleted or replaced, and that nobody has provided again.
+     * A further call would not compute what the earlier ones did.
+     */
+    SortedSet<String> listConsumedInputs(String driverName, Set<String> upstreamNames) throws IOException {
+        List<DriverCall> ownCalls = listCalls(driverName);
+        List<DriverCall> laterCalls = listLaterCalls(driverName, upstreamNames);
+        Set<String> laterNames =
+                laterCalls.stream().map(DriverCall::getDriverName).collect(Collectors.toSet());
+        Set<String> ownOutputs = ownCalls.stream()
+                .flatMap(call -> call.getOutputPathsList().stream())
+                .collect(Collectors.toSet());
+        Map<String, List<PathChange>> changesByPath = new HashMap<>();
+        Map<String, Long> versionsByPath = new HashMap<>();
+        Set<String> rewrittenTrees = new TreeSet<>();
+        for (DriverCall call : calls) {
+            boolean isOwn = call.getDriverName().equals(driverName);
+            if (!isOwn && !laterNames.contains(call.getDriverName())) {
+                rewrittenTrees.addAll(call.getOutputPathsList());
+                continue;
+            }
+            for (PathChange change : isOwn ? call.getReplacedInputsList() : call.getChangesList()) {
+                String path = change.getPath();
+                if (isWithin(path, rewrittenTrees)) {
+                    continue;
+                }
+                changesByPath.computeIfAbsent(path, _ -> new ArrayList<>()).add(change);
+                boolean isOwnIntermediate = change.getNewState() == ABSENT && isWithin(path, ownOutputs);
+                if (isOwn
+                        ? !isOwnIntermediate
+                        : ownCalls.stream().anyMatch(own -> hasRead(own, change.getOldState()))) {
+                    versionsByPath.putIfAbsent(path, change.getOldState());
+                }
+            }
+        }
+        SortedSet<String> consumedPaths = new TreeSet<>();
+        for (Map.Entry<String, Long> input : versionsByPath.entrySet()) {
+            long state = cluster.readState(input.getKey());
+            if (state != input.getValue()
+                    && (state == ABSENT
+                            || changesByPath.getOrDefault(input.getKey(), List.of()).stream()
+                                    .anyMatch(change ->
+                                            change.getNewState() == state || change.getNewState() == UNKNOWN))) {
+                consumedPaths.add(input.getKey());
+            }
+        }
+        return consumedPaths;
+    }
+
+    /** Whether the file with {@code version} was an input of {@code call}. */
+    static boolean hasRead(DriverCall call, long version) {
+        int index = Collections.binarySearch(call.getInputVersionBoundsList(), version);
+        return (index >= 0 ? index : -index - 2) % 2 == 0;
+    }
+
+    /**
+     * Whether {@code path} has {@code digest}, or had it before some of {@code changes}, which are grouped by call, latest
+     * first. A change is not undone if its path has changed again in another way.
+     */
+    boolean matchesDigest(String path, PathDepth depth, String digest, Iterable<List<PathChange>> changes)
+            throws IOException {
+        Map<String, Long> states = cluster.readStates(path, depth);
+        for (List<PathChange> callChanges : changes) {
+            if (PathStates.computeDigest(path, depth, states).equals(digest)) {
+                return true;
+            }
+            for (PathChange change : callChanges) {
+                // Without the new state, only a removal can be told from a user's correction.
+                long newState = change.getNewState() == UNKNOWN ? ABSENT : change.getNewState();
+                if (states.getOrDefault(change.getPath(), ABSENT) == newState) {
+                    states.compute(
+                            change.getPath(), (_, _) -> change.getOldState() == ABSENT ? null : change.getOldState());
+                }
+            }
+        }
+        return PathStates.computeDigest(path, depth, states).equals(digest);
+    }
+}

@@ -1,0 +1,197 @@
+package dev.cordon.client.submit;
+
+import static dev.cordon.client.submit.PathStates.isWithin;
+import static dev.cordon.client.submit.PathStates.listAncestors;
+
+import dev.cordon.client.driver.Driver;
+import dev.cordon.client.driver.ExternalAccesses;
+import dev.cordon.protocol.DeflatedMessages;
+import dev.cordon.protocol.catalog.PathDepth;
+import dev.cordon.protocol.run.DriverCall;
+import dev.cordon.protocol.run.DriverCompletion;
+import dev.cordon.protocol.run.PathChange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.hadoop.util.functional.FunctionRaisingIOE;
+
+/** Decides at one moment of a resume whether a driver is skipped. What later drivers did to its files is no reason to call it. */
+final class ResumePlanner {
+    private final CallHistory history;
+    private final Map<String, Driver> driversByName;
+    private final FunctionRaisingIOE<Driver, String> driverKeys;
+    private final Map<String, SortedSet<String>> consumedInputsByDriver = new HashMap<>();
+    private final Map<String, Boolean> currentStatesByDriver = new HashMap<>();
+
+    ResumePlanner(
+            CallHistory history, Map<String, Driver> driversByName, FunctionRaisingIOE<Driver, String> driverKeys) {
+        this.history = history;
+        this.driversByName = driversByName;
+        this.driverKeys = driverKeys;
+    }
+
+    /** See {@link CallHistory#listConsumedInputs}. */
+    SortedSet<String> listConsumedInputs(Driver driver) throws IOException {
+        SortedSet<String> paths = consumedInputsByDriver.get(driver.name());
+        if (paths == null) {
+            paths = history.listConsumedInputs(driver.name(), driver.upstreamNames());
+            consumedInputsByDriver.put(driver.name(), paths);
+        }
+        return paths;
+    }
+
+    boolean hasSucceeded(Driver driver) {
+        return history.findLastCall(driver.name())
+                .filter(call -> !call.getCompletion().isEmpty())
+                .isPresent();
+    }
+
+    boolean canSkip(Driver driver) throws IOException {
+        if (!hasSucceeded(driver)) {
+            return false;
+        }
+        CompletedCall call = new CompletedCall(driver);
+        if (!listConsumedInputs(driver).isEmpty()) {
+            return call.isUnchanged(false);
+        }
+        return (call.completion.getSkippable()
+                        || !call.changesByKey.isEmpty()
+                        || (call.completion.getChangedFiles() && call.hasUnrepeatableReader()))
+                && isCurrent(driver);
+    }
+
+    /** Whether a call of {@code driver} would have nothing new to do, if it had its input. */
+    private boolean isCurrent(Driver driver) throws IOException {
+        Boolean isCurrent = currentStatesByDriver.get(driver.name());
+        if (isCurrent == null) {
+            isCurrent = hasSucceeded(driver) && new CompletedCall(driver).isCurrent();
+            currentStatesByDriver.put(driver.name(), isCurrent);
+        }
+        return isCurrent;
+    }
+
+    /** A driver's last call, which has succeeded. */
+    private final class CompletedCall {
+        private final Driver driver;
+        private final DriverCall call;
+        private final DriverCompletion completion;
+        private final Set<String> writtenTrees;
+        private final List<DriverCall> laterCalls;
+        /** For a key of the completion's cluster states, the changes of later drivers to undo, by call ID, latest first. */
+        private final Map<String, Map<Long, List<PathChange>>> changesByKey = new HashMap<>();
+
+        CompletedCall(Driver driver) throws IOException {
+            this.driver = driver;
+            call = history.findLastCall(driver.name()).orElseThrow();
+            completion = DeflatedMessages.inflate(DriverCompletion.parser(), call.getCompletion());
+            writtenTrees = Set.copyOf(call.getWrittenPathsList());
+            laterCalls = history.listLaterCalls(driver.name(), driver.upstreamNames());
+            boolean isRepeatable = listConsumedInputs(driver).isEmpty();
+            for (DriverCall later : laterCalls) {
+                // A driver that is not after this one may provide its input.
+                boolean mayBeProvider = isRepeatable
+                        && driversByName.get(later.getDriverName()) instanceof Driver other
+                        && !other.upstreamNames().contains(driver.name());
+                for (PathChange change : later.getChangesList()) {
+                    if (later.getSequence() > call.getCallId()
+                            && (!mayBeProvider || isWithin(change.getPath(), writtenTrees))) {
+                        addChange(later.getCallId(), change);
+                    }
+                }
+            }
+        }
+
+        private void addChange(long callId, PathChange change) {
+            List<String> ancestors = listAncestors(change.getPath());
+            List<String> keys =
+                    new ArrayList<>(List.of(DriverInputs.createKey(change.getPath(), PathDepth.PATH_DEPTH_STATUS)));
+            ancestors.stream()
+                    .limit(2)
+                    .forEach(path -> keys.add(DriverInputs.createKey(path, PathDepth.PATH_DEPTH_LISTING)));
+            ancestors.forEach(path -> keys.add(DriverInputs.createKey(path, PathDepth.PATH_DEPTH_TREE)));
+            keys.stream()
+                    .filter(completion::containsClusterStates)
+                    .forEach(key -> changesByKey
+                            .computeIfAbsent(key, _ -> new LinkedHashMap<>())
+                            .computeIfAbsent(callId, _ -> new ArrayList<>())
+                            .add(change));
+        }
+
+        boolean isCurrent() throws IOException {
+            if ((completion.getHasUnverifiableRead() && !completion.getSkippable())
+                    || !isUnchanged(!completion.getRunsOnce())) {
+                return false;
+            }
+            // Output that a later driver has removed is needed again if that driver or one of its readers is called.
+            List<Long> removedVersions = new ArrayList<>();
+            List<DriverCall> dependents = new ArrayList<>();
+            for (DriverCall later : laterCalls) {
+                if (later.getSequence() > call.getCallId()
+                        && removedVersions.addAll(later.getChangesList().stream()
+                                .filter(change -> change.getOldState() > 0 && isWithin(change.getPath(), writtenTrees))
+                                .map(PathChange::getOldState)
+                                .toList())) {
+                    dependents.add(later);
+                }
+            }
+            dependents.addAll(listReaders(removedVersions));
+            for (Driver dependent : listDrivers(dependents)) {
+                if (!ResumePlanner.this.isCurrent(dependent)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        /** Whether new versions of this call's files would recall a driver that cannot be called again. */
+        boolean hasUnrepeatableReader() throws IOException {
+            List<Long> versions =
+                    call.getChangesList().stream().map(PathChange::getNewState).toList();
+            for (Driver reader : listDrivers(listReaders(versions))) {
+                if (!listConsumedInputs(reader).isEmpty()) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        private List<DriverCall> listReaders(List<Long> versions) {
+            return laterCalls.stream()
+                    .filter(later -> versions.stream().anyMatch(version -> CallHistory.hasRead(later, version)))
+                    .toList();
+        }
+
+        /** Leaves out the drivers that the manifest no longer has. */
+        private Set<Driver> listDrivers(List<DriverCall> calls) {
+            return calls.stream()
+                    .flatMap(other -> Stream.ofNullable(driversByName.get(other.getDriverName())))
+                    .collect(Collectors.toSet());
+        }
+
+        boolean isUnchanged(boolean comparesAmbientState) throws IOException {
+            if (!completion.getDriverKey().equals(driverKeys.apply(driver))
+                    || !ExternalAccesses.areCurrent(completion.getExternalStatesMap(), comparesAmbientState)) {
+                return false;
+            }
+            for (Map.Entry<String, String> state :
+                    completion.getClusterStatesMap().entrySet()) {
+                String key = state.getKey();
+                if (!history.matchesDigest(
+                        key.substring(1),
+                        DriverInputs.getDepth(key),
+                        state.getValue(),
+                        changesByKey.getOrDefault(key, Map.of()).values())) {
+                    return false;
+                }
+            }
+            return true;
+        }
+    }
+}

@@ -1,0 +1,233 @@
+package dev.cordon.tests.nightly;
+
+import static dev.cordon.tests.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cordon.protocol.transport.Transport;
+import dev.cordon.storage.CatalogClient;
+import dev.cordon.storage.hadoop.ReadSet;
+import dev.cordon.tests.TestCluster.RunningCommand;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Resumes runs after interruptions, and lets superseded commands and drivers continue. */
+class ResumeInterruptionTest extends ResumeFixture {
+    @Test
+    void adoptedJobRunsAgainIfItsTasksLaterReadAReplacedFile() throws Exception {
+        createInput("adopted");
+        Gate gate = closeGate("adopted");
+        Path manifest = writeManifest(describeJob("job", "'-Dtask.gate=" + gate.directory() + "', lookup, /adopted"));
+        RunningCommand first = cordon.startCommand("batch", manifest);
+        gate.waitUntilReached(first);
+        first.process().destroyForcibly();
+        String runId = getRunId(first.result().join());
+        putFile("adopted/rates/rate", "7\n");
+
+        RunningCommand resumed = cordon.startCommand("batch", "--resume", runId, manifest);
+        waitUntil(() -> cordon.run("audit", "--access", "--path=/adopted/days")
+                        .assertSuccess()
+                        .output()
+                        .lines()
+                        .filter(line -> line.contains(" job "))
+                        .count()
+                > 1);
+        gate.open();
+
+        resumed.result().join().assertSuccess();
+        assertThat(readOutput("/adopted/out/lookup")).isEqualTo("ICU\t70\n");
+    }
+
+    @Test
+    void earlierCommandChangesNothingAfterAResume() throws Exception {
+        createInput("paused");
+        Gate gate = closeGate("paused");
+        Path manifest =
+                writeManifest(describeJob("job", "'-Ddriver.gate=${GATE}', '-Dfactor=${FACTOR}', side, /paused"));
+        RunningCommand first =
+                cordon.startCommand("batch", "--set=GATE=" + gate.directory(), "--set=FACTOR=2", manifest);
+        gate.waitUntilReached(first);
+        String runId = cordon.run("batch", "list", "--json")
+                .parseJson()
+                .findValuesAsText("run_id")
+                .getLast();
+        cordon.run("batch", "--resume", runId, "--set=GATE=none", "--set=FACTOR=3", manifest)
+                .assertSuccess();
+        gate.open();
+
+        first.result().join().assertFailure(1, "has resumed run");
+        assertThat(readOutput("/paused/out/side")).isEqualTo("ICU\t30\n");
+    }
+
+    @Test
+    void resumeEndsTheJobOfAnInterruptedResumeAndUsesTheJarThatItStartedWith() throws Exception {
+        createInput("mistyped");
+        Gate gate = new Gate(directory.resolve("mistyped-gate"));
+        Path manifest = writeManifest(
+                describeJob("job", "'-Dtask.gate=" + gate.directory() + "', '-Dfactor=${FACTOR}', count, /mistyped"));
+        String runId = getRunId(cordon.run("batch", "--set=FACTOR=2", manifest).assertSuccess());
+        gate.close();
+        RunningCommand mistyped = cordon.startCommand("batch", "--resume", runId, "--set=FACTOR=20", manifest);
+        gate.waitUntilReached(mistyped);
+        mistyped.process().destroyForcibly();
+
+        RunningCommand corrected = cordon.startCommand("batch", "--resume", runId, "--set=FACTOR=2", manifest);
+        waitUntil(() -> corrected.result().isDone() || listStates(runId).contains("KILLED"));
+        addJarEntry("deployed-during-the-run");
+        gate.open();
+        corrected.result().join().assertSuccess();
+        assertThat(listStates(runId)).containsExactly("SUCCEEDED", "SUCCEEDED", "KILLED", "SUCCEEDED");
+        assertThat(readOutput("/mistyped/out/count")).isEqualTo("ICU\t20\n");
+
+        cordon.run("batch", "--resume", runId, "--set=FACTOR=2", manifest).assertSuccess();
+        assertThat(listStates(runId)).as("both stages ran with the new jar").hasSize(6);
+    }
+
+    @Test
+    void resumeRepeatsJobsInAnotherTimeZone() throws IOException {
+        createInput("zone");
+        Path manifest = writeManifest(describeJob("one", "plain, /zone"), describeJob("two", "count, /zone"));
+        String runId = getRunId(cordon.run("batch", manifest).assertSuccess());
+        cordon.run("cluster", "stop").assertSuccess();
+        cordon.run("cluster", "start", "--time-zone=Pacific/Chatham").assertSuccess();
+
+        cordon.run("batch", "--resume", runId, manifest).assertSuccess();
+
+        assertThat(listStates(runId)).hasSize(6);
+    }
+
+    @Test
+    void resumeKeepsAMissedDeadlineAndRefusesAnotherRunOrManifest() throws Exception {
+        Path manifest = writeManifest(describeJob("job", "plain, /late"));
+        String runId = getRunId(cordon.run("batch", manifest));
+        cordon.run("batch", "--resume", "20270101-000000-00000000", manifest).assertFailure(1, "no record of run");
+        cordon.run("batch", "--resume", runId, writeManifest(describeJob("other", "plain, /late")))
+                .assertFailure(1, "none of the jobs");
+        createInput("late");
+        // The first whole minute after the run's start has passed before the resume.
+        Instant deadline = Instant.now().truncatedTo(ChronoUnit.MINUTES).plusSeconds(60);
+        waitUntil(() -> Instant.now().isAfter(deadline));
+        ZoneId zone;
+        try (Transport transport = Transport.open(cordon.getCluster().getDirectory())) {
+            zone = transport.getConfig().regionalSettings().timeZone();
+        }
+
+        cordon.run("batch", "--resume", runId, "--deadline=" + LocalTime.ofInstant(deadline, zone), manifest)
+                .assertSuccess();
+
+        assertThat(cordon.run("batch", "status", "--json", runId)
+                        .parseJson()
+                        .get("verdict")
+                        .asText())
+                .isEqualTo("LATE");
+    }
+
+    @Test
+    void splitsAreComputedAgainWhenAListedDirectoryIsGone() throws Exception {
+        createInput("pruned");
+        putFile("pruned/days/3/visits", "LAB\t1\n");
+        Gate gate = closeGate("pruned");
+        RunningCommand job = cordon.startCommand(
+                "jar",
+                "jobs.jar",
+                ResumeJobs.class.getName(),
+                "-Dlisting.gate=" + gate.directory(),
+                "filtered",
+                "/pruned");
+        gate.waitUntilReached(job);
+        cordon.run("fs", "-rm", "-r", "/pruned/days/2").assertSuccess();
+        gate.open();
+        job.result().join().assertSuccess();
+        assertThat(readOutput("/pruned/out/filtered")).isEqualTo("LAB\t1\n");
+    }
+
+    @Test
+    void endOfADriverClosesItsStreamsAndEndsItsThreadsUseOfTheCluster() throws IOException {
+        String marker = "'-Dmarker=" + directory.resolve("exited") + "', ";
+        cordon.run(
+                        "batch",
+                        writeManifest(
+                                describeJob("unclosed", "unclosed, /ended"),
+                                describeJob("exit", marker + "exit, /ended"),
+                                describeJob("later", marker + "after-exit, /ended", "exit")))
+                .assertSuccess();
+        assertThat(cordon.run("fs", "-ls", "-C", "-R", "/ended/out").output().lines())
+                .containsExactly("/ended/out/unclosed", "/ended/out/unclosed/report");
+        assertThat(cordon.downloadTree("/ended/out")).isEqualTo(Map.of("unclosed/report", "total"));
+    }
+
+    @Test
+    void driverUnderJobControlLetsOthersRun() throws Exception {
+        createInput("controlled");
+        Gate taskGate = closeGate("controlled");
+        Gate driverGate = closeGate("other");
+        RunningCommand batch = cordon.startCommand(
+                "batch",
+                writeManifest(
+                        describeJob("slow", "'-Dtask.gate=" + taskGate.directory() + "', controlled, /controlled"),
+                        describeJob("other", "'-Ddriver.gate=" + driverGate.directory() + "', unclosed, /controlled")));
+        taskGate.waitUntilReached(batch);
+        driverGate.open();
+        waitUntil(() -> cordon.run("fs", "-test", "-e", "/controlled/out/unclosed/report")
+                        .exitStatus()
+                == 0);
+        taskGate.open();
+        batch.result().join().assertSuccess();
+    }
+
+    @Test
+    void concurrentPutsPublishTheContentOfTheOneThatSucceeds() throws Exception {
+        for (int round = 0; round < 4; round++) {
+            String path = "/put-" + round;
+            List<RunningCommand> puts =
+                    List.of(cordon.startCommand("fs", "-put", "-", path), cordon.startCommand("fs", "-put", "-", path));
+            for (int index = 0; index < puts.size(); index++) {
+                // The write returns once the command reads, since it exceeds the pipe's capacity.
+                OutputStream input = puts.get(index).process().getOutputStream();
+                input.write(Integer.toString(index).repeat(200_000).getBytes(StandardCharsets.UTF_8));
+                input.flush();
+            }
+            for (RunningCommand put : puts) {
+                put.process().getOutputStream().close();
+            }
+            List<Integer> statuses =
+                    puts.stream().map(put -> put.result().join().exitStatus()).toList();
+            assertThat(statuses).containsExactlyInAnyOrder(0, 1);
+            assertThat(cordon.run("fs", "-head", path).output()).startsWith(Integer.toString(statuses.indexOf(0)));
+        }
+    }
+
+    @Test
+    void readerFailsWhenRenamesSwapItsDirectory() throws Exception {
+        for (String version : List.of("previous", "current")) {
+            for (int index = 0; index < 3; index++) {
+                Files.writeString(
+                        Files.createDirectories(directory.resolve("swap/" + version))
+                                .resolve("part-" + index),
+                        version);
+            }
+            cordon.run("fs", "-mkdir", "-p", "/swap").assertSuccess();
+            cordon.run("fs", "-put", "swap/" + version, "/swap/" + version).assertSuccess();
+        }
+        try (Transport transport = Transport.open(cordon.getCluster().getDirectory())) {
+            CatalogClient catalog = new CatalogClient(transport.getCoordinator());
+            ReadSet reader = new ReadSet(catalog);
+            reader.onFileOpened(catalog.getFile("/swap/current/part-0"));
+            reader.onFileOpened(catalog.getFile("/swap/current/part-1"));
+            catalog.renamePath("/swap/current", "/swap/rejected", false);
+            catalog.renamePath("/swap/previous", "/swap/current", false);
+            assertThatThrownBy(() -> reader.onFileOpened(catalog.getFile("/swap/current/part-2")))
+                    .hasMessageContaining("two versions");
+        }
+    }
+}
