@@ -1,15 +1,15 @@
 package dev.cordon.coordinator.catalog;
 
 import com.google.common.base.Splitter;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.cordon.protocol.catalog.CatalogRecovery;
 import dev.cordon.protocol.catalog.ClusterSetting;
 import dev.cordon.protocol.cataloglog.SnapshotHeader;
 import dev.cordon.protocol.pool.PoolMode;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /** The catalog's settings that a backup, a restore or a forced recovery writes. */
 public final class RecoverySettings {
@@ -34,8 +34,8 @@ public final class RecoverySettings {
     /** The IDs of the incarnations after the first, oldest first and separated by commas. */
     private static final String INCARNATIONS = "recovery.incarnations";
 
-    /** The log indices at which recoveries began an incarnation, oldest first and separated by commas. */
-    private static final String RECOVERY_INDICES = "recovery.indices";
+    /** A {@link CatalogRecovery}. */
+    private static final String LATEST_RECOVERY = "recovery.latest";
 
     /** The incarnation that the latest restore began. */
     private static final String RESTORE = "recovery.restore";
@@ -52,16 +52,27 @@ public final class RecoverySettings {
                 .splitToList(getValue(INCARNATIONS).toStringUtf8());
     }
 
-    public List<Long> listRecoveryIndices() {
-        return Splitter.on(',')
-                .splitToStream(getValue(RECOVERY_INDICES).toStringUtf8())
-                .map(Longs::tryParse)
-                .filter(Objects::nonNull)
-                .toList();
+    /** The default instance for a catalog that was never recovered. */
+    public CatalogRecovery getLatestRecovery() {
+        try {
+            return CatalogRecovery.parseFrom(getValue(LATEST_RECOVERY));
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
-    public void addRecoveryIndex(long logIndex) {
-        putValue(RECOVERY_INDICES, getValue(RECOVERY_INDICES).concat(ByteString.copyFromUtf8(logIndex + ",")));
+    /** Records the position of the log entry that has begun {@code incarnationId}. */
+    public void recordRecovery(String incarnationId, long term, long index, long timeMillis) {
+        putValue(
+                LATEST_RECOVERY,
+                CatalogRecovery.newBuilder()
+                        .setIncarnationId(incarnationId)
+                        .setRestoreId(getRestoreId())
+                        .setTerm(term)
+                        .setIndex(index)
+                        .setSequence(Math.max(timeMillis, getLatestRecovery().getSequence() + 1))
+                        .build()
+                        .toByteString());
     }
 
     /** Empty for a catalog that was never restored. */

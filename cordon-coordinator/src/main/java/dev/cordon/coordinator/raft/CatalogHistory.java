@@ -2,14 +2,20 @@ package dev.cordon.coordinator.raft;
 
 import com.google.common.collect.Sets;
 import dev.cordon.coordinator.catalog.Catalog;
+import dev.cordon.coordinator.catalog.CatalogFormat;
+import dev.cordon.protocol.catalog.CatalogRecovery;
 import dev.cordon.protocol.catalog.CoordinatorState;
+import dev.cordon.protocol.catalog.RaftPosition;
 import dev.cordon.protocol.transport.Incarnation;
 import io.grpc.Status;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.RaftLog;
 
 /** Which history of the catalog this member has applied, and the forced recoveries that must still end it. Thread-safe. */
 final class CatalogHistory {
@@ -17,7 +23,7 @@ final class CatalogHistory {
     private final Set<String> knownRecoveryIds = ConcurrentHashMap.newKeySet();
     private volatile Set<String> appliedRecoveryIds = Set.of();
     private volatile String restoreId = "";
-    private volatile List<Long> recoveryIndices = List.of();
+    private volatile CatalogRecovery latestRecovery = CatalogRecovery.getDefaultInstance();
 
     CatalogHistory(Incarnation incarnation) {
         this.incarnation = incarnation;
@@ -27,7 +33,7 @@ final class CatalogHistory {
     /** Needs the catalog's lock. */
     void readCatalog(Catalog catalog) {
         List<String> ids = catalog.getRecoverySettings().listIncarnationIds();
-        recoveryIndices = catalog.getRecoverySettings().listRecoveryIndices();
+        latestRecovery = catalog.getRecoverySettings().getLatestRecovery();
         restoreId = catalog.getRecoverySettings().getRestoreId();
         incarnation.setId(catalog.getCatalogId().isEmpty() || ids.isEmpty() ? catalog.getCatalogId() : ids.getLast());
         appliedRecoveryIds = Set.copyOf(ids);
@@ -41,8 +47,39 @@ final class CatalogHistory {
         return restoreId;
     }
 
-    List<Long> getRecoveryIndices() {
-        return recoveryIndices;
+    CatalogRecovery getLatestRecovery() {
+        return latestRecovery;
+    }
+
+    boolean hasApplied(String incarnationId) {
+        return appliedRecoveryIds.contains(incarnationId);
+    }
+
+    /**
+     * Whether {@code log}, which ends at {@code end}, has gone past {@code recovery} without its entry. Raft cannot tell: both
+     * histories can have entries with the same term and index, and the dropped one can have the higher term.
+     */
+    boolean hasDroppedChanges(CatalogRecovery recovery, RaftPosition end, RaftLog log) {
+        if (recovery.getIncarnationId().isEmpty()
+                || !recovery.getRestoreId().equals(restoreId)
+                || (end.getLastEntryIndex() < recovery.getIndex() && end.getLastEntryTerm() <= recovery.getTerm())) {
+            return false;
+        }
+        // The log is read first, since a snapshot removes only entries that have been applied.
+        return !hasRecoveryEntry(log, recovery) && !hasApplied(recovery.getIncarnationId());
+    }
+
+    private static boolean hasRecoveryEntry(RaftLog log, CatalogRecovery recovery) {
+        try {
+            return log.get(recovery.getIndex()) instanceof LogEntryProto entry
+                    && entry.hasStateMachineLogEntry()
+                    && CatalogFormat.decodeRecord(
+                                    entry.getStateMachineLogEntry().getLogData().newInput())
+                            .getBeginIncarnationId()
+                            .equals(recovery.getIncarnationId());
+        } catch (IOException e) {
+            throw new IllegalStateException("Cannot read the log entry at index " + recovery.getIndex(), e);
+        }
     }
 
     void addRecoveryIds(Collection<String> ids) {

@@ -76,6 +76,7 @@ final class CatalogStateMachine extends BaseStateMachine {
     private volatile @Nullable PendingSnapshot pendingSnapshot;
     private long bytesSinceSnapshot;
     private long snapshotBytes;
+    private long appliedRecoveryIndex = RaftLog.INVALID_LOG_INDEX;
     private volatile long snapshotPurgeCount;
 
     /** The latest applied entry that names the voters. Ratis's own copy has no checksum. */
@@ -161,7 +162,7 @@ final class CatalogStateMachine extends BaseStateMachine {
                     && info.isAlive()
                     && info.isLeaderReady()
                     && info.getCurrentTerm() == term
-                    && (leadingTerm == term || history.listPendingRecoveryIds().isEmpty());
+                    && (leadingTerm == term || areRecoveriesInSnapshot());
             long newTerm = leading ? term : NOT_LEADING;
             if (newTerm != leadingTerm) {
                 catalog.stopLeading();
@@ -174,6 +175,13 @@ final class CatalogStateMachine extends BaseStateMachine {
         if (leadingTerm != NOT_LEADING) {
             leadershipWaiters.forEach(waiter -> waiter.complete(true));
         }
+    }
+
+    /** After a restart a member knows only its snapshot, and must tell a coordinator of a dropped history to wait. */
+    private boolean areRecoveriesInSnapshot() {
+        SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+        return history.listPendingRecoveryIds().isEmpty()
+                && appliedRecoveryIndex <= (snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex());
     }
 
     /** After one failed write, as on a full disk, Ratis keeps running but fails every later one. */
@@ -273,8 +281,15 @@ final class CatalogStateMachine extends BaseStateMachine {
         LogResult result;
         synchronized (lock) {
             result = catalog.applyRecord(record);
-            if (record.hasBeginIncarnationId()) {
-                catalog.getRecoverySettings().addRecoveryIndex(entry.getIndex());
+            if (record.hasBeginIncarnationId() && !history.hasApplied(record.getBeginIncarnationId())) {
+                catalog.getRecoverySettings()
+                        .recordRecovery(
+                                record.getBeginIncarnationId(),
+                                entry.getTerm(),
+                                entry.getIndex(),
+                                record.getTimeMillis());
+                appliedRecoveryIndex = entry.getIndex();
+                snapshotDue = true;
             }
             if (record.hasInitializeCatalogId() || record.hasBeginIncarnationId()) {
                 history.readCatalog(catalog);

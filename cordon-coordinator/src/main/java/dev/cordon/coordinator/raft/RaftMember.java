@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Ticker;
 import dev.cordon.coordinator.catalog.CatalogFormat;
+import dev.cordon.protocol.catalog.CatalogRecovery;
 import dev.cordon.protocol.catalog.CoordinatorState;
 import dev.cordon.protocol.catalog.CoordinatorStateOrBuilder;
 import dev.cordon.protocol.catalog.CoordinatorStateServiceGrpc;
@@ -117,7 +118,7 @@ public final class RaftMember {
                 .setCallerCheck(callerId -> history.checkCaller(callerId, stateMachine.getLeadingTerm() >= 0));
         disk = new DiskMonitor(List.of(config.directory(), directory.getPath()));
         PeerProber prober = history.exchangeRecoveryIds(PeerProber.create(transport));
-        guard = new RestartGuard(config.id(), coordinatorIds, prober, this::beginRecovery);
+        guard = new RestartGuard(config.id(), coordinatorIds, prober, this::beginRecovery, this::hasDroppedChanges);
         leadership = new LeadershipCheck(config.id(), prober, stateMachine::getLeadingTerm, this::getRaftState);
         server = RaftServers.createServer(
                 transport,
@@ -190,6 +191,11 @@ public final class RaftMember {
         } else if (stalledLeaderPollCount == STALLED_LEADER_POLL_LIMIT) {
             onFailure.run();
         }
+    }
+
+    private boolean hasDroppedChanges(CatalogRecovery recovery) {
+        RaftLog log = division.getRaftLog();
+        return history.hasDroppedChanges(recovery, getPosition(log.getLastEntryTermIndex()), log);
     }
 
     private synchronized void beginRecovery() {
@@ -503,7 +509,7 @@ public final class RaftMember {
         RaftLog log = division.getRaftLog();
         CoordinatorState.Builder state = CoordinatorState.newBuilder()
                 .setRestoreId(history.getRestoreId())
-                .addAllRecoveryIndices(history.getRecoveryIndices())
+                .setLatestRecovery(history.getLatestRecovery())
                 .setKnownPosition(getPosition(log.getTermIndex(log.getLastCommittedIndex())))
                 .setOwnPosition(getPosition(log.getLastEntryTermIndex()));
         RaftConfiguration configuration = division.getRaftConf();

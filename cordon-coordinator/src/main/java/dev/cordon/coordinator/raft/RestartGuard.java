@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.cordon.protocol.catalog.CatalogRecovery;
 import dev.cordon.protocol.catalog.CoordinatorState;
 import dev.cordon.protocol.catalog.GetCoordinatorStateRequest;
 import dev.cordon.protocol.catalog.RaftPosition;
@@ -43,6 +44,7 @@ final class RestartGuard {
     private final Set<String> peerIds;
     private final PeerProber prober;
     private final Runnable onMajorityLoss;
+    private final Predicate<CatalogRecovery> hasDroppedChanges;
     private final TermFences fences = new TermFences();
     private final Map<String, Long> refusedTermsByLeader = new ConcurrentHashMap<>();
     private volatile @Nullable RaftPosition floor;
@@ -50,6 +52,7 @@ final class RestartGuard {
     private volatile boolean caughtUp;
     private volatile boolean isForced;
     private volatile boolean hasLostHistory;
+    private volatile CatalogRecovery latestRecovery = CatalogRecovery.getDefaultInstance();
     private long lastVoteRequestTerm;
     private volatile Set<String> lastSilentIds = Set.of();
     private volatile Set<String> lastForeignIds = Set.of();
@@ -57,8 +60,15 @@ final class RestartGuard {
     /**
      * @param coordinatorIds those of the node's configuration, which can differ from the voters
      * @param onMajorityLoss runs before this member votes, if a majority of the voters have lost their logs
+     * @param hasDroppedChanges whether this member's log holds changes that the given recovery has dropped
      */
-    RestartGuard(String selfId, List<String> coordinatorIds, PeerProber prober, Runnable onMajorityLoss) {
+    RestartGuard(
+            String selfId,
+            List<String> coordinatorIds,
+            PeerProber prober,
+            Runnable onMajorityLoss,
+            Predicate<CatalogRecovery> hasDroppedChanges) {
+        this.hasDroppedChanges = hasDroppedChanges;
         this.onMajorityLoss = onMajorityLoss;
         this.selfId = selfId;
         this.prober = prober;
@@ -99,6 +109,7 @@ final class RestartGuard {
         request.getFencedIdsList().forEach(id -> fences.addFence(id, TermFences.UNKNOWN_TERM));
         CoordinatorState.Builder report =
                 raftState.get().toBuilder().putAllFencedTerms(fences.getTerms()).setIsCaughtUp(wasCaughtUp);
+        report.setHasDroppedChanges(hasDroppedChanges.test(request.getLatestRecovery()));
         RaftPosition known = ElectionRule.mergePositions(List.of(report.getKnownPosition(), reportedCommit));
         long term = report.getOwnPosition().getTerm();
         RaftPosition ownFloor = floor;
@@ -141,8 +152,7 @@ final class RestartGuard {
             return true;
         }
         // In a new group, the empty reports may have preceded the first election.
-        Map<String, CoordinatorState> laterReports =
-                prober.probeMembers(reports.keySet(), GetCoordinatorStateRequest.getDefaultInstance());
+        Map<String, CoordinatorState> laterReports = probePeers(reports.keySet(), Set.of());
         if (laterReports.size() < reports.size()) {
             return false;
         }
@@ -202,11 +212,15 @@ final class RestartGuard {
 
     /** Returns sufficient reports from members that have all fenced the silent ones, or null. */
     private @Nullable Map<String, CoordinatorState> collectReports(Supplier<CoordinatorState> raftState) {
-        Map<String, CoordinatorState> answers =
-                prober.probeMembers(peerIds, GetCoordinatorStateRequest.getDefaultInstance());
+        Map<String, CoordinatorState> answers = probePeers(peerIds, Set.of());
         CoordinatorState own = raftState.get();
-        hasLostHistory = answers.values().stream().anyMatch(answer -> hasMissedRecovery(own, answer));
-        if (hasLostHistory) {
+        CatalogRecovery requestedRecovery = latestRecovery;
+        latestRecovery = Stream.concat(Stream.of(own), answers.values().stream())
+                .map(CoordinatorState::getLatestRecovery)
+                .max(Comparator.comparingLong(CatalogRecovery::getSequence))
+                .orElseThrow();
+        hasLostHistory = hasDroppedChanges.test(latestRecovery);
+        if (hasLostHistory || !latestRecovery.equals(requestedRecovery)) {
             return null;
         }
         // The positions of two histories cannot be compared, so a member of another one counts as silent.
@@ -238,11 +252,7 @@ final class RestartGuard {
             return reports;
         }
         silentIds.forEach(id -> fences.addFence(id, TermFences.UNKNOWN_TERM));
-        Map<String, CoordinatorState> fencedReports = prober.probeMembers(
-                reports.keySet(),
-                GetCoordinatorStateRequest.newBuilder()
-                        .addAllFencedIds(silentIds)
-                        .build());
+        Map<String, CoordinatorState> fencedReports = probePeers(reports.keySet(), silentIds);
         return fencedReports.size() == reports.size() && areSufficient(own, fencedReports) ? fencedReports : null;
     }
 
@@ -262,12 +272,22 @@ final class RestartGuard {
                         || ElectionRule.intersectsEveryMajority(voterIds, selfId, caughtUpIds));
     }
 
-    /** Whether {@code own} has committed another entry at the index of a recovery. Ratis cannot undo that. */
-    private static boolean hasMissedRecovery(CoordinatorState own, CoordinatorState peer) {
-        return peer.getRestoreId().equals(own.getRestoreId())
-                && peer.getRecoveryIndicesList().stream()
-                        .anyMatch(index -> index <= own.getKnownPosition().getLastEntryIndex()
-                                && !own.getRecoveryIndicesList().contains(index));
+    /** A member with dropped changes has promised nothing in the recovered history, so it counts as an empty disk. */
+    private Map<String, CoordinatorState> probePeers(Set<String> ids, Set<String> fencedIds) {
+        GetCoordinatorStateRequest request = GetCoordinatorStateRequest.newBuilder()
+                .addAllFencedIds(fencedIds)
+                .setLatestRecovery(latestRecovery)
+                .build();
+        return Map.copyOf(Maps.transformValues(
+                prober.probeMembers(ids, request),
+                report -> report.getHasDroppedChanges()
+                        ? report.toBuilder()
+                                .setOwnPosition(ElectionRule.EMPTY_POSITION)
+                                .setKnownPosition(ElectionRule.EMPTY_POSITION)
+                                .clearFloor()
+                                .clearIsCaughtUp()
+                                .build()
+                        : report));
     }
 
     private static boolean haveOtherRestores(CoordinatorState first, CoordinatorState second) {
@@ -361,8 +381,13 @@ final class RestartGuard {
             String candidateId, RaftPosition candidate, boolean preVote, Supplier<CoordinatorState> raftState) {
         if (floor == null
                 || (!preVote && isFenced(candidateId, candidate.getTerm()))
-                || prober.probeMember(candidateId)
+                || prober.probeMember(
+                                candidateId,
+                                GetCoordinatorStateRequest.newBuilder()
+                                        .setLatestRecovery(raftState.get().getLatestRecovery())
+                                        .build())
                         .filter(state -> state.hasFloor()
+                                && !state.getHasDroppedChanges()
                                 && ElectionRule.allowsVote(state.getFloor(), candidate, preVote)
                                 && !haveOtherRestores(state, raftState.get()))
                         .isEmpty()) {

@@ -224,7 +224,7 @@ class RestartGuardTest {
     }
 
     private RestartGuard createGuard(String id) {
-        return new RestartGuard(id, IDS, this::probeMember, majorityLossCount::incrementAndGet);
+        return new RestartGuard(id, IDS, this::probeMember, majorityLossCount::incrementAndGet, _ -> false);
     }
 
     private void forceMember(String id) {

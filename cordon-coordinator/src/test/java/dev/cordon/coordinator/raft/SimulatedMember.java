@@ -64,7 +64,7 @@ final class SimulatedMember {
         log = new ArrayList<>(disk.log());
         syncedCount = log.size();
         prober = group.createProber(id);
-        guard = new RestartGuard(id, group.memberIds, prober, () -> {});
+        guard = new RestartGuard(id, group.memberIds, prober, () -> {}, _ -> false);
         becomeFollower(term);
     }
 

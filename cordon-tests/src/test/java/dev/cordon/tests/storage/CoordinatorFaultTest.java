@@ -287,6 +287,45 @@ class CoordinatorFaultTest {
         assertThat(cluster.getState(leader).hasFloor()).isFalse();
     }
 
+    /** The dropped log has the higher term and no snapshot, so Raft alone would elect its holder. */
+    @ParameterizedTest(name = "restartsAll={0}")
+    @ValueSource(booleans = {false, true})
+    void coordinatorWithALogOfTheLostHistoryWaitsAndOverwritesNothing(boolean restartsAll) throws Exception {
+        startCluster(3, 0);
+        List<String> ids = cluster.listIds(Role.COORDINATOR);
+        cluster.copyCatalog(leader, root.resolve("old"));
+        for (int index = 0; index < 4; index++) {
+            ids.forEach(cluster::stopNode);
+            for (String id : ids) {
+                cluster.startNode(id);
+            }
+            cluster.catalog.makeDirectory("/lost" + index);
+            waitUntilAllAreUp();
+        }
+        ids.forEach(cluster::stopNode);
+        for (String id : followers) {
+            deleteTree(cluster.getPath(id, "catalog"));
+            copyTree(root.resolve("old"), cluster.getPath(id, "catalog"));
+            Files.createFile(cluster.getPath(id, "catalog/force-recovery"));
+            cluster.startNode(id);
+        }
+        cluster.forgetIncarnation();
+        cluster.catalog.makeDirectory("/after");
+
+        if (restartsAll) {
+            followers.forEach(cluster::stopNode);
+        }
+        for (String id : restartsAll ? ids : List.of(leader)) {
+            cluster.startNode(id);
+        }
+
+        waitUntil(
+                "it names the cause",
+                () -> cluster.getState(leader).getRecoveryReason().contains("a recovery has dropped"));
+        assertThat(cluster.catalog.findStatus("/after")).isPresent();
+        assertThat(cluster.catalog.findStatus("/lost3")).isEmpty();
+    }
+
     private void retireVoter(String stoppedId) {
         cluster.stopNode(stoppedId);
         waitUntil(
