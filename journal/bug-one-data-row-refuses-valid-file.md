@@ -10,6 +10,12 @@
   of words fitted only the sample. Equal shapes are no evidence: `Patient Name,DNR` has those of `Ada Lovel,NO`. Letter case
   passed the reproducer, but leaked (`bug-lower-case-count-column-makes-title-the-header.md`). Such a file has the structure
   of a title above a header, so only the words' meaning tells them apart.
+- **Why no rule on the file can fix it:** Under `columns: {ward: public}`, take `name,ward,result` above `Zed Moor,ICU,negative`,
+  and the title `sorted,ward,may` above the header `Staff Name,HIV,charge`. With the same rows below, they differ only in words
+  that the policy does not name. A rule that accepts the first sends the second's `HIV` column outside. Accepting both with every
+  field withheld would put a public column into the dictionary, and give the second file's jobs the title as their header.
+  Evidence would have to come from elsewhere, such as the header of the dataset's other files; that was not built. A policy
+  that lists most columns, as `policy init` writes it, is not affected.
 - **Test:** `HeaderEvidenceTest.acceptsOneUnusualRecord`; `refusesAHeaderOfOtherNames` guards the limits.
 - **Cost:** None measured.
 - **Not covered:** Also refused, with the key that settles it: a filled, unnamed last column; a first record that has all of

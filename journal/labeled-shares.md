@@ -20,3 +20,28 @@ against 3.9%, because short labeled numbers now count.
 The later rules for lost letters, literals, lists, instants and JSON keys changed no figure of `ingest --dry-run` on any table of
 the three profiles, at 20,000 rows and with each table labeled against its own values. That was compared before a last change
 that labels fewer JSON keys. The generated data has few such spellings, so this says little about real exports.
+
+## With items at any punctuation
+
+Seed 1; 100,000 narrow rows, 50,000 wide ones, and 20,000 encounters of the clinic with real names and notes. Each profile was
+labeled in one process against the values of all its tables. The shares are of the fields outside `sensitive` columns.
+
+| Table | bfbe6e28 | 43dbb215, before the change | After |
+|---|---|---|---|
+| narrow | 1.701% | 1.705% | 1.705% |
+| wide | 1.527% | 1.611% | 1.611% |
+| clinic claims | 0.378% | 0.378% | 0.379% |
+| clinic diagnoses | 0.046% | 0.046% | 0.046% |
+| clinic encounters | 0.860% | 0.860% | 0.860% |
+| clinic facilities | 0.100% | 0.100% | 0.100% |
+| clinic lab_results | 0.142% | 0.142% | 0.142% |
+| clinic medications | 0.161% | 0.161% | 0.161% |
+| clinic notes | 20.045% | 20.045% | 20.045% |
+| clinic patients | 11.751% | 11.751% | 11.751% |
+| Dictionary entries, clinic | 401,702 | 401,738 | 513,886 |
+| CPU seconds, clinic | 4.1 | 7.0 | 11.0 |
+| CPU seconds, wide | 11.3 | 15.2 | 15.1 |
+
+The times are of one run each, for collecting and labeling, on a loaded machine. With the clinic's notes made `sensitive`, so
+that real prose is cut into items, no other table's share rose by more than 0.001 points. The clinic's notes were all withheld
+already, so these figures cannot show how many more free-text fields the parts of labeled values withhold.

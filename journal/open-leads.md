@@ -32,7 +32,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
   working directory, and its `rename` replaces an existing file.
 - A driver that reads its own
   unclosed file fails.
-- Ingest refuses the header `"id", "name"`. After a downgrade, a reused job ID reported about twice its link bytes.
+- After a downgrade, a reused job ID reported about twice its link bytes.
 
 ## Availability and lesser promises
 

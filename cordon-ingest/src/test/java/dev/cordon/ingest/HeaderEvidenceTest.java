@@ -1,13 +1,17 @@
 package dev.cordon.ingest;
 
 import static dev.cordon.ingest.Blocks.sanitize;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cordon.ingest.testing.MemoryIngest;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What tells a record from a header. A slash ends a line. */
 class HeaderEvidenceTest {
@@ -62,11 +66,26 @@ class HeaderEvidenceTest {
             ward,north,may/Patient,Site,Charge/Secret,ER,110/Al,ER,111 ! could both be the header
             Ward,North,/Filter,a,b/Filter,c,d/Filter,e,f/Patient,Site,Charge/Secret,ER,110 ! could both be the header
             Ward,North,,/Patient,Site,Asthma,Charge/Secret,ER,Asthma,110/Al,ER,Asthma,111 ! could both be the header
+            sorted,ward,may/Staff Name,HIV,charge/Al Ott,NO,10.5/Al Ott,NO,11.5 ! could both be the header
             name,ward,code,other/Al,ER,E10,no/unit,patient,other,asthma/ER,Secret,no,asthma ! a second header
             """)
     void refusesAHeaderOfOtherNames(String lines, String expectedMessage) {
         assertThatThrownBy(() -> sanitize("{format: csv, columns: {ward: public}}", lines.replace('/', '\n')))
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", ", optional: [name]"})
+    void readsQuotedNamesAfterSpaces(String keys) throws IOException {
+        String header = "\"id\", \"name\", \"ward\", \"contact\"\n";
+        String file = header + "1, Secret, ER, Al\n" + header + "2, \"Quill, Zelda\", \"ER, West\", \"Pell, Tobiah\"\n";
+
+        MemoryIngest.IngestedFile ingested = MemoryIngest.ingest(
+                "{format: csv, default: public, columns: {name: sensitive, contact: sensitive}" + keys + "}", file.getBytes(UTF_8));
+
+        assertThat(Blocks.readSanitizedRows(ingested)).containsExactly("1|#| ER|#");
+        assertThat(List.of("Quill, Zelda", "Pell, Tobiah"))
+                .noneMatch(name -> ingested.dictionary().findValuesInConstant(name).isEmpty());
     }
 
     @Test

@@ -353,6 +353,7 @@ class SpellingTest {
             Ng & Wu ! met Wu ! true ! false
             Quill^Zelda~Pell^Tobiah ! met Tobiah ! true ! false
             Quillfeather;Drevany ! met Drevany ! true ! true
+            Eyes: Normal; Neck: Supple ! normal gait ! true ! false
             AT&T;Q76.43 ! for Q76.43 ! true ! true
             Mu&ntilde;oz;Drevany ! 8 oz ! false ! false
             Q87.41 Z21.77 ! for Z21.77 ! true ! true

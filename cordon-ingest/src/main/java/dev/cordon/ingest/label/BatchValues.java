@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -202,6 +203,7 @@ final class BatchValues {
         }
         if (parsed.getStatus() == Status.MISALIGNED) {
             removeStrayQuotes(line).ifPresent(this::addFields);
+            removePadding(line).ifPresent(this::addFields);
             JoinedRecords.splitRecords(parsed, schema.getColumnCount(), labels.framing.getShapes())
                     .forEach(this::addFragments);
         }
@@ -243,6 +245,15 @@ final class BatchValues {
         RecordParser record = schema.createParser(line.getBytes(ISO_8859_1), 0, line.length());
         record.parseNextRecord();
         return record;
+    }
+
+    /** Returns the line without the spaces between delimiters and quotes, if it then fits the columns. */
+    private Optional<RecordParser> removePadding(String line) {
+        String delimiter = Character.toString(schema.getDelimiter());
+        return Optional.of(line)
+                .filter(text -> text.contains(delimiter + " "))
+                .map(text -> parseLine(text.replaceAll("(?<=" + Pattern.quote(delimiter) + ") ++(?=\")", "")))
+                .filter(record -> record.getStatus() == Status.WELL_FORMED);
     }
 
     /** Returns the line without one of its quotes, or without all, if it then fits the columns. */

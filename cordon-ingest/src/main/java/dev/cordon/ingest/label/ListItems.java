@@ -156,7 +156,7 @@ final class ListItems {
             return Stream.of();
         }
         if (LIST_SEPARATOR.matchesAnyOf(text)) {
-            return LIST.splitToStream(text).flatMap(item -> readMember(item, Origin.ITEM));
+            return splitList(text);
         }
         if (WITHIN_WORD.matchesAllOf(text) || AMOUNT.matcher(text).matches()) {
             return Stream.of();
@@ -178,6 +178,21 @@ final class ListItems {
                 parts.map(part -> new Reading(part, Origin.PART)));
     }
 
+    /** In prose, or after a heading as in {@code Neck: Supple}, a capitalized word is seldom a name. */
+    private static Stream<Reading> splitList(String text) {
+        List<String> items = LIST.splitToList(text);
+        boolean isProse = items.stream().anyMatch(item -> countWords(item) > MAX_PART_WORDS || item.contains(": "));
+        return items.stream()
+                .flatMap(item -> readMember(item, Origin.ITEM))
+                .map(item -> isProse && item.text().chars().allMatch(character -> Character.isLetter(character) || character == '.')
+                        ? new Reading(item.text(), Origin.PART)
+                        : item);
+    }
+
+    private static int countWords(String text) {
+        return CharMatcher.is(' ').countIn(text) + 1;
+    }
+
     /** Commas and spaces also occur within names and addresses, so they make a list only of codes or full names. */
     private static Stream<String> selectItems(List<String> pieces, List<String> words) {
         Predicate<String> isFullName =
@@ -195,7 +210,7 @@ final class ListItems {
     private static boolean isPart(String piece) {
         long length = piece.codePoints().filter(Character::isLetterOrDigit).count();
         return length >= (DIGIT.matchesAnyOf(piece) ? 3 : 2)
-                && CharMatcher.is(' ').countIn(piece) < MAX_PART_WORDS;
+                && countWords(piece) <= MAX_PART_WORDS;
     }
 
     private static boolean isCode(String item) {

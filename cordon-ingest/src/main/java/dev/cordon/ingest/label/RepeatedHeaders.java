@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * columns could be read as those of public ones.
  */
 final class RepeatedHeaders {
-    private static final CharMatcher NAME_DECORATION = CharMatcher.anyOf("\uFEFF\"");
+    private static final CharMatcher NAME_DECORATION = CharMatcher.anyOf("\uFEFF\" ");
     private static final Splitter ANY_DELIMITER = Splitter.on(CharMatcher.anyOf(",;|\t\u0001"));
 
     private static final int MAX_NAME_BYTES = 256;

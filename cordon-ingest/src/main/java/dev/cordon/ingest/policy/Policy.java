@@ -1,5 +1,6 @@
 package dev.cordon.ingest.policy;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
 import dev.cordon.protocol.files.ColumnClass;
 import java.nio.charset.Charset;
@@ -54,7 +55,11 @@ public record Policy(
     }
 
     public static String normalizeName(String columnName) {
-        return columnName.strip().toLowerCase(Locale.ROOT);
+        String name = columnName.strip().toLowerCase(Locale.ROOT);
+        // After a space, as in the header "id", "name", quotes are part of a field.
+        return name.startsWith("\"") && name.endsWith("\"")
+                ? CharMatcher.is('"').or(CharMatcher.forPredicate(Character::isWhitespace)).trimFrom(name)
+                : name;
     }
 
     public ColumnClass getColumnClass(String columnName) {
