@@ -27,6 +27,7 @@ final class DelimitedParser implements RowParser {
     private final Charset encoding;
     private final RowLocation.Source location;
     private final LeadingQuotes quotes;
+    private final boolean skipsRepeatedHeaders;
     private @Nullable RowHeader header;
     /** The column names of a file without a header, until its first record is parsed. */
     private List<String> expectedNames;
@@ -35,16 +36,19 @@ final class DelimitedParser implements RowParser {
      * The first record is the header, unless {@code header} or {@code columnNames} is given. {@code input} must support marks.
      *
      * @param columnNames for a whole file without a header, and otherwise empty
+     * @param skipsRepeatedHeaders false for a format that cannot be concatenated, in which such a record is data
      */
     DelimitedParser(
             InputStream input,
             RowLayout layout,
             @Nullable RowHeader header,
             List<String> columnNames,
+            boolean skipsRepeatedHeaders,
             RowLocation.Source location)
             throws IOException {
         this.header = columnNames.isEmpty() ? header : new RowHeader(columnNames);
         expectedNames = columnNames;
+        this.skipsRepeatedHeaders = skipsRepeatedHeaders;
         this.location = location;
         CSVFormat format = CSVFormat.RFC4180
                 .builder()
@@ -92,10 +96,15 @@ final class DelimitedParser implements RowParser {
         }
     }
 
-    /** As in ingest, a first record of the column names is a header, although the policy expects none. */
+    /** As in ingest, a record of the column names is a header, also if the policy expects none. */
     private boolean skipsHeader(CSVRecord record) {
         List<String> names = expectedNames;
         expectedNames = List.of();
+        if (skipsRepeatedHeaders
+                && header != null
+                && header.isRepeatedBy(record.size(), index -> decodeField(record, index))) {
+            return true;
+        }
         return record.size() == names.size()
                 && IntStream.range(0, names.size())
                         .allMatch(index -> RowHeader.normalizeName(decodeField(record, index))

@@ -38,6 +38,7 @@ public final class RowRecordReader extends RecordReader<LongWritable, Row> {
     /** Null when reading a split. */
     private @Nullable RowHeader fragmentHeader;
 
+    private boolean isParquet;
     private boolean knowsLineNumbers;
     private long recordOffset;
     private long lineNumber;
@@ -49,6 +50,7 @@ public final class RowRecordReader extends RecordReader<LongWritable, Row> {
         this.context = context;
         split = new FileSplit(file, 0, Long.MAX_VALUE, null);
         layout = RowLayout.readFrom(context.getConfiguration(), file);
+        isParquet = isParquetFile();
         fragmentHeader = header;
     }
 
@@ -63,6 +65,7 @@ public final class RowRecordReader extends RecordReader<LongWritable, Row> {
         context = taskContext;
         split = (FileSplit) inputSplit;
         layout = RowLayout.readFrom(context.getConfiguration(), split.getPath());
+        isParquet = isParquetFile();
         input = new BufferedInputStream(openFile(context.getConfiguration(), split.getPath()));
         openParser(0);
     }
@@ -100,7 +103,14 @@ public final class RowRecordReader extends RecordReader<LongWritable, Row> {
                         layout,
                         offset == 0 ? null : fragmentHeader,
                         offset == 0 ? listColumnNames() : List.of(),
+                        !isParquet,
                         this::locateCurrentRecord);
+    }
+
+    private boolean isParquetFile() {
+        return IngestedLayout.readFrom(context.getConfiguration(), split.getPath())
+                .filter(ingested -> ingested.conversion() == IngestedLayout.Conversion.PARQUET)
+                .isPresent();
     }
 
     /** Empty unless the file was ingested without a header. */

@@ -2,6 +2,7 @@ package dev.cordon.api;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,6 +41,29 @@ class RowInputFormatTest {
             List<String> rows = readRows(new FileSplit(file, 0, boundary, null), GET_NAME);
             rows.addAll(readRows(new FileSplit(file, boundary, 20, null), GET_NAME));
             assertThat(rows).containsExactly("7=a\nb", "15=c");
+        }
+    }
+
+    @Test
+    void repeatedHeaderIsNoRecord() throws Exception {
+        Path file = writeFile("a.csv", "name,n\na,1\nName,N\nname,2\n\ufeffname,n\n\ufeff\"name\",\"n\"\nb,3\n");
+        assertThat(readRows(file, GET_NAME)).containsExactly("7=a", "18=name", "49=b");
+        assertThat(readRows(writeFile("b.csv", "name\nname\n"), GET_NAME)).containsExactly("5=name");
+        assertThat(readRows(writeFile("c.csv", "0,1\n0,1\n"), row -> row.getInt("1")))
+                .containsExactly("4=1");
+    }
+
+    @Test
+    void recordOfColumnNamesIsDataInParquet() throws Exception {
+        Path file = new Path("/a.parquet");
+        var context = new TaskAttemptContextImpl(configuration, new TaskAttemptID());
+        for (var conversion : List.of(IngestedLayout.Conversion.NONE, IngestedLayout.Conversion.PARQUET)) {
+            new IngestedLayout(new RowLayout(RowLayout.Format.CSV, ',', UTF_8, 0), conversion, List.of())
+                    .writeTo(context.getConfiguration(), file);
+            try (var reader = new RowRecordReader(file, new RowHeader(List.of("name", "n")), context)) {
+                reader.openFragment("name,n\n".getBytes(UTF_8), 100);
+                assertThat(reader.nextKeyValue()).isEqualTo(conversion == IngestedLayout.Conversion.PARQUET);
+            }
         }
     }
 

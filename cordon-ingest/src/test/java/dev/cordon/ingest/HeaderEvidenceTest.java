@@ -81,11 +81,13 @@ class HeaderEvidenceTest {
         String file = header + "1, Secret, ER, Al\n" + header + "2, \"Quill, Zelda\", \"ER, West\", \"Pell, Tobiah\"\n";
 
         MemoryIngest.IngestedFile ingested = MemoryIngest.ingest(
-                "{format: csv, default: public, columns: {name: sensitive, contact: sensitive}" + keys + "}", file.getBytes(UTF_8));
+                "{format: csv, default: public, columns: {name: sensitive, contact: sensitive}" + keys + "}",
+                file.getBytes(UTF_8));
 
         assertThat(Blocks.readSanitizedRows(ingested)).containsExactly("1|#| ER|#");
         assertThat(List.of("Quill, Zelda", "Pell, Tobiah"))
-                .noneMatch(name -> ingested.dictionary().findValuesInConstant(name).isEmpty());
+                .noneMatch(
+                        name -> ingested.dictionary().findValuesInConstant(name).isEmpty());
     }
 
     @Test

@@ -184,7 +184,10 @@ final class ListItems {
         boolean isProse = items.stream().anyMatch(item -> countWords(item) > MAX_PART_WORDS || item.contains(": "));
         return items.stream()
                 .flatMap(item -> readMember(item, Origin.ITEM))
-                .map(item -> isProse && item.text().chars().allMatch(character -> Character.isLetter(character) || character == '.')
+                .map(item -> isProse
+                                && item.text()
+                                        .chars()
+                                        .allMatch(character -> Character.isLetter(character) || character == '.')
                         ? new Reading(item.text(), Origin.PART)
                         : item);
     }
@@ -209,8 +212,7 @@ final class ListItems {
 
     private static boolean isPart(String piece) {
         long length = piece.codePoints().filter(Character::isLetterOrDigit).count();
-        return length >= (DIGIT.matchesAnyOf(piece) ? 3 : 2)
-                && countWords(piece) <= MAX_PART_WORDS;
+        return length >= (DIGIT.matchesAnyOf(piece) ? 3 : 2) && countWords(piece) <= MAX_PART_WORDS;
     }
 
     private static boolean isCode(String item) {

@@ -58,7 +58,9 @@ public record Policy(
         String name = columnName.strip().toLowerCase(Locale.ROOT);
         // After a space, as in the header "id", "name", quotes are part of a field.
         return name.startsWith("\"") && name.endsWith("\"")
-                ? CharMatcher.is('"').or(CharMatcher.forPredicate(Character::isWhitespace)).trimFrom(name)
+                ? CharMatcher.is('"')
+                        .or(CharMatcher.forPredicate(Character::isWhitespace))
+                        .trimFrom(name)
                 : name;
     }
 
