@@ -10,6 +10,4 @@
 - **Test:** `IndirectFiltersTest.probeClearsNoComparisonThatAnotherPathGivesASensitiveField`; 5 of its 8 cases failed before
   the fix.
 - **Cost:** See `leads-code-check.md`.
-- **Not covered:** An index that data selects without a branch, as from a table, and a sensitive field that unprobed code
-  stores over a public one. Closing these needs every unresolved comparison to stay inside, and so every mapper with its own
-  parser. The operand is still checked against the dictionary, so only a part of a value or an absent value can leave.
+- **Later:** `bug-row-selected-column-leaks-filter-operand.md` covers an index that data selects, and an overwritten field.

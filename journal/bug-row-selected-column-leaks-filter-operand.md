@@ -8,8 +8,14 @@
   in one branch and compares it in another; the probe runs both, but never for the same row.
 - **Cause:** `FilterSearch` takes a probed comparison to see the same column in every row. `InputFlow` does not track whether the
   row selects the column, and an element that is read by index loses `UNPROBED`.
-- **Fix:** None; the bug is open. When the probe cleared no comparison, all five patterns stayed inside, but 3 cases of
-  `SentTextsTest.filterOnAPublicColumnLeaves` and 12 of `CodeCheckTest` failed. That was undone.
-- **Not tried:** A marker that element reads keep, and that no probe clears, for a field whose selector depends on the row, that
-  is merged with another field, or that is stored over one.
-- **Test:** None in CI.
+- **Fix:** A probe clears a comparison only if the field has none of three new markers. `MULTI_COLUMN` stays on a part of the line
+  or an element of a container until a selector that is equal in all rows picks one. `ROW_SELECTED` is permanent: the selector
+  depends on the row, or `FieldMerges` finds two fields in one variable, result or element. `CALLER_DEPENDENT` marks the parameter
+  of a method with several callers.
+- **Test:** `IndirectFiltersTest.operandStaysInsideIfTheRowSelectsTheColumn`; all 13 cases failed without the fix.
+  Two mappers of `CodeCheckTest` compared their text with
+  every field, which now makes it an operand. They compare it with the public ward instead, so that they still test the dictionary.
+- **Cost:** `explain` lets the same jobs leave as before: 180 of the wide night at 2,000 rows, and 156 of the clinic night at
+  20,000 encounters with 27 allowed words. A mapper with its own parser stays inside more often if it compares two fields in one helper.
+- **Limit:** The analysis is no proof. A call of `nextToken` outside a loop, or a constant index into the result of the job's own
+  parser, counts as one column, although a parser could skip or reorder fields in some rows.

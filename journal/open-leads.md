@@ -5,7 +5,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## Possible leaks
 
-- `FilterSearch` still has no proof for a column that data selects without a branch; see `bug-probe-clears-shared-comparison.md`.
 - A second header with no known name is found only if it moves a column's shape or its recurring values.
 - Not tried against the fixes: labels under kills and pauses, `relabel` racing `--hold`.
 
@@ -56,7 +55,3 @@ What the fixes left undone, and what testers suspected without a script. Develop
 ## From the latest testers, each seen once
 
 - Eleven calls exited with 3 after only 2 to 6 s under faults; not examined.
-
-From their reading only:
-
-- `splitAsStream`, `Matcher.group`, `readTree`, `toArray`, `getPropsWithPrefix` and `getValByRegex` may hide a filter's operand too.

@@ -2,6 +2,7 @@ package dev.cordon.analysis.filter;
 
 import dev.cordon.bytecode.LibraryRules;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** What a library call does with its operands, as far as filters are concerned. Any unlisted call may compare them. */
 enum CallKind {
@@ -35,6 +36,41 @@ enum CallKind {
                     + " requireNonNull leftPad rightPad");
     private static final Set<String> LOOKUP_NAMES =
             LibraryRules.split("get getOrDefault getProperty path has hasNonNull");
+
+    private static final Pattern READ_ONLY_OWNERS = Pattern.compile(
+            "java/(lang/(String|Object|Enum|Character|Integer|Long|Double)|math/.*|time/.*|text/(Simple)?DateFormat"
+                    + "|util/(Objects|Optional.*|Comparator|regex/Pattern|stream/.*|function/.*))|org/apache/commons/lang3?/StringUtils");
+    private static final Pattern READ_ONLY_NAMES = Pattern.compile(
+            "(contains|equals|compare|is[A-Z]|has|find|index|lastIndex|floor|ceiling|higher|lower|head|tail|sub|copyOf|split).*"
+                    + "|forEach|remove(If|All)?|retainAll|sort|stream|binarySearch|disjoint|frequency|before|after");
+
+    /** Whether a call that {@link #classify} has no rule for may copy one of its operands into another. */
+    static boolean mayMutateOperands(String owner, String name) {
+        return name.matches("toArray|getChars")
+                || !(READ_ONLY_OWNERS.matcher(owner).matches()
+                        || READ_ONLY_NAMES.matcher(name).matches());
+    }
+
+    /** The content of a file is not derived from its path. */
+    static boolean opensFile(String owner, String name) {
+        return owner.matches("java/nio/file/Files|java/io/File(Reader|InputStream)")
+                || (owner.equals("org/apache/hadoop/fs/FileSystem") && name.equals("open"));
+    }
+
+    /** Whether the call gives the element of its receiver that its first argument names, or one at a fixed position. */
+    static boolean selectsElement(String name, int argumentCount) {
+        return argumentCount == 0
+                ? name.matches("getFirst|getLast")
+                : name.matches("(get|opt)(?!Bytes|Chars).*|path|at|required|elementAt|findText");
+    }
+
+    /** Whether the call puts several values into one container. */
+    static boolean collectsElements(String owner, String name, int operandCount) {
+        return name.matches("collect|toList|toArray")
+                || (operandCount > 1
+                        && owner.matches("java/util/.*|com/google/common/collect/.*")
+                        && (STORE_NAMES.contains(name) || name.matches("of|concat|addElement|setProperty")));
+    }
 
     static CallKind classify(String owner, String name, String descriptor) {
         boolean isNumeric = owner.matches("java/(math/.*|lang/(Integer|Long|Double|Float|Short|Math))");

@@ -1,8 +1,12 @@
 package dev.cordon.analysis.filter;
 
 import static dev.cordon.analysis.filter.Origins.derive;
+import static dev.cordon.analysis.filter.Origins.hasInput;
 import static dev.cordon.analysis.filter.Origins.inheritMark;
 import static dev.cordon.analysis.filter.Origins.markAll;
+import static dev.cordon.analysis.filter.Origins.markElement;
+import static dev.cordon.analysis.filter.Origins.removeObjects;
+import static dev.cordon.analysis.filter.Origins.selectDependences;
 import static dev.cordon.analysis.filter.Origins.selectInput;
 import static dev.cordon.analysis.filter.Origins.unwrap;
 
@@ -12,14 +16,16 @@ import dev.cordon.analysis.filter.Origin.Constant;
 import dev.cordon.analysis.filter.Origin.Marker;
 import dev.cordon.analysis.filter.Origin.Setting;
 import dev.cordon.analysis.filter.Origin.Unprobed;
+import dev.cordon.analysis.filter.OriginGraph.Capture;
+import dev.cordon.analysis.filter.OriginGraph.Content;
+import dev.cordon.analysis.filter.OriginGraph.Keys;
+import dev.cordon.analysis.filter.OriginGraph.Slot;
+import dev.cordon.analysis.mapper.MapperAnalysis;
 import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.bytecode.JobMethod;
-import dev.cordon.bytecode.LibraryRules;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -78,56 +84,79 @@ public final class InputFlow implements Opcodes {
             boolean isProbed) {}
 
     /** {@code testedOrigins} are the constants and settings that are parsed or compared with anything. */
-    public record Result(Collection<Operand> operands, Set<Origin> testedOrigins) {}
+    public record Result(Collection<Operand> operands, Set<Origin> testedOrigins, List<Emission> emissions) {}
 
-    /** A parameter by its index, or the result for -1. */
-    private record Slot(JobMethod method, int index) {}
+    /** A call that emits a value. {@code origins} are those of all that the value holds. */
+    public record Emission(JobMethod method, AbstractInsnNode instruction, Set<Origin> origins) {
+        public boolean mayBeSensitive() {
+            return hasInput(origins);
+        }
 
-    private record Content(AbstractInsnNode allocation) {}
+        public boolean isSensitive() {
+            return origins.contains(Marker.SENSITIVE) || origins.contains(Marker.LINE);
+        }
+    }
 
-    /** Has an origin once a part of the record may be a key of {@code container}. */
-    private record Keys(Origin container) {}
-
-    private record Capture(AbstractInsnNode lambda) {}
+    private static final String LAMBDA_FACTORY = "java/lang/invoke/LambdaMetafactory";
 
     private final ClassHierarchy hierarchy;
-    private final Schema schema;
+    private final OriginGraph graph;
+    private final ColumnSelection columns;
     private final Predicate<AbstractInsnNode> isProbed;
     private final List<Operation> operations = new ArrayList<>();
     private final Map<String, List<JobMethod>> methodsBySignature = new HashMap<>();
     private final Map<String, List<JobMethod>> callbacksByType = new HashMap<>();
-    /** The keys are instructions, slots, contents, captures, and the names of fields and of enums. */
-    private final Map<Object, Set<Origin>> originsByNode = new HashMap<>();
     /** A switch hashes its string before it reaches any case, which a withheld field does not allow. */
     private final Set<Set<AbstractInsnNode>> hashedValues = new HashSet<>();
 
     private final Map<List<Object>, Operand> operands = new LinkedHashMap<>();
     private final Set<Origin> testedOrigins = new HashSet<>();
-    private boolean hasChanged;
+    private final Map<Operation, Set<Origin>> emittedValues = new HashMap<>();
 
-    private InputFlow(ClassHierarchy hierarchy, Schema schema, Predicate<AbstractInsnNode> isProbed) {
+    private InputFlow(
+            ClassHierarchy hierarchy,
+            Set<JobMethod> laterMethods,
+            Schema schema,
+            Predicate<AbstractInsnNode> isProbed) {
+        graph = new OriginGraph(hierarchy, laterMethods);
         this.hierarchy = hierarchy;
-        this.schema = schema;
+        columns = new ColumnSelection(schema);
         this.isProbed = isProbed;
     }
 
-    /** {@code methods} are all that the mapper reaches, and {@code isProbed} accepts the instructions that have run. */
+    /** {@code isProbed} accepts the instructions that have run. */
     public static Result analyzeMethods(
-            ClassHierarchy hierarchy, Set<JobMethod> methods, Schema schema, Predicate<AbstractInsnNode> isProbed)
+            ClassHierarchy hierarchy, MapperAnalysis mapper, Schema schema, Predicate<AbstractInsnNode> isProbed)
             throws AnalyzerException {
-        InputFlow flow = new InputFlow(hierarchy, schema, isProbed);
-        for (JobMethod method : methods) {
+        InputFlow flow = new InputFlow(hierarchy, mapper.laterMethods(), schema, isProbed);
+        for (JobMethod method : mapper.reachedMethods()) {
             if (!isUtility(method.owner())) {
                 flow.addMethod(method);
             }
         }
+        flow.propagateOrigins();
+        flow.graph.markMerges(flow.operations);
+        flow.propagateOrigins();
+        return new Result(flow.operands.values(), flow.testedOrigins, flow.listEmissions());
+    }
+
+    private void propagateOrigins() {
         do {
-            flow.hasChanged = false;
             // Only the last pass sees all that a map holds.
-            flow.operands.clear();
-            flow.operations.forEach(flow::applyOperation);
-        } while (flow.hasChanged);
-        return new Result(flow.operands.values(), flow.testedOrigins);
+            operands.clear();
+            operations.forEach(this::applyOperation);
+        } while (graph.takeChanged());
+    }
+
+    private List<Emission> listEmissions() {
+        List<Emission> emissions = new ArrayList<>();
+        emittedValues.forEach((operation, value) -> {
+            emissions.add(new Emission(
+                    operation.method(),
+                    operation.instruction(),
+                    graph.flattenFields(value).stream().map(Origins::unwrap).collect(Collectors.toSet())));
+        });
+        return emissions;
     }
 
     /** Every mapper passes both constants and fields through these bundled classes, so their calls count as a library's. */
@@ -142,7 +171,7 @@ public final class InputFlow implements Opcodes {
         if (method.node().name.equals("map")
                 && !method.hasAccess(ACC_STATIC)
                 && Type.getArgumentCount(method.node().desc) >= 3) {
-            addOrigins(new Slot(method, 2), Set.of(Marker.LINE));
+            graph.addOrigins(new Slot(method, 2), Set.of(Marker.LINE, Marker.ROW_DEPENDENT));
         }
         boolean hasRun = Arrays.stream(method.node().instructions.toArray())
                 .anyMatch(instruction -> instruction.getOpcode() >= 0 && isProbed.test(instruction));
@@ -163,7 +192,7 @@ public final class InputFlow implements Opcodes {
     private void applyOperation(Operation operation) {
         AbstractInsnNode instruction = operation.instruction();
         List<Set<Origin>> values = operation.operands().stream()
-                .map(sources -> collectOrigins(operation.method(), sources))
+                .map(sources -> graph.collectOrigins(operation.method(), sources))
                 .toList();
         int opcode = instruction.getOpcode();
         Set<Origin> result = switch (instruction) {
@@ -172,29 +201,50 @@ public final class InputFlow implements Opcodes {
             case FieldInsnNode field -> {
                 String name = hierarchy.findFieldOwner(field.owner, field.name) + "." + field.name;
                 if (opcode == PUTFIELD || opcode == PUTSTATIC) {
-                    addOrigins(name, values.getLast());
+                    graph.assignOperand(name, operation, values.size() - 1, values.getLast());
+                } else if (opcode == GETFIELD && Origins.isDeserialized(values.getFirst())) {
+                    Set<Origin> members = graph.flatten(values.getFirst());
+                    members.remove(Marker.MULTI_COLUMN);
+                    members.add(Marker.ELEMENT);
+                    graph.addOrigins(name, members);
                 }
-                yield name.startsWith("null.") ? Set.of(Marker.COMPUTED) : markUnprobed(field, getOrigins(name));
+                yield name.startsWith("null.") ? Set.of(Marker.COMPUTED) : markUnprobed(field, graph.getOrigins(name));
             }
-            case LdcInsnNode ldc when ldc.cst instanceof Type type -> getOrigins(type.getInternalName());
+            case LdcInsnNode ldc when ldc.cst instanceof Type type -> graph.getOrigins(type.getInternalName());
             case LdcInsnNode ldc -> markUnprobed(ldc, Set.of(new Constant(ldc.cst)));
             case IntInsnNode push when opcode != NEWARRAY -> markUnprobed(push, Set.of(new Constant(push.operand)));
             case TypeInsnNode type
             when opcode == NEW && hierarchy.isSubtype(type.desc, "java/lang/Enum") -> {
-                hierarchy.getSupertypes(type.desc).forEach(name -> addOrigins(name, Set.of(new Allocation(type))));
+                hierarchy
+                        .getSupertypes(type.desc)
+                        .forEach(name -> graph.addOrigins(name, Set.of(new Allocation(type))));
                 yield Set.of(new Allocation(type));
             }
             case LookupSwitchInsnNode lookup -> addSwitch(operation, values.getFirst(), lookup.keys);
             case TableSwitchInsnNode table -> addSwitch(operation, values.getFirst(), List.of(table.min, table.max));
             default -> applyInstruction(operation, values);
         };
-        addOrigins(instruction, result);
+        graph.addOrigins(instruction, result);
+        if (inheritsDependences(instruction)) {
+            graph.addOrigins(instruction, selectDependences(values));
+        }
         // An operand from another branch may select another column.
         if (!selectInput(result).isEmpty()
                 && (isUnprobed(instruction)
                         || operation.operands().stream().flatMap(Set::stream).anyMatch(this::isUnprobed))) {
-            addOrigins(instruction, Set.of(Marker.UNPROBED));
+            graph.addOrigins(instruction, Set.of(Marker.UNPROBED));
         }
+    }
+
+    /** A new array or lambda does not, since its content and its result have their own origins. */
+    private static boolean inheritsDependences(AbstractInsnNode instruction) {
+        return switch (instruction) {
+            case MethodInsnNode _ -> false;
+            // Such a field may hold the index or the name of a column.
+            case FieldInsnNode field -> field.desc.matches("[BSI]|Ljava/lang/(String|Integer);");
+            case InvokeDynamicInsnNode dynamic -> !dynamic.bsm.getOwner().equals(LAMBDA_FACTORY);
+            default -> instruction.getOpcode() != ANEWARRAY;
+        };
     }
 
     private boolean isUnprobed(AbstractInsnNode instruction) {
@@ -213,18 +263,18 @@ public final class InputFlow implements Opcodes {
             return isUnprobed(operation.instruction()) ? markAll(values.getFirst()) : values.getFirst();
         }
         if (opcode == CHECKCAST) {
-            Set<Origin> text = removeObjects(flatten(values.getFirst()));
+            Set<Origin> text = removeObjects(graph.flatten(values.getFirst()));
             text.removeIf(
                     origin -> origin == Marker.UNPROBED && !values.getFirst().contains(origin));
             return text;
         }
         if (opcode >= IALOAD && opcode <= SALOAD) {
-            return readElement(values.getFirst(), values.getLast());
+            return readElement(operation, values.getFirst(), values.getLast());
         }
         if (opcode >= IASTORE && opcode <= SASTORE) {
-            addContent(values.getFirst(), values.getLast());
+            graph.addContent(values.getFirst(), opcode == AASTORE ? markElement(values.getLast()) : values.getLast());
         } else if (opcode >= IRETURN && opcode <= ARETURN) {
-            addOrigins(new Slot(operation.method(), -1), values.getFirst());
+            graph.assignOperand(new Slot(operation.method(), -1), operation, 0, values.getFirst());
         } else if ((opcode >= LCMP && opcode <= DCMPG) || (opcode >= IF_ICMPEQ && opcode <= IF_ICMPLE)) {
             int jump = opcode <= DCMPG ? operation.instruction().getNext().getOpcode() : opcode;
             boolean testsEquality = jump == IFEQ || jump == IFNE || jump == IF_ICMPEQ || jump == IF_ICMPNE;
@@ -232,7 +282,12 @@ public final class InputFlow implements Opcodes {
         } else if (opcode >= I2L && opcode <= I2S) {
             return values.getFirst();
         } else if (opcode >= IADD && opcode <= IINC) {
-            return derive(values.stream().map(Origins::selectInput).toList());
+            Set<Origin> number =
+                    derive(values.stream().map(Origins::selectInput).toList());
+            values.forEach(value -> value.stream()
+                    .filter(origin -> unwrap(origin) instanceof Setting)
+                    .forEach(number::add));
+            return number;
         }
         return Set.of(Marker.COMPUTED);
     }
@@ -247,11 +302,11 @@ public final class InputFlow implements Opcodes {
         return Set.of();
     }
 
-    private Set<Origin> readElement(Set<Origin> array, Set<Origin> index) {
+    private Set<Origin> readElement(Operation operation, Set<Origin> array, Set<Origin> index) {
         Set<Origin> elements = new HashSet<>();
         for (Origin origin : array) {
             if (unwrap(origin) instanceof Allocation(AbstractInsnNode allocation)) {
-                elements.addAll(inheritMark(origin, getOrigins(new Content(allocation))));
+                elements.addAll(inheritMark(origin, graph.getOrigins(new Content(allocation))));
             } else {
                 elements.add(origin);
             }
@@ -259,33 +314,19 @@ public final class InputFlow implements Opcodes {
         // A parser's rare branches fill the same positions as its usual ones.
         elements.remove(Marker.UNPROBED);
         if (elements.remove(Marker.FIELDS)) {
-            elements.addAll(selectColumn(index));
+            elements.addAll(columns.selectColumn(index));
         }
-        return elements;
-    }
-
-    private Set<Origin> selectColumn(Set<Origin> selectors) {
-        Set<Origin> column = new HashSet<>(Set.of(Marker.COMPUTED));
-        for (Origin selector : selectors) {
-            Set<Marker> markers = switch (unwrap(selector)) {
-                case Constant(Object value) -> schema.classifyColumn(value.toString());
-                // The default value is another selector.
-                case Setting(String name, boolean _)
-                when name != null ->
-                    schema.findSetting(name) instanceof String value ? schema.classifyColumn(value) : Set.of();
-                default -> Set.of(Marker.UNRESOLVED);
-            };
-            column.addAll(selector instanceof Unprobed ? markAll(Set.copyOf(markers)) : markers);
-        }
-        return column;
+        return operation.instruction().getOpcode() == AALOAD
+                ? ColumnSelection.applySelector(operation, elements, index)
+                : elements;
     }
 
     private Set<Origin> callDynamic(Operation operation, InvokeDynamicInsnNode dynamic, List<Set<Origin>> values) {
-        if (dynamic.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")) {
-            values.forEach(value -> addOrigins(new Capture(dynamic), value));
+        if (dynamic.bsm.getOwner().equals(LAMBDA_FACTORY)) {
+            values.forEach(value -> graph.addOrigins(new Capture(dynamic), value));
             for (JobMethod target : listTargets((Handle) dynamic.bsmArgs[1])) {
                 for (int index = 0; index < values.size(); index++) {
-                    addOrigins(new Slot(target, index), values.get(index));
+                    graph.addOrigins(new Slot(target, index), values.get(index));
                 }
             }
             return Set.of(new Allocation(dynamic));
@@ -293,17 +334,17 @@ public final class InputFlow implements Opcodes {
         List<Set<Origin>> parts = new ArrayList<>(values);
         for (Object argument : dynamic.bsmArgs) {
             if (argument instanceof Handle getter) {
-                parts.add(getOrigins(getter.getOwner() + "." + getter.getName()));
+                parts.add(graph.getOrigins(getter.getOwner() + "." + getter.getName()));
             } else if (argument instanceof String text
                     && !dynamic.bsm.getOwner().endsWith("/ObjectMethods")) {
                 parts.add(markUnprobed(dynamic, Set.of(new Constant(text))));
             }
         }
         if (dynamic.name.matches("equals|\\w+Switch")) {
-            addOperands(operation, parts.stream().map(this::flatten).toList(), CallKind.COMPARISON, false);
+            addOperands(operation, parts.stream().map(graph::flatten).toList(), CallKind.COMPARISON, false);
             return Set.of(Marker.COMPUTED);
         }
-        return removeObjects(derive(parts.stream().map(this::flatten).toList()));
+        return removeObjects(derive(parts.stream().map(graph::flatten).toList()));
     }
 
     private Set<Origin> callMethod(Operation operation, MethodInsnNode call, List<Set<Origin>> values) {
@@ -313,14 +354,20 @@ public final class InputFlow implements Opcodes {
             // A library type stands for too many classes; its overrides run as callbacks of the objects at hand.
             if (hierarchy.isAnalyzed(call.owner)) {
                 for (int index = 0; index < values.size(); index++) {
-                    addOrigins(new Slot(target, index), markUnprobed(call, values.get(index)));
+                    graph.assignOperand(
+                            new Slot(target, index), operation, index, markUnprobed(call, values.get(index)));
                 }
-                result.addAll(getOrigins(new Slot(target, -1)));
+                // The result belongs to this call site alone.
+                result.addAll(Sets.difference(graph.getOrigins(new Slot(target, -1)), Set.of(Marker.CALLER_DEPENDENT)));
+                if (values.stream().anyMatch(value -> value.contains(Marker.CALLER_DEPENDENT))) {
+                    result.add(Marker.CALLER_DEPENDENT);
+                }
             }
         }
         if (isUtility(call.owner) || hierarchy.findAnalyzedMethod(call.owner, call.name, call.desc) == null) {
             String owner = isUtility(call.owner) ? call.owner : hierarchy.getLibrarySuperclass(call.owner);
             result.addAll(callLibrary(operation, new Handle(0, owner, call.name, call.desc, false), values));
+            result.addAll(selectDependences(values));
         } else if (call.itf) {
             result.addAll(callBack(operation, values.subList(0, Math.min(1, values.size())), values));
         }
@@ -331,14 +378,14 @@ public final class InputFlow implements Opcodes {
         String owner = method.getOwner();
         String name = method.getName();
         if (name.equals("getCurrentValue")) {
-            return Set.of(Marker.LINE);
+            return Set.of(Marker.LINE, Marker.ROW_DEPENDENT);
         }
         if (values.size() > 1 && hierarchy.isSubtype(owner, "org/apache/hadoop/conf/Configuration")) {
             return readSetting(operation, method, values);
         }
-        List<Set<Origin>> flattened = values.stream().map(this::flatten).toList();
-        if (values.size() == 2 && selectsColumn(owner, name, flattened)) {
-            return selectColumn(values.getLast());
+        List<Set<Origin>> flattened = values.stream().map(graph::flatten).toList();
+        if (values.size() == 2 && ColumnSelection.selectsColumn(owner, name, flattened)) {
+            return ColumnSelection.applySelector(operation, columns.selectColumn(values.getLast()), values.getLast());
         }
         if (name.matches("parse.*|equals|startsWith|compareTo")) {
             flattened.forEach(value -> value.forEach(origin -> testedOrigins.add(unwrap(origin))));
@@ -351,54 +398,76 @@ public final class InputFlow implements Opcodes {
                 && values.getFirst().stream().anyMatch(Unprobed.class::isInstance)) {
             return Set.of(new Unprobed(Marker.COMPUTED));
         }
-        if (kind == CallKind.OUTPUT || values.isEmpty() || name.matches("length|size|getClass|ordinal|ofPattern")) {
+        if (kind == CallKind.OUTPUT && name.matches("write|collect") && values.size() > 2) {
+            emittedValues.put(operation, values.get(2));
+        }
+        if (kind == CallKind.OUTPUT
+                || values.isEmpty()
+                || CallKind.opensFile(owner, name)
+                || name.matches("length|size|getClass|ordinal|ofPattern")) {
             return returnsObject(method) ? Set.of(new Allocation(operation.instruction())) : Set.of(Marker.COMPUTED);
         }
-        if (splitsLine(owner, name, values)) {
-            addOrigins(new Content(operation.instruction()), Set.of(Marker.FIELDS));
+        if (columns.splitsLine(owner, name, values)) {
+            graph.addOrigins(new Content(operation.instruction()), Set.of(Marker.FIELDS));
             return Set.of(new Allocation(operation.instruction()));
         }
         if (name.matches("arraycopy|reset") && values.size() > 1) {
             boolean isCopy = name.equals("arraycopy");
-            addContent(values.get(isCopy ? 2 : 0), isCopy ? flattened.getFirst() : selectInput(flattened.get(1)));
+            graph.addContent(values.get(isCopy ? 2 : 0), isCopy ? flattened.getFirst() : selectInput(flattened.get(1)));
         }
         if (name.matches("reverse|sort|parallelSort|shuffle|rotate|shift|swap")) {
             // An index no longer identifies a column.
             flattened.getFirst().stream()
                     .filter(origin -> unwrap(origin) instanceof Allocation(AbstractInsnNode array)
-                            && getOrigins(new Content(array)).contains(Marker.FIELDS))
-                    .forEach(array -> addContent(Set.of(array), Set.of(Marker.UNRESOLVED)));
+                            && graph.getOrigins(new Content(array)).contains(Marker.FIELDS))
+                    .forEach(array -> graph.addContent(Set.of(array), Origins.ANY_COLUMN));
+            if (flattened.getFirst().contains(Marker.MULTI_COLUMN)) {
+                graph.addContent(values.getFirst(), Set.of(Marker.ROW_SELECTED));
+            }
         }
-        // The result of these holds no constant of a stream's earlier elements, or of a matcher's pattern.
-        Set<Origin> first =
-                name.matches("(flatM|m)ap(To\\w+)?|group") ? selectInput(flattened.getFirst()) : flattened.getFirst();
+        // The result holds only those constants of a stream's earlier elements that the lambda returns.
+        boolean mapsElements = name.matches("(flatM|m)ap(To\\w+)?")
+                && values.getLast().stream().anyMatch(Origins::isLambda);
+        Set<Origin> first = mapsElements ? selectInput(flattened.getFirst()) : flattened.getFirst();
+        boolean collectsElements = CallKind.collectsElements(owner, name, values.size());
         List<Set<Origin>> sources = new ArrayList<>(List.of(first, returned));
         List<Set<Origin>> arguments = flattened.subList(1, flattened.size());
         switch (kind) {
             case STORE -> {
                 if (!arguments.isEmpty() && !selectInput(arguments.getFirst()).isEmpty()) {
-                    values.getFirst().forEach(map -> addOrigins(new Keys(unwrap(map)), Set.of(Marker.UNRESOLVED)));
+                    values.getFirst()
+                            .forEach(map -> graph.addOrigins(new Keys(unwrap(map)), Set.of(Marker.UNRESOLVED)));
                 }
                 if (testsMembership(operation, method)) {
                     addOperands(operation, flattened.subList(0, 2), CallKind.LOOKUP, false);
                 }
                 if (!owner.endsWith("Format")) {
-                    values.subList(1, values.size()).forEach(value -> addContent(values.getFirst(), value));
-                    addContent(values.getFirst(), returned);
+                    values.subList(1, values.size())
+                            .forEach(value ->
+                                    graph.addContent(values.getFirst(), collectsElements ? markElement(value) : value));
+                    graph.addContent(values.getFirst(), returned);
                 }
                 if (method.getDesc().endsWith(")L" + owner + ";")) {
                     // A builder returns itself.
                     return values.getFirst();
                 }
             }
-            case COMBINATION -> sources.addAll(arguments);
-            case SELECTION -> arguments.forEach(argument -> sources.add(selectInput(argument)));
+            case COMBINATION -> {
+                sources.addAll(arguments);
+                if (name.matches("set.*|add") && CallKind.mayMutateOperands(owner, name)) {
+                    arguments.forEach(argument -> graph.addContent(values.getFirst(), argument));
+                }
+            }
+            // The arguments of a method of a string or a matcher are positions, names of groups and charsets.
+            case SELECTION ->
+                arguments.forEach(argument -> sources.add(
+                        owner.matches("java/(lang/String.*|util/regex/.*)") ? selectInput(argument) : argument));
             case LOOKUP -> {
                 // A constant index only selects a part of the record, but a constant key may equal one.
                 if (!arguments.isEmpty()
                         && (!selectInput(arguments.getFirst()).isEmpty()
                                 || !(method.getDesc().startsWith("(I)L")
-                                        || namesOwnEntry(flattened.getFirst(), arguments.getFirst())))) {
+                                        || graph.namesOwnEntry(flattened.getFirst(), arguments.getFirst())))) {
                     addOperands(operation, flattened.subList(0, 2), kind, false);
                 }
                 // As for an array's element.
@@ -407,13 +476,36 @@ public final class InputFlow implements Opcodes {
             }
             default -> {
                 addOperands(operation, flattened, kind, owner.matches("java/(math/.*|lang/(Integer|Long|Double))"));
+                if (CallKind.mayMutateOperands(owner, name)) {
+                    graph.copyOperands(values, flattened);
+                }
                 if (method.getDesc().endsWith(")Z")) {
                     return Set.of(Marker.COMPUTED);
                 }
-                arguments.forEach(argument -> sources.add(selectInput(argument)));
+                // An index or the sign of a comparison holds no argument.
+                boolean returnsInt = method.getDesc().endsWith(")I") && name.matches("compare.*|.*[iI]ndexOf|find");
+                arguments.forEach(argument -> sources.add(
+                        returnsInt
+                                ? selectInput(argument)
+                                : Sets.filter(argument, origin -> !Origins.isLambda(origin))));
             }
         }
         Set<Origin> result = derive(sources);
+        if (CallKind.selectsElement(name, arguments.size())) {
+            // An element may be a container itself.
+            result = ColumnSelection.applySelector(
+                    operation, markElement(result), arguments.isEmpty() ? Set.of() : arguments.getFirst());
+            result.add(Marker.ELEMENT);
+        } else if (name.matches("next(Token)?|group") && !operation.isInLoop()) {
+            if (result.contains(Marker.MULTI_COLUMN)
+                    && selectDependences(arguments).contains(Marker.ROW_DEPENDENT)) {
+                result.add(Marker.ROW_SELECTED);
+            }
+            result.remove(Marker.MULTI_COLUMN);
+            result.add(Marker.ELEMENT);
+        } else if (collectsElements) {
+            result = new HashSet<>(markElement(result));
+        }
         if (values.size() == 1 && name.matches("toString|trim|strip|to\\w+Case|valueOf|parseInt|intValue")) {
             // These keep a line a line, and an index an index.
             result = new HashSet<>(flattened.getFirst());
@@ -423,19 +515,9 @@ public final class InputFlow implements Opcodes {
             return removeObjects(result);
         }
         // The result is a new object, an element, or a view of the first operand.
-        addOrigins(new Content(operation.instruction()), result);
+        graph.addOrigins(new Content(operation.instruction()), result);
         result.add(new Allocation(operation.instruction()));
         return result;
-    }
-
-    /** Whether the code itself has stored {@code key} in {@code map}, and no key that is a part of the record. */
-    private boolean namesOwnEntry(Set<Origin> map, Set<Origin> key) {
-        Set<Origin> content = map.stream().map(Origins::unwrap).collect(Collectors.toSet());
-        return key.stream().map(Origins::unwrap).allMatch(content::contains)
-                && content.stream()
-                        .noneMatch(origin -> origin instanceof Allocation(AbstractInsnNode creation)
-                                && (!getOrigins(new Keys(origin)).isEmpty()
-                                        || creation instanceof InvokeDynamicInsnNode));
     }
 
     /** Whether the code uses a result of {@code method} that tells whether a set or a map already had the key. */
@@ -445,47 +527,28 @@ public final class InputFlow implements Opcodes {
                 && operation.instruction().getNext().getOpcode() != POP;
     }
 
-    /** Nothing can be stored in a string or a number. */
-    private static Set<Origin> removeObjects(Set<Origin> origins) {
-        origins.removeIf(origin -> unwrap(origin) instanceof Allocation);
-        return origins;
-    }
-
     private static boolean returnsObject(Handle method) {
         Type type = Type.getReturnType(method.getDesc());
         return type.getSort() >= Type.ARRAY
                 && !type.getInternalName().matches("java/(lang/(String|Integer|Long|Double)|math/.*|time/.*)");
     }
 
-    private static boolean selectsColumn(String owner, String name, List<Set<Origin>> values) {
-        return !selectInput(values.getFirst()).isEmpty()
-                && (owner.equals("dev/cordon/api/Row") || (owner.endsWith("/CSVRecord") && name.equals("get")));
-    }
-
-    /** With a positive limit, the last piece would hold several fields. */
-    private boolean splitsLine(String owner, String name, List<Set<Origin>> values) {
-        boolean isOpenCsv = owner.equals(LibraryRules.OPENCSV_MODELS) && name.equals("splitRecord");
-        return (isOpenCsv || (owner.equals("java/lang/String") && name.equals("split")))
-                && values.getFirst().contains(Marker.LINE)
-                && !values.getFirst().contains(Marker.UNRESOLVED)
-                && values.get(1).stream()
-                        .allMatch(origin -> unwrap(origin) instanceof Constant(Object separator)
-                                && schema.isDelimiter(
-                                        separator instanceof Integer code
-                                                ? Character.toString(code)
-                                                : separator.toString()))
-                && (values.size() != 3
-                        || values.getLast().stream()
-                                .allMatch(origin -> unwrap(origin) instanceof Constant(Integer limit) && limit <= 0));
-    }
-
     private Set<Origin> readSetting(Operation operation, Handle method, List<Set<Origin>> values) {
-        Set<Origin> names = flatten(values.get(1));
+        Set<Origin> names = graph.flatten(values.get(1));
         boolean isNumber = method.getName().matches("get(Ints?|Long|Float|Double)");
         Set<Origin> result = new HashSet<>();
-        values.stream().skip(2).map(this::flatten).forEach(result::addAll);
+        values.stream().skip(2).map(graph::flatten).forEach(result::addAll);
+        names.removeIf(Origins::isDependence);
+        boolean readsFamily = method.getName().matches("getPropsWithPrefix|getValByRegex");
         for (Origin origin : names) {
-            result.add(new Setting(unwrap(origin) instanceof Constant(String name) ? name : null, isNumber));
+            String name = unwrap(origin) instanceof Constant(String text) ? text : null;
+            if (readsFamily) {
+                String prefix = name == null || method.getName().equals("getValByRegex") ? "" : name;
+                result.add(new Setting(prefix + "\u0001", false));
+                result.add(new Origin.SettingNames(prefix, false));
+            } else {
+                result.add(new Setting(name, isNumber));
+            }
         }
         if (names.isEmpty()) {
             result.add(new Setting(null, isNumber));
@@ -504,7 +567,7 @@ public final class InputFlow implements Opcodes {
         if (!returnsObject(method)) {
             return result;
         }
-        addOrigins(new Content(operation.instruction()), result);
+        graph.addOrigins(new Content(operation.instruction()), result);
         return Set.of(new Allocation(operation.instruction()));
     }
 
@@ -512,7 +575,7 @@ public final class InputFlow implements Opcodes {
     private Set<Origin> callBack(Operation operation, List<Set<Origin>> callees, List<Set<Origin>> values) {
         Set<Origin> results = new HashSet<>();
         Set<Origin> arguments = null;
-        for (Origin callee : flatten(callees.stream().flatMap(Set::stream).collect(Collectors.toSet()))) {
+        for (Origin callee : graph.flatten(callees.stream().flatMap(Set::stream).collect(Collectors.toSet()))) {
             if (!(unwrap(callee) instanceof Allocation(AbstractInsnNode creation))
                     || !(creation instanceof InvokeDynamicInsnNode || creation.getOpcode() == NEW)) {
                 continue;
@@ -522,11 +585,9 @@ public final class InputFlow implements Opcodes {
                     : listCallbacks(((TypeInsnNode) creation).desc);
             if (arguments == null && (!targets.isEmpty() || creation instanceof InvokeDynamicInsnNode)) {
                 Set<Origin> elements =
-                        flatten(values.stream().flatMap(Set::stream).collect(Collectors.toSet()));
+                        graph.flatten(values.stream().flatMap(Set::stream).collect(Collectors.toSet()));
                 // A library does not pass a function to itself.
-                values.forEach(value -> value.stream()
-                        .filter(origin -> unwrap(origin) instanceof Allocation(InvokeDynamicInsnNode _))
-                        .forEach(elements::remove));
+                values.forEach(value -> value.stream().filter(Origins::isLambda).forEach(elements::remove));
                 arguments = markUnprobed(operation.instruction(), elements);
             }
             int captureCount =
@@ -534,9 +595,9 @@ public final class InputFlow implements Opcodes {
             for (JobMethod target : targets) {
                 int count = Type.getArgumentCount(target.node().desc) + (target.hasAccess(ACC_STATIC) ? 0 : 1);
                 for (int index = captureCount; index < count && arguments != null; index++) {
-                    addOrigins(new Slot(target, index), arguments);
+                    graph.addOrigins(new Slot(target, index), arguments);
                 }
-                results.addAll(getOrigins(new Slot(target, -1)));
+                results.addAll(graph.getOrigins(new Slot(target, -1)));
             }
             if (arguments != null && targets.isEmpty() && creation instanceof InvokeDynamicInsnNode reference) {
                 results.addAll(callReference(operation, reference, arguments));
@@ -548,14 +609,19 @@ public final class InputFlow implements Opcodes {
     /** A reference to a library method, such as {@code CODES::contains}. */
     private Set<Origin> callReference(Operation operation, InvokeDynamicInsnNode reference, Set<Origin> arguments) {
         Handle method = (Handle) reference.bsmArgs[1];
-        Set<Origin> captured = getOrigins(new Capture(reference));
+        Set<Origin> captured = graph.getOrigins(new Capture(reference));
         CallKind kind = CallKind.classify(method.getOwner(), method.getName(), method.getDesc());
         if (kind == CallKind.STORE) {
-            addContent(captured, arguments);
+            graph.addContent(captured, markElement(arguments));
+        } else if (kind == CallKind.OUTPUT && method.getName().matches("write|collect")) {
+            emittedValues.put(operation, arguments);
         } else if (kind.compareTo(CallKind.LOOKUP) >= 0 && Type.getArgumentCount(method.getDesc()) > 0) {
-            addOperands(operation, List.of(flatten(captured), arguments), kind, false);
+            addOperands(operation, List.of(graph.flatten(captured), arguments), kind, false);
+            if (kind != CallKind.LOOKUP && CallKind.mayMutateOperands(method.getOwner(), method.getName())) {
+                graph.copyOperands(List.of(captured, arguments), List.of(graph.flatten(captured), arguments));
+            }
         }
-        return method.getDesc().endsWith(")Z") ? Set.of() : derive(List.of(flatten(captured), arguments));
+        return method.getDesc().endsWith(")Z") ? Set.of() : derive(List.of(graph.flatten(captured), arguments));
     }
 
     private List<JobMethod> listCallbacks(String type) {
@@ -604,7 +670,7 @@ public final class InputFlow implements Opcodes {
             }
             for (Origin origin : values.get(index)) {
                 if (!(unwrap(origin) instanceof Marker || unwrap(origin) instanceof Allocation)) {
-                    boolean isShown = others.stream().noneMatch(value -> value.contains(Marker.UNPROBED))
+                    boolean isShown = others.stream().noneMatch(Origins::mayHaveUnprobedColumn)
                             && (isHashed
                                     || (isProbed.test(instruction)
                                             && !(origin instanceof Unprobed)
@@ -625,50 +691,7 @@ public final class InputFlow implements Opcodes {
         }
     }
 
-    /** Returns {@code value} and all that its objects hold. */
-    private Set<Origin> flatten(Set<Origin> value) {
-        Set<Origin> origins = new HashSet<>(value);
-        for (Deque<Origin> pending = new ArrayDeque<>(value); !pending.isEmpty(); ) {
-            Origin origin = pending.remove();
-            if (unwrap(origin) instanceof Allocation(AbstractInsnNode allocation)) {
-                inheritMark(origin, getOrigins(new Content(allocation))).stream()
-                        .map(content -> content == Marker.FIELDS ? Marker.UNRESOLVED : content)
-                        .filter(origins::add)
-                        .forEach(pending::add);
-            }
-        }
-        return origins;
-    }
-
     private Set<Origin> markUnprobed(AbstractInsnNode instruction, Set<Origin> value) {
         return isProbed.test(instruction) ? value : markAll(value);
-    }
-
-    private void addContent(Set<Origin> containers, Set<Origin> content) {
-        for (Origin origin : List.copyOf(containers)) {
-            if (unwrap(origin) instanceof Allocation(AbstractInsnNode allocation)) {
-                addOrigins(new Content(allocation), content);
-            }
-        }
-    }
-
-    private Set<Origin> collectOrigins(JobMethod method, Set<AbstractInsnNode> sources) {
-        Set<Origin> origins = new HashSet<>();
-        for (AbstractInsnNode source : sources) {
-            origins.addAll(getOrigins(
-                    source instanceof Operation.Parameter parameter ? new Slot(method, parameter.index) : source));
-        }
-        return origins;
-    }
-
-    private Set<Origin> getOrigins(Object node) {
-        return originsByNode.getOrDefault(node, Set.of());
-    }
-
-    private void addOrigins(Object node, Set<Origin> origins) {
-        if (!origins.isEmpty() && origins != originsByNode.get(node)) {
-            hasChanged |=
-                    originsByNode.computeIfAbsent(node, _ -> new HashSet<>()).addAll(origins);
-        }
     }
 }

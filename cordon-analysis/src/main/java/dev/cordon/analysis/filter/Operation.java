@@ -2,6 +2,7 @@ package dev.cordon.analysis.filter;
 
 import dev.cordon.bytecode.JobMethod;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.function.Predicate;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.TypeInsnNode;
@@ -44,6 +46,23 @@ record Operation(JobMethod method, AbstractInsnNode instruction, List<Set<Abstra
 
     static boolean isLoad(AbstractInsnNode instruction) {
         return instruction.getOpcode() >= Opcodes.ILOAD && instruction.getOpcode() <= Opcodes.ALOAD;
+    }
+
+    static boolean isLoopCounter(Set<AbstractInsnNode> sources) {
+        return sources.stream().anyMatch(source -> source.getOpcode() == Opcodes.IINC);
+    }
+
+    /** Whether a later instruction jumps to this one or to an earlier one. */
+    boolean isInLoop() {
+        Set<AbstractInsnNode> pendingTargets = new HashSet<>();
+        for (AbstractInsnNode later = instruction; later != null; later = later.getNext()) {
+            if (later instanceof JumpInsnNode jump) {
+                pendingTargets.add(jump.label);
+            } else {
+                pendingTargets.remove(later);
+            }
+        }
+        return !pendingTargets.isEmpty();
     }
 
     private static final class Collector extends SourceInterpreter {

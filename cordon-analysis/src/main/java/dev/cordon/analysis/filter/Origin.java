@@ -16,6 +16,16 @@ public sealed interface Origin {
         SENSITIVE,
         /** Beside a part of the record: it has passed an instruction that the probe did not run. */
         UNPROBED,
+        /** Beside {@link #UNRESOLVED}: no selector that is equal in all rows has narrowed the part to one column. */
+        MULTI_COLUMN,
+        /** Beside an object: the value is one element of it, and so does not inherit {@link #MULTI_COLUMN} from it. */
+        ELEMENT,
+        /** Beside {@link #UNRESOLVED}: the row decides which column the part is. Nothing removes this marker. */
+        ROW_SELECTED,
+        /** The value is derived from the record, public columns included, or a branch outside setup selects it. */
+        ROW_DEPENDENT,
+        /** The value is derived from a parameter that has several call sites. */
+        CALLER_DEPENDENT,
         /** The value may differ from each constant and setting among its origins. */
         COMPUTED
     }

@@ -8,24 +8,64 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Operations on the origins of a value. */
 final class Origins {
+    /** The markers of a part of the record that may be any of its columns. */
+    static final Set<Origin> ANY_COLUMN = Set.of(Marker.UNRESOLVED, Marker.MULTI_COLUMN, Marker.ROW_DEPENDENT);
+
+    /** A probe shows the column in its own rows. With one of these, other rows may have another column. */
+    private static final Set<Origin> UNPROVEN_MARKERS =
+            Set.of(Marker.LINE, Marker.UNPROBED, Marker.MULTI_COLUMN, Marker.ROW_SELECTED, Marker.CALLER_DEPENDENT);
+
     private Origins() {}
+
+    static boolean hasInput(Set<Origin> value) {
+        return value.contains(Marker.LINE) || value.contains(Marker.UNRESOLVED);
+    }
+
+    static boolean mayHaveUnprobedColumn(Set<Origin> value) {
+        return hasInput(value) && UNPROVEN_MARKERS.stream().anyMatch(value::contains);
+    }
+
+    static boolean hasObject(Set<Origin> value) {
+        return value.stream().anyMatch(origin -> unwrap(origin) instanceof Origin.Allocation);
+    }
+
+    static boolean isDependence(Origin origin) {
+        return origin == Marker.ROW_DEPENDENT || origin == Marker.CALLER_DEPENDENT;
+    }
+
+    /** Returns the markers that any function of {@code values} inherits. */
+    static Set<Origin> selectDependences(List<Set<Origin>> values) {
+        return Stream.of(Marker.ROW_DEPENDENT, Marker.CALLER_DEPENDENT)
+                .filter(marker -> values.stream().anyMatch(value -> value.contains(marker)))
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns {@code value} as the element of a container, whose other elements may be other columns. */
+    static Set<Origin> markElement(Set<Origin> value) {
+        return hasInput(value) ? Sets.union(value, Set.of(Marker.MULTI_COLUMN)) : value;
+    }
 
     static Set<Origin> derive(List<Set<Origin>> values) {
         Set<Origin> result = new HashSet<>(Set.of(Marker.COMPUTED));
-        values.forEach(
-                value -> value.forEach(origin -> result.add(origin == Marker.LINE ? Marker.UNRESOLVED : origin)));
+        values.forEach(result::addAll);
+        if (result.remove(Marker.LINE)) {
+            result.addAll(ANY_COLUMN);
+        }
         return result;
     }
 
     static Set<Origin> selectInput(Set<Origin> value) {
-        if (!value.contains(Marker.LINE) && !value.contains(Marker.UNRESOLVED)) {
+        if (!hasInput(value)) {
             return Set.of();
         }
-        return Stream.of(Marker.UNRESOLVED, Marker.SENSITIVE, Marker.UNPROBED)
-                .filter(marker -> marker == Marker.UNRESOLVED || value.contains(marker))
+        return Stream.of(Marker.UNRESOLVED, Marker.SENSITIVE, Marker.UNPROBED, Marker.MULTI_COLUMN, Marker.ROW_SELECTED)
+                .filter(marker ->
+                        value.contains(marker) || (value.contains(Marker.LINE) && ANY_COLUMN.contains(marker)))
                 .collect(Collectors.toSet());
     }
 
@@ -43,6 +83,23 @@ final class Origins {
         return value.stream()
                 .map(origin -> origin instanceof Marker || origin instanceof Unprobed ? origin : new Unprobed(origin))
                 .collect(Collectors.toSet());
+    }
+
+    /** Nothing can be stored in a string or a number. */
+    static Set<Origin> removeObjects(Set<Origin> origins) {
+        origins.removeIf(origin -> origin == Marker.ELEMENT || unwrap(origin) instanceof Origin.Allocation);
+        return origins;
+    }
+
+    /** Whether a library may have filled the fields of {@code object}. */
+    static boolean isDeserialized(Set<Origin> object) {
+        return object.stream()
+                .anyMatch(origin -> unwrap(origin) instanceof Origin.Allocation(MethodInsnNode call)
+                        && call.name.matches("readValues?|fromJson|convertValue|treeToValue"));
+    }
+
+    static boolean isLambda(Origin origin) {
+        return unwrap(origin) instanceof Origin.Allocation(InvokeDynamicInsnNode _);
     }
 
     static Origin unwrap(Origin origin) {

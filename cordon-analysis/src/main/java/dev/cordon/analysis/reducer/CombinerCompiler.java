@@ -1,5 +1,6 @@
 package dev.cordon.analysis.reducer;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.cordon.analysis.reducer.CombinerLayout.Distinct;
 import dev.cordon.analysis.reducer.symbolic.Ordering;
@@ -7,12 +8,17 @@ import dev.cordon.analysis.reducer.symbolic.Term;
 import dev.cordon.analysis.reducer.symbolic.Terms;
 import dev.cordon.protocol.untrusted.ClassFile;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
 /** Lays out a plan's columns, and generates their evaluator. */
 final class CombinerCompiler {
+    /** The masks of a test for == and for !=. */
+    private static final Set<Object> EQUALITY_MASKS = Set.of(Ordering.EQUAL, Ordering.LESS | Ordering.GREATER);
+
     private CombinerCompiler() {}
 
     static ReducerAnalysis.Decomposed compile(
@@ -72,7 +78,36 @@ final class CombinerCompiler {
                         plan.sumsSkipFirstValue,
                         plan.requiresExhaustion,
                         retainsValue,
-                        countsReadValues));
+                        countsReadValues),
+                listOperands(Iterables.concat(plan.checks, numbers, objects)));
+    }
+
+    /** Returns every string in {@code terms}, and the numbers that a test or a call is given. */
+    private static Set<ReducerAnalysis.Operand> listOperands(Iterable<Term> terms) {
+        Set<ReducerAnalysis.Operand> operands = new HashSet<>();
+        for (Term root : terms) {
+            for (Term term : root.findSubterms(_ -> true)) {
+                if (term.isConstant() && term.getDetail() instanceof String text) {
+                    operands.add(new ReducerAnalysis.Operand(text, false));
+                } else if (term.getKind() == Term.Kind.TEST) {
+                    addNumbers(term.getArgument(0), !EQUALITY_MASKS.contains(term.getDetail()), operands);
+                } else if (term.getKind() == Term.Kind.CALL) {
+                    addNumbers(term, false, operands);
+                }
+            }
+        }
+        return operands;
+    }
+
+    /** Follows arithmetic and the results of choices, but no nested call or test. */
+    private static void addNumbers(Term term, boolean isOrdering, Set<ReducerAnalysis.Operand> operands) {
+        for (Term argument : term.getArguments()) {
+            if (argument.isConstant() && argument.getDetail() instanceof Number number) {
+                operands.add(new ReducerAnalysis.Operand(number, isOrdering));
+            } else if (argument.getKind() == Term.Kind.OPERATION || argument.getKind() == Term.Kind.CHOICE) {
+                addNumbers(argument, isOrdering, operands);
+            }
+        }
     }
 
     /** Returns a long that is greater for a better rank. */

@@ -363,6 +363,9 @@ public final class AnalyzingPlanner implements JobPlanner {
                 offload.addFilters(
                         mappers.get(index), analyses.get(index), feedsReducer ? null : slicedMappers.get(index));
             }
+            if (combiner != null) {
+                offload.addCombinerFilters(combiner);
+            }
             Traps.takeReachedIndex();
             for (int index = 0; index < mappers.size(); index++) {
                 if (passesCheck(findRewriteObstacle(

@@ -8,6 +8,7 @@ import dev.cordon.analysis.filter.CoverageProbes;
 import dev.cordon.analysis.filter.InputFlow;
 import dev.cordon.analysis.filter.Origin;
 import dev.cordon.analysis.mapper.MapperAnalysis;
+import dev.cordon.analysis.reducer.ReducerAnalysis;
 import dev.cordon.bytecode.MemberUse;
 import dev.cordon.format.BlockView;
 import dev.cordon.protocol.files.Block;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +41,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +72,9 @@ final class FilterSearch implements InputFlow.Schema {
     /** The comparisons that only the replay of this mapper's prefix makes. No probe reaches them. */
     private final List<InputFlow.Operand> replayedOperands = new ArrayList<>();
 
+    /** The constants of the derived combiner, at each call that emits a value which may hold a sensitive field. */
+    private final Set<InputFlow.Operand> combinerOperands = new HashSet<>();
+
     private final JobConf configuration;
     private final List<Table> tables;
     /** The settings that a setup which computes names has read. */
@@ -83,6 +89,8 @@ final class FilterSearch implements InputFlow.Schema {
     private final Set<String> searchedTexts = new HashSet<>();
     /** A probed row has needed a sensitive field itself, so a run says nothing of what the mapper compares that with. */
     private boolean needsSensitiveField;
+
+    private InputFlow.@Nullable Result unprobedFlow;
 
     /** {@code code} has the hierarchy of {@code mapper}. */
     FilterSearch(JobCode code, MapperAnalysis mapper, MapperInputs inputs) {
@@ -105,22 +113,58 @@ final class FilterSearch implements InputFlow.Schema {
         Function<InputFlow.Operand, List<Object>> identify = operand ->
                 List.of(operand.origin(), operand.method().owner(), MemberUse.getLine(operand.instruction()));
         Set<List<Object>> ownOperands =
-                listOperands(mapper, _ -> false).stream().map(identify).collect(Collectors.toSet());
-        listOperands(whole, _ -> false).stream()
+                listOperands(mapper, getUnprobedFlow()).stream().map(identify).collect(Collectors.toSet());
+        listOperands(whole, analyzeFlow(whole, _ -> false)).stream()
                 .filter(operand -> !ownOperands.contains(identify.apply(operand)))
                 .forEach(replayedOperands::add);
+    }
+
+    /**
+     * Adds the constants of {@code combiner} to the {@code searches} of a job's mappers. No probe shows which part of a value
+     * it compares. A word that a mapper writes into its values is the tag of a join, and no operand.
+     */
+    static void addCombinerOperands(Collection<FilterSearch> searches, ReducerAnalysis.Decomposed combiner) {
+        Set<List<String>> tags = searches.stream()
+                .flatMap(search -> search.getUnprobedFlow().emissions().stream())
+                .flatMap(emission -> emission.origins().stream())
+                .flatMap(origin -> origin instanceof Origin.Constant(Object text)
+                        ? Stream.of(listWords(text.toString()))
+                        : Stream.empty())
+                .collect(Collectors.toSet());
+        List<ReducerAnalysis.Operand> operands = combiner.operands().stream()
+                .filter(operand -> !(operand.value() instanceof String text
+                        && text.chars().noneMatch(Character::isDigit)
+                        && tags.contains(listWords(text))))
+                .toList();
+        searches.forEach(search -> search.addValueOperands(operands));
+    }
+
+    private void addValueOperands(List<ReducerAnalysis.Operand> operands) {
+        for (InputFlow.Emission emission :
+                Iterables.filter(getUnprobedFlow().emissions(), InputFlow.Emission::mayBeSensitive)) {
+            for (ReducerAnalysis.Operand operand : operands) {
+                combinerOperands.add(new InputFlow.Operand(
+                        new Origin.Constant(operand.value()),
+                        emission.method(),
+                        emission.instruction(),
+                        operand.value() instanceof Number,
+                        operand.isOrdering(),
+                        emission.isSensitive(),
+                        false));
+            }
+        }
     }
 
     /** Returns the constants and values of settings that the mapper parses, or compares with anything. */
     Set<String> listTestedTexts() {
         Set<String> texts = new HashSet<>();
-        analyzeFlow(mapper, _ -> false).testedOrigins().forEach(origin -> texts.addAll(listTexts(origin)));
+        getUnprobedFlow().testedOrigins().forEach(origin -> texts.addAll(listTexts(origin)));
         return texts;
     }
 
     /** Returns the operands of a mapper that cannot be run. */
     Map<String, PlacementReason> listOperands() {
-        return selectOperands(listOperands(mapper, _ -> false));
+        return selectOperands(listOperands(mapper, getUnprobedFlow()));
     }
 
     /** Probes blocks until no operand is left, and returns those that are. */
@@ -150,7 +194,10 @@ final class FilterSearch implements InputFlow.Schema {
                 addTrace(trace, candidates.keySet());
             }
             List<InputFlow.Operand> flow = listOperands(
-                    mapper, reachedBlocks.isEmpty() ? _ -> false : probes.selectInstructions(reachedBlocks));
+                    mapper,
+                    reachedBlocks.isEmpty()
+                            ? getUnprobedFlow()
+                            : analyzeFlow(mapper, probes.selectInstructions(reachedBlocks)));
             findVisibleTexts(selectOperands(flow).keySet(), sample);
             operands = selectOperands(flow);
             if (comparedTexts.containsAll(operands.keySet())) {
@@ -191,15 +238,22 @@ final class FilterSearch implements InputFlow.Schema {
     }
 
     /** Setup sees no record, although it may share a parser with the code that does. */
-    private List<InputFlow.Operand> listOperands(MapperAnalysis analysis, Predicate<AbstractInsnNode> isProbed) {
-        return analyzeFlow(analysis, isProbed).operands().stream()
+    private static List<InputFlow.Operand> listOperands(MapperAnalysis analysis, InputFlow.Result flow) {
+        return flow.operands().stream()
                 .filter(operand -> analysis.laterMethods().contains(operand.method()))
                 .toList();
     }
 
+    private InputFlow.Result getUnprobedFlow() {
+        if (unprobedFlow == null) {
+            unprobedFlow = analyzeFlow(mapper, _ -> false);
+        }
+        return unprobedFlow;
+    }
+
     private InputFlow.Result analyzeFlow(MapperAnalysis analysis, Predicate<AbstractInsnNode> isProbed) {
         try {
-            return InputFlow.analyzeMethods(code.getHierarchy(), analysis.reachedMethods(), this, isProbed);
+            return InputFlow.analyzeMethods(code.getHierarchy(), analysis, this, isProbed);
         } catch (AnalyzerException e) {
             throw new IllegalStateException("The mapper's analysis has interpreted the same methods", e);
         }
@@ -234,7 +288,7 @@ final class FilterSearch implements InputFlow.Schema {
         if (tables.stream().allMatch(table -> listSensitiveColumns(table).isEmpty())) {
             return operands;
         }
-        for (InputFlow.Operand operand : Iterables.concat(flow, replayedOperands)) {
+        for (InputFlow.Operand operand : Iterables.concat(flow, replayedOperands, combinerOperands)) {
             boolean isProbed = operand.isProbed()
                     && !isParser(
                             operand.method().owner().replace('/', '.'),
@@ -268,14 +322,17 @@ final class FilterSearch implements InputFlow.Schema {
                         && !parser.getMethodDescriptor().endsWith(")Ljava/lang/String;"));
     }
 
-    private static PlacementReason describeOperand(InputFlow.Operand operand) {
+    private PlacementReason describeOperand(InputFlow.Operand operand) {
+        String subject = combinerOperands.contains(operand)
+                ? "the reducer may filter on a sensitive column in the value that is emitted here"
+                : "the mapper may filter on a sensitive column here";
         return Reasons.createAt(
                         PlacementReason.newBuilder()
                                 .setClassName(operand.method().owner().replace('/', '.'))
                                 .setMethodName(operand.method().node().name)
                                 .setLine(MemberUse.getLine(operand.instruction()))
                                 .build(),
-                        "the mapper may filter on a sensitive column here, and such a filter and its operands stay inside",
+                        subject + ", and such a filter and its operands stay inside",
                         "take a public field from the line's split, a CSVRecord or a Row, with a constant or configured index")
                 .orElseThrow();
     }

@@ -132,6 +132,11 @@ final class OffloadPlanner {
         }
     }
 
+    /** Call after {@link #addFilters} for all mappers, before the first is probed. */
+    void addCombinerFilters(Decomposed combiner) {
+        FilterSearch.addCombinerOperands(unprobedMappers.values(), combiner);
+    }
+
     /** Runs the mapper with {@code index} on its first sanitized rows, and keeps it as a candidate if nothing objects. */
     void probeMapper(
             int index, MapperInputs selected, MapperAnalysis proven, @Nullable Decomposed combiner, JobCode reducerCode)

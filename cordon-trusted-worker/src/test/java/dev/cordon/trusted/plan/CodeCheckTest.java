@@ -70,16 +70,14 @@ class CodeCheckTest {
     private static final String ROWS =
             "rare,PrEP,Ada Obi,TB,program\nward1,ICU,PT900042,TB,program\nward1,ICU,Ada Obi,TB,\n";
 
-    /** Filters with a parser that no analysis follows, and only on rows that the planner's probe does not reach. */
+    /** Filters on the public ward, which a tokenizer gives, so only the dictionary can keep the setting inside. */
     public static class TokenizingMapper extends Mapper<LongWritable, Text, Text, Text> {
         @Override
         protected void map(LongWritable key, Text value, Context context) throws IOException, InterruptedException {
             if (value.toString().split(",")[0].equals("rare")) {
                 StringTokenizer fields = new StringTokenizer(value.toString(), ",");
-                while (fields.hasMoreTokens()) {
-                    if (fields.nextToken().matches(context.getConfiguration().get("filter"))) {
-                        context.write(value, value);
-                    }
+                if (fields.nextToken().matches(context.getConfiguration().get("filter"))) {
+                    context.write(value, value);
                 }
             }
         }
@@ -88,7 +86,8 @@ class CodeCheckTest {
     public static class ShortConstantMapper extends Mapper<LongWritable, Text, Text, Text> {
         @Override
         protected void map(LongWritable key, Text value, Context context) throws IOException, InterruptedException {
-            if (value.toString().split(",")[0].equals("rare") && value.find(",HIV,") >= 0) {
+            String ward = value.toString().split(",")[0];
+            if (ward.equals("rare") && new Text(ward).find(",HIV,") >= 0) {
                 context.write(value, value);
             }
         }

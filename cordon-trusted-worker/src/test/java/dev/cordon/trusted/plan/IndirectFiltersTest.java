@@ -38,6 +38,18 @@ class IndirectFiltersTest {
             static boolean isListed(String field) {
                 return field.matches("OPRQ7.*");
             }
+
+            static boolean isListed(String field, boolean isEnabled) {
+                return isEnabled && field.matches("OPRQ7.*");
+            }
+
+            static String selectPart(String[] parts, String ward) {
+                if (ward.equals("ER")) {
+                    return parts[1];
+                }
+                return parts[0];
+            }
+
             static boolean hasPrefix(String field, String prefix) {
                 for (int index = 0; index < prefix.length(); index++) {
                     if (field.charAt(index) != prefix.charAt(index)) {
@@ -147,6 +159,133 @@ class IndirectFiltersTest {
 
         assertThat(SourceJob.readSentText(planFilter("BURN", "skips = %s;".formatted(filter))))
                 .doesNotContain("OPRQ7");
+    }
+
+    /** The probed rows make the comparison with the ward. A row of the ward BURN would make it with the diagnosis. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "skips = isListed(fields[new int[] {1, 1, 1, 1, 0}[fields[1].length()]]);",
+                "skips = isListed(fields[Map.of(\"BURN\", 0).getOrDefault(fields[1], 1)]);",
+                "skips = isListed(parts[Map.of(\"BURN\", 0).getOrDefault(fields[1], 1)]);",
+                "if (fields[1].equals(\"BURN\")) { parts[1] = parts[0]; } skips = isListed(parts[1]);",
+                "String field = fields[1].equals(\"ER\") ? parts[1] : parts[0];"
+                        + " skips = !fields[1].equals(\"ICU\") && isListed(field);",
+                "int index = fields[1].equals(\"ER\") ? 1 : 0; skips = !fields[1].equals(\"ICU\") && isListed(parts[index]);",
+                "skips = isListed(List.of(parts).get(fields[1].length() / 4 ^ 1));",
+                "skips = isListed(List.of(parts[fields[1].length() / 4 ^ 1]).get(0));",
+                "var list = new ArrayList<>(List.of(parts)); if (fields[1].equals(\"BURN\")) { list.set(1, parts[0]); }"
+                        + " skips = isListed(list.get(1));",
+                "skips = false; for (int index = 0; index < 2; index++) {"
+                        + " skips |= index == (fields[1].length() / 4 ^ 1) && isListed(parts[index]); }",
+                "skips = false; int index = 0; for (String part : List.of(parts)) {"
+                        + " skips |= index++ == (fields[1].length() / 4 ^ 1) && isListed(part); }",
+                "skips = isListed(parts[1], true) | isListed(parts[0], fields[1].equals(\"BURN\"));",
+                "String field = selectPart(parts, fields[1]); skips = !fields[1].equals(\"ICU\") && isListed(field);"
+            })
+    void operandStaysInsideIfTheRowSelectsTheColumn(String filter) throws Exception {
+        String body = """
+                String[] parts = {fields[Column.DIAGNOSIS.ordinal()], fields[Column.WARD.ordinal()]};
+                boolean skips;
+                %s
+                if (!skips) {
+                    count(context, fields[1]);
+                }
+                """;
+        JobPlan plan = job.addMapper("/visits", MEMBERS, body.formatted(filter)).plan();
+
+        assertThat(SourceJob.readSentText(plan)).doesNotContain("OPRQ7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Collections.addAll(codes, Pattern.compile(\",\").split(list));",
+                "Pattern.compile(\",\").splitAsStream(list).forEach(codes::add);",
+                "Matcher matcher = Pattern.compile(\"\\\\w+\").matcher(list); while (matcher.find()) { codes.add(matcher.group()); }",
+                "var table = new Properties(); table.setProperty(list.substring(0, 5), \"1\"); codes.addAll(table.stringPropertyNames());",
+                "var vector = new Vector<String>(); vector.addElement(list.substring(0, 5)); codes.addAll(vector);",
+                "var vector = new Vector<String>(); List.of(list.split(\",\")).forEach(vector::addElement); codes.addAll(vector);",
+                "var array = new String[2]; List.of(list.split(\",\")).toArray(array); codes.add(array[0]);",
+                "var array = new String[2]; Arrays.fill(array, list.substring(0, 5)); codes.add(array[0]);",
+                "Arrays.stream(list.split(\",\")).map(Function.identity()).forEach(codes::add);",
+                "codes.add(\"_\".replace(\"_\", list).substring(0, 5));",
+                "codes.add(new com.fasterxml.jackson.databind.ObjectMapper().readTree('\"' + list + '\"').asText().substring(0, 5));",
+                "codes.addAll(settings.getPropsWithPrefix(\"cohort.\").values());",
+                "codes.addAll(settings.getPropsWithPrefix(\"family.\").keySet());",
+                "codes.addAll(settings.getValByRegex(\"cohort.*\").values());",
+                "settings.getValByRegex(\"family.*\").keySet().forEach(name -> codes.add(name.substring(7)));"
+            })
+    void operandThatPassesThroughALibraryCallStaysInside(String statements) throws Exception {
+        String members = """
+                final Set<String> codes = new HashSet<>();
+
+                protected void setup(Context context) throws IOException {
+                    Configuration settings = context.getConfiguration();
+                    %s
+                    %s
+                }
+                """.formatted(
+                        statements.contains("list") ? "String list = settings.get(\"cohort.codes\");" : "", statements);
+        String body =
+                "if (!fields[1].equals(\"ICU\") || !codes.contains(fields[0].split(\"\\\\.\")[0])) { count(context, fields[1]); }";
+        JobPlan plan = job.set("cohort.codes", "OPRQ7,OPRX3")
+                .set("family.OPRQ7", "1")
+                .addMapper("/visits", members, body)
+                .plan();
+
+        assertThat(SourceJob.readSentText(plan)).doesNotContain("OPRQ7");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            fields[0] | text.startsWith("OPRQ7") | OPRQ7
+            fields[Column.DIAGNOSIS.ordinal()] | text.contains("OPRQ7") | OPRQ7
+            fields[0] + ";" + fields[1] | text.split(";")[0].equals("OPRQ7") | OPRQ7
+            line | text.startsWith("OPRQ7") | OPRQ7
+            fields[0] | text.charAt(3) == 'Q' | 81
+            fields[2] | Long.parseLong(text) / 1000 == 48213 | 48213
+            """)
+    void operandOfAReducerStaysInside(String value, String filter, String operand) throws Exception {
+        JobPlan plan = planReducerFilter(value, filter);
+
+        assertThat(plan.getReducerDecomposed()).isTrue();
+        assertThat(listSentConstants(plan)).doesNotContain(operand);
+        assertThat(plan.getExplanation().toString()).contains("the reducer may filter on a sensitive column");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            fields[1] | text.startsWith("XQ")
+            fields[Column.WARD.ordinal()] | text.equals("ICU")
+            fields[0] | !text.isEmpty()
+            "P:" + fields[0] | text.startsWith("P")
+            """)
+    void combinerWithoutASensitiveOperandLeaves(String value, String filter) throws Exception {
+        assertThat(SourceJob.parseSentCode(planReducerFilter(value, filter)).getReducerDecomposed())
+                .isTrue();
+    }
+
+    private JobPlan planReducerFilter(String value, String filter) throws Exception {
+        String members = MEMBERS + """
+                public static class CountReducer extends Reducer<Text, Text, Text, LongWritable> {
+                    protected void reduce(Text ward, Iterable<Text> values, Context context)
+                            throws IOException, InterruptedException {
+                        long visitCount = 0;
+                        for (Text value : values) {
+                            String text = value.toString();
+                            if (%s) {
+                                visitCount++;
+                            }
+                        }
+                        context.write(ward, new LongWritable(visitCount));
+                    }
+                }
+                """.formatted(filter);
+        return job.set("mapred.reducer.new-api", "true")
+                .set("mapreduce.job.reduce.class", "M0$CountReducer")
+                .addMapper("/visits", members, "context.write(new Text(fields[1]), new Text(%s));".formatted(value))
+                .plan();
     }
 
     @Test

@@ -1,0 +1,72 @@
+package dev.cordon.analysis.filter;
+
+import static dev.cordon.analysis.filter.Origins.markAll;
+import static dev.cordon.analysis.filter.Origins.markElement;
+import static dev.cordon.analysis.filter.Origins.selectInput;
+import static dev.cordon.analysis.filter.Origins.unwrap;
+
+import dev.cordon.analysis.filter.Origin.Constant;
+import dev.cordon.analysis.filter.Origin.Marker;
+import dev.cordon.analysis.filter.Origin.Setting;
+import dev.cordon.analysis.filter.Origin.Unprobed;
+import dev.cordon.bytecode.LibraryRules;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Decides which columns of the record an index, a name or a delimiter selects. */
+record ColumnSelection(InputFlow.Schema schema) {
+    /** Returns the one of {@code elements} that {@code selector}, the second operand of {@code operation}, selects. */
+    static Set<Origin> applySelector(Operation operation, Set<Origin> elements, Set<Origin> selector) {
+        Set<Origin> element = new HashSet<>(elements);
+        if (operation.operands().size() > 1
+                && Operation.isLoopCounter(operation.operands().get(1))) {
+            return element;
+        }
+        if (element.remove(Marker.MULTI_COLUMN) && selector.contains(Marker.ROW_DEPENDENT)) {
+            element.add(Marker.ROW_SELECTED);
+        }
+        return element;
+    }
+
+    Set<Origin> selectColumn(Set<Origin> selectors) {
+        Set<Origin> column = new HashSet<>(Set.of(Marker.COMPUTED, Marker.ROW_DEPENDENT));
+        for (Origin selector : selectors) {
+            Set<Marker> markers = switch (unwrap(selector)) {
+                case Marker marker when Origins.isDependence(marker) -> Set.of(marker);
+                case Constant(Object value) -> schema.classifyColumn(value.toString());
+                // The default value is another selector.
+                case Setting(String name, boolean _)
+                when name != null ->
+                    schema.findSetting(name) instanceof String value ? schema.classifyColumn(value) : Set.of();
+                default -> Set.of(Marker.UNRESOLVED);
+            };
+            column.addAll(selector instanceof Unprobed ? markAll(Set.copyOf(markers)) : markers);
+        }
+        return markElement(column);
+    }
+
+    static boolean selectsColumn(String owner, String name, List<Set<Origin>> values) {
+        return !selectInput(values.getFirst()).isEmpty()
+                && (owner.equals("dev/cordon/api/Row") || (owner.endsWith("/CSVRecord") && name.equals("get")));
+    }
+
+    /** With a positive limit, the last piece would hold several fields. */
+    boolean splitsLine(String owner, String name, List<Set<Origin>> values) {
+        boolean isOpenCsv = owner.equals(LibraryRules.OPENCSV_MODELS) && name.equals("splitRecord");
+        return (isOpenCsv || (owner.equals("java/lang/String") && name.equals("split")))
+                && values.getFirst().contains(Marker.LINE)
+                && !values.getFirst().contains(Marker.UNRESOLVED)
+                && values.get(1).stream()
+                        .filter(origin -> !Origins.isDependence(origin))
+                        .allMatch(origin -> unwrap(origin) instanceof Constant(Object separator)
+                                && schema.isDelimiter(
+                                        separator instanceof Integer code
+                                                ? Character.toString(code)
+                                                : separator.toString()))
+                && (values.size() != 3
+                        || values.getLast().stream()
+                                .filter(origin -> !Origins.isDependence(origin))
+                                .allMatch(origin -> unwrap(origin) instanceof Constant(Integer limit) && limit <= 0));
+    }
+}

@@ -1,0 +1,201 @@
+package dev.cordon.analysis.filter;
+
+import static dev.cordon.analysis.filter.Origins.derive;
+import static dev.cordon.analysis.filter.Origins.inheritMark;
+import static dev.cordon.analysis.filter.Origins.markElement;
+import static dev.cordon.analysis.filter.Origins.unwrap;
+
+import dev.cordon.analysis.filter.Origin.Allocation;
+import dev.cordon.analysis.filter.Origin.Marker;
+import dev.cordon.bytecode.ClassHierarchy;
+import dev.cordon.bytecode.JobMethod;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+
+/** The origins of a mapper's values, variables and objects. They only grow. */
+final class OriginGraph implements Opcodes {
+    /** A parameter by its index, or the result for -1. */
+    record Slot(JobMethod method, int index) {}
+
+    record Content(AbstractInsnNode allocation) {}
+
+    /** Has an origin once a part of the record may be a key of {@code container}. */
+    record Keys(Origin container) {}
+
+    record Capture(AbstractInsnNode lambda) {}
+
+    private final ClassHierarchy hierarchy;
+    private final Set<JobMethod> laterMethods;
+    /** The keys are instructions, slots, contents, captures, and the names of fields and of enums. */
+    private final Map<Object, Set<Origin>> originsByNode = new HashMap<>();
+    /** The operations that give each parameter, result or field its value, each with the index of that operand. */
+    private final Map<Object, Map<Operation, Integer>> assignmentsByNode = new HashMap<>();
+
+    private final Set<Set<AbstractInsnNode>> rowSelectedOperands = new HashSet<>();
+    private boolean hasChanged;
+
+    /** {@code laterMethods} are those that may run outside setup. */
+    OriginGraph(ClassHierarchy hierarchy, Set<JobMethod> laterMethods) {
+        this.hierarchy = hierarchy;
+        this.laterMethods = laterMethods;
+    }
+
+    /** Returns whether a node has got an origin since the last call. */
+    boolean takeChanged() {
+        boolean hadChanged = hasChanged;
+        hasChanged = false;
+        return hadChanged;
+    }
+
+    /** Returns {@code value} and all that its objects hold, those of the job's classes included. */
+    Set<Origin> flattenFields(Set<Origin> value) {
+        Set<Origin> content = flatten(value);
+        // A Writable of the job may serialize any of its fields.
+        for (int count = 0; count < content.size(); ) {
+            count = content.size();
+            for (Origin origin : List.copyOf(content)) {
+                content.addAll(flatten(collectFields(origin)));
+            }
+        }
+        return content;
+    }
+
+    /** Marks the values that may be one column in the probed rows, and another one in other rows. */
+    void markMerges(List<Operation> operations) {
+        FieldMerges merges = new FieldMerges(operations, this::collectOrigins);
+        for (Operation operation : operations) {
+            operation.operands().stream()
+                    .filter(sources -> merges.mergesFields(operation.method(), sources))
+                    .forEach(rowSelectedOperands::add);
+            if (merges.replacesField(operation)) {
+                addContent(
+                        collectOrigins(operation.method(), operation.operands().getFirst()),
+                        Set.of(Marker.ROW_SELECTED));
+            }
+        }
+        assignmentsByNode.forEach((node, assignments) -> {
+            if (node instanceof Slot slot && slot.index() >= 0) {
+                if (assignments.size() > 1 && !Origins.hasObject(getOrigins(node))) {
+                    addOrigins(node, Set.of(Marker.CALLER_DEPENDENT));
+                }
+            } else if (merges.mergesFields(assignments)) {
+                addOrigins(node, Set.of(Marker.ROW_SELECTED));
+            } else if (assignments.size() > 1
+                    && assignments.keySet().stream().anyMatch(store -> laterMethods.contains(store.method()))) {
+                addOrigins(node, Set.of(Marker.ROW_DEPENDENT));
+            }
+        });
+    }
+
+    void assignOperand(Object node, Operation operation, int operandIndex, Set<Origin> value) {
+        assignmentsByNode.computeIfAbsent(node, _ -> new HashMap<>()).put(operation, operandIndex);
+        addOrigins(node, value);
+    }
+
+    private Set<Origin> collectFields(Origin object) {
+        String type = switch (unwrap(object)) {
+            case Allocation(TypeInsnNode creation) -> creation.desc;
+            case Allocation(InvokeDynamicInsnNode lambda)
+            when ((Handle) lambda.bsmArgs[1]).getTag() == H_NEWINVOKESPECIAL -> ((Handle) lambda.bsmArgs[1]).getOwner();
+            default -> null;
+        };
+        Set<Origin> origins = new HashSet<>();
+        for (Object node : assignmentsByNode.keySet()) {
+            if (type != null
+                    && node instanceof String field
+                    && hierarchy.isSubtype(type, field.substring(0, field.indexOf('.')))) {
+                origins.addAll(getOrigins(field));
+            }
+        }
+        return origins;
+    }
+
+    /** Adds each operand of a library call without a rule to the objects among the other operands. */
+    void copyOperands(List<Set<Origin>> values, List<Set<Origin>> flattened) {
+        for (int target = 0; target < values.size(); target++) {
+            for (int source = 0; source < values.size(); source++) {
+                if (source != target) {
+                    addContent(
+                            values.get(target),
+                            Origins.removeObjects(derive(List.of(markElement(flattened.get(source))))));
+                }
+            }
+        }
+    }
+
+    /** Whether the code itself has stored {@code key} in {@code map}, and no key that is a part of the record. */
+    boolean namesOwnEntry(Set<Origin> map, Set<Origin> key) {
+        Set<Origin> content = map.stream().map(Origins::unwrap).collect(Collectors.toSet());
+        return key.stream()
+                        .map(Origins::unwrap)
+                        .allMatch(origin -> Origins.isDependence(origin) || content.contains(origin))
+                && content.stream()
+                        .noneMatch(origin -> origin instanceof Allocation(AbstractInsnNode creation)
+                                && (!getOrigins(new Keys(origin)).isEmpty()
+                                        || creation instanceof InvokeDynamicInsnNode));
+    }
+
+    /** Returns {@code value} and all that its objects hold. */
+    Set<Origin> flatten(Set<Origin> value) {
+        Set<Origin> origins = new HashSet<>(value);
+        for (Deque<Origin> pending = new ArrayDeque<>(value); !pending.isEmpty(); ) {
+            Origin origin = pending.remove();
+            if (unwrap(origin) instanceof Allocation(AbstractInsnNode allocation)) {
+                inheritMark(origin, getOrigins(new Content(allocation))).stream()
+                        .flatMap(content -> content == Marker.FIELDS ? Origins.ANY_COLUMN.stream() : Stream.of(content))
+                        .filter(content -> content != Marker.MULTI_COLUMN || !value.contains(Marker.ELEMENT))
+                        .filter(origins::add)
+                        .forEach(pending::add);
+            }
+        }
+        return origins;
+    }
+
+    void addContent(Set<Origin> containers, Set<Origin> content) {
+        for (Origin origin : List.copyOf(containers)) {
+            if (unwrap(origin) instanceof Allocation(AbstractInsnNode allocation)) {
+                addOrigins(new Content(allocation), content);
+            }
+        }
+    }
+
+    Set<Origin> collectOrigins(JobMethod method, Set<AbstractInsnNode> sources) {
+        Set<Origin> origins = new HashSet<>();
+        for (AbstractInsnNode source : sources) {
+            origins.addAll(getOrigins(
+                    source instanceof Operation.Parameter parameter ? new Slot(method, parameter.index) : source));
+        }
+        if (sources.size() > 1) {
+            if (laterMethods.contains(method) && !Operation.isLoopCounter(sources)) {
+                origins.add(Marker.ROW_DEPENDENT);
+            }
+            if (rowSelectedOperands.contains(sources)) {
+                origins.add(Marker.ROW_SELECTED);
+            }
+        }
+        return origins;
+    }
+
+    Set<Origin> getOrigins(Object node) {
+        return originsByNode.getOrDefault(node, Set.of());
+    }
+
+    void addOrigins(Object node, Set<Origin> origins) {
+        if (!origins.isEmpty() && origins != originsByNode.get(node)) {
+            hasChanged |=
+                    originsByNode.computeIfAbsent(node, _ -> new HashSet<>()).addAll(origins);
+        }
+    }
+}
