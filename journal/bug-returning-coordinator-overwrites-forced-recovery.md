@@ -13,6 +13,7 @@ A member whose log has passed that position without that entry takes no floor, a
 count it as an empty disk, and refuse it their votes even if it has never restarted. The same holds after a majority of empty disks.
 
 **Test.** `CoordinatorFaultTest.coordinatorWithALogOfTheLostHistoryWaitsAndOverwritesNothing`, with and without a restart of all.
+Both fail without the fix.
 
 **Cost.** A recovery takes one snapshot longer. `CoordinatorState.latest_recovery` replaces the list of indices, within the
 unreleased protocol 2 and catalog 5.

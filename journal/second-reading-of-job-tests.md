@@ -10,3 +10,6 @@ A developer (a model) who wrote none of these changes read their differences fro
 | The `Calendar` field: `nondeterministic` instead of `stateful` | Accepted. It is as exact, and correct: the mapper emits the year of the calendar's creation. | |
 | `InitializesClassInLoop`: `ordered` | Accepted. The values decide whether the initializer changes the output, and `ordered` is the verdict that optimizes least. Only the current verdict was read. | |
 | `RestoreTest` in place of the case restore-exposes-earlier-job-logs | Its assertions are stricter: it also reads both workers' disks, and shows first that the earlier log exists. | The script also restarts the gateway without its `link-totals`; the test does not. Neither asserts that the job ID repeats. |
+
+`LabelingTest.dictionarySearchAgrees…` ingests `_` for each space since codes with spaces form lists. A second reader, a model, found
+it as strict: the seed, the tokens and the expected matches are unchanged.
