@@ -74,6 +74,9 @@ final class FsCommand implements Callable<Integer> {
             CordonFileSystem.install(storage, new ReadSet(storage.catalog()));
             int status = new FsShell(configuration).run(arguments);
             if (status == 0) {
+                if (FileSystem.get(CordonFileSystem.ROOT_URI, configuration) instanceof ShellFileSystem fileSystem) {
+                    fileSystem.publishRemainingFiles();
+                }
                 return 0;
             }
             // The shell prints every exception and returns 1, which '-test' also returns for a missing path.

@@ -1,64 +1,66 @@
 package dev.cordon.cli;
 
+import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.storage.DictionaryPaths;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileStatus;
-import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathIOException;
 
 /**
- * Makes {@code -put -f} and {@code -cp -f} atomic. Hadoop's shell writes a temporary file, deletes the target and
- * renames; this skips the deletion, and lets the rename replace the target. Each command has temporary names of its
- * own, so it never publishes what a concurrent one wrote.
+ * Makes {@code -put} and {@code -cp} atomic. Hadoop's shell writes a temporary file, deletes the target and renames. This
+ * publishes no temporary file and skips the deletion, so the rename is the only change that others can see.
  */
 final class ShellFileSystem extends CordonFileSystem {
     static final String REFUSES_TIMES_SETTING = "cordon.fs.refuses-times";
     private static final long CURRENT_TIME_MILLIS = 60_000;
     private static final String TEMPORARY_SUFFIX = "._COPYING_";
 
-    private final Set<Path> temporaryFiles = ConcurrentHashMap.newKeySet();
-    private final Set<Path> replacedFiles = ConcurrentHashMap.newKeySet();
-    private final Set<String> privatePaths = ConcurrentHashMap.newKeySet();
-    private final String privateSuffix = "." + UUID.randomUUID() + TEMPORARY_SUFFIX;
+    private final Map<String, FileEntry> temporaryFilesByPath = new ConcurrentHashMap<>();
+    private final Set<String> replacedPaths = ConcurrentHashMap.newKeySet();
 
     @Override
-    public String resolveCatalogPath(Path path) {
-        String resolved = super.resolveCatalogPath(path);
-        return privatePaths.contains(resolved) ? resolved + privateSuffix : resolved;
+    protected void publishFile(FileEntry file, boolean overwrite) throws IOException {
+        if (file.getPath().endsWith(TEMPORARY_SUFFIX)) {
+            temporaryFilesByPath.put(file.getPath(), file);
+        } else {
+            super.publishFile(file, overwrite);
+        }
     }
 
-    @Override
-    protected FSDataOutputStream createOutput(Path path, boolean overwrite) throws IOException {
-        if (path.getName().endsWith(TEMPORARY_SUFFIX)) {
-            temporaryFiles.add(makeQualified(path));
-            privatePaths.add(super.resolveCatalogPath(path));
+    /** After a command has succeeded, a file that it did not rename was no temporary one, as with {@code -put -d}. */
+    void publishRemainingFiles() throws IOException {
+        for (FileEntry file : temporaryFilesByPath.values()) {
+            super.publishFile(file, true);
         }
-        return super.createOutput(path, overwrite);
+        temporaryFilesByPath.clear();
     }
 
     @Override
     public boolean delete(Path path, boolean recursive) throws IOException {
-        Path target = makeQualified(path);
-        if (!target.isRoot() && temporaryFiles.remove(target.suffix(TEMPORARY_SUFFIX))) {
-            replacedFiles.add(target);
+        String targetPath = resolveCatalogPath(path);
+        if (temporaryFilesByPath.containsKey(targetPath + TEMPORARY_SUFFIX)) {
+            replacedPaths.add(targetPath);
             return true;
         }
         return super.delete(path, recursive);
     }
 
     @Override
-    @SuppressWarnings("deprecation")
     public boolean rename(Path source, Path target) throws IOException {
-        temporaryFiles.remove(makeQualified(source));
-        if (!replacedFiles.remove(makeQualified(target))) {
+        FileEntry file = temporaryFilesByPath.remove(resolveCatalogPath(source));
+        if (file == null) {
             return super.rename(source, target);
         }
-        rename(source, target, Options.Rename.OVERWRITE);
+        String targetPath = resolveCatalogPath(target);
+        if (DictionaryPaths.isIn(DictionaryPaths.ROOT, targetPath)) {
+            throw new PathIOException(targetPath, DictionaryPaths.ROOT + " holds the dictionary of labeled values");
+        }
+        super.publishFile(file.toBuilder().setPath(targetPath).build(), replacedPaths.remove(targetPath));
         return true;
     }
 

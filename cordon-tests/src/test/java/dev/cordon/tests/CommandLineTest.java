@@ -118,6 +118,18 @@ class CommandLineTest {
     }
 
     @Test
+    void putPublishesNoTemporaryFile() throws IOException {
+        Path file = Files.writeString(directory.resolve("replacement.txt"), "new");
+        cordon.run("fs", "-cp", "/words.txt", "/replaced.txt").assertSuccess();
+        cordon.run("fs", "-put", "-f", file, "/replaced.txt").assertSuccess();
+
+        assertThat(cordon.run("audit", "--access").assertSuccess().output())
+                .contains("/replaced.txt")
+                .doesNotContain("_COPYING_");
+        assertThat(cordon.run("fs", "-cat", "/replaced.txt").output()).isEqualTo("new");
+    }
+
+    @Test
     void explanationChangesNothing() throws IOException {
         CommandResult result =
                 cordon.run("explain", jar, DRIVER, "-Dbehavior=delete-output", "/words.txt", "/words.txt");

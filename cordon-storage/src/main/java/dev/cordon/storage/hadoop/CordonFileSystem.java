@@ -278,7 +278,7 @@ public class CordonFileSystem extends ClusterFileSystem {
                 statistics);
     }
 
-    private void publishFile(FileEntry file, boolean overwrite) throws IOException {
+    protected void publishFile(FileEntry file, boolean overwrite) throws IOException {
         getCatalog()
                 .publishFiles(
                         List.of(file),
