@@ -123,7 +123,17 @@ final class Namespace {
     }
 
     private @Nullable PathNode putNode(String path, PathNode node) {
+        updateParentTime(path);
         return recordChange(path, nodes.put(path, node));
+    }
+
+    /** As in HDFS, a directory has the time at which its entries last changed. No snapshot holds that of the root. */
+    private void updateParentTime(String path) {
+        String parent = getParent(path);
+        if (!hasLegacyRules && !parent.equals(ROOT) && nodes.get(parent) instanceof Directory earlier) {
+            nodes.put(parent, new Directory(wallMillis, earlier.modifiedCatalogMillis(), earlier.owner()));
+            history.recordTimeChange(parent, earlier);
+        }
     }
 
     /** Gives a current version that {@link #removeNode} has detached a free path. */
@@ -136,6 +146,7 @@ final class Namespace {
     /** The caller attaches a removed file again, or retires it. */
     @Nullable
     PathNode removeNode(String path) {
+        updateParentTime(path);
         return recordChange(path, nodes.remove(path));
     }
 
@@ -359,9 +370,12 @@ final class Namespace {
             file.setPath(target + file.getPath().substring(source.length()));
         }
         moved.forEach((path, node) -> {
-            removeNode(path);
-            putNode(target + path.substring(source.length()), node);
+            String newPath = target + path.substring(source.length());
+            recordChange(path, nodes.remove(path));
+            recordChange(newPath, nodes.put(newPath, node));
         });
+        updateParentTime(source);
+        updateParentTime(target);
         return fileCount;
     }
 
@@ -570,7 +584,7 @@ final class Namespace {
                     .build();
         }
         PathNode node = status.getDirectory() ? Directory.fromEntry(entry) : createVersion(entry);
-        putNode(entry.getPath(), node);
+        nodes.put(entry.getPath(), node);
         return node;
     }
 

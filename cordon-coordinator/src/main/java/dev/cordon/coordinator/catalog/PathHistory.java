@@ -108,6 +108,13 @@ final class PathHistory {
         }
     }
 
+    /** Keeps a directory's earlier time for the running jobs. No rollback restores it. */
+    void recordTimeChange(String path, PathNode.Directory previous) {
+        if (oldestRunningJobId != 0) {
+            addState(path, lastJobId, new State(previous, false));
+        }
+    }
+
     /** The writer creates {@code directory}, or relies on its existence. */
     void recordDirectoryUse(String directory) {
         recordOwnPath(directory);
