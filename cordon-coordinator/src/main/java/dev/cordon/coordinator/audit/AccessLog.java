@@ -46,10 +46,12 @@ public final class AccessLog extends RecordLog<AccessRecord> {
             CacheBuilder.newBuilder().expireAfterWrite(READ_REPEAT_INTERVAL).build();
 
     private final AuditReplicator replicator;
+    private final WorkerCopies workerCopies;
 
-    public AccessLog(Path nodeDirectory, AuditReplicator replicator) throws IOException {
+    public AccessLog(Path nodeDirectory, AuditReplicator replicator, WorkerCopies workerCopies) throws IOException {
         super(nodeDirectory.resolve("audit"), AccessRecord.parser(), AccessRecord::getTimeMillis);
         this.replicator = replicator;
+        this.workerCopies = workerCopies;
     }
 
     public GuardedService createService() {
@@ -57,7 +59,10 @@ public final class AccessLog extends RecordLog<AccessRecord> {
                         new AccessAuditServiceGrpc.AccessAuditServiceImplBase() {
                             @Override
                             public void readAccessAudit(AccessAuditQuery query, StreamObserver<AccessRecord> response) {
-                                sendRecords(record -> matches(query, record), response);
+                                Status endStatus = Identity.getCaller().role().isUser() && query.getKindsCount() == 0
+                                        ? restoreRecords()
+                                        : Status.OK;
+                                sendRecords(record -> matches(query, record), endStatus, response);
                             }
 
                             @Override
@@ -75,6 +80,14 @@ public final class AccessLog extends RecordLog<AccessRecord> {
                         Role.ADMINISTRATOR,
                         Role.AUDITOR,
                         Role.COORDINATOR);
+    }
+
+    private Status restoreRecords() {
+        Set<String> unreadIds = workerCopies.restoreRecords(this);
+        return unreadIds.isEmpty()
+                ? Status.OK
+                : Status.UNAVAILABLE.withDescription("the records of lost changes may be only on "
+                        + String.join(", ", unreadIds) + ", which cannot be read");
     }
 
     /** Records a read of each file whose blocks {@code statuses} discloses. */
@@ -195,6 +208,7 @@ public final class AccessLog extends RecordLog<AccessRecord> {
         if (records.isEmpty()) {
             return;
         }
+        List<AccessRecord> completeRecords = new ArrayList<>();
         try {
             for (AccessRecord record : records) {
                 appendRecord(timeMillis -> {
@@ -203,11 +217,13 @@ public final class AccessLog extends RecordLog<AccessRecord> {
                             .setRecordId(replicator.createRecordId())
                             .build();
                     replicator.addCopy(copies -> copies.addAccessRecords(complete));
+                    completeRecords.add(complete);
                     return complete;
                 });
             }
             sync();
             replicator.syncCopies();
+            workerCopies.storeRecords(completeRecords);
         } catch (IOException e) {
             throw Status.UNAVAILABLE
                     .withDescription("The coordinator cannot write its audit log: " + e.getMessage())

@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import dev.cordon.coordinator.CoordinatorContext;
 import dev.cordon.coordinator.audit.AccessLog;
 import dev.cordon.coordinator.audit.AuditCopyEndpoint;
+import dev.cordon.coordinator.audit.WorkerCopies;
 import dev.cordon.coordinator.raft.CatalogClock;
 import dev.cordon.coordinator.raft.GroupSupervisor;
 import dev.cordon.coordinator.raft.LeaderEndpoint;
@@ -59,10 +60,17 @@ public final class CoordinatorMain {
         GroupSupervisor supervisor = new GroupSupervisor(member, catalog);
         context.addService(MembershipEndpoint.createService(transport, member, supervisor));
         Path directory = transport.getConfig().directory();
-        AccessLog accessLog = new AccessLog(directory, AuditReplicator.create(transport));
+        AccessLog accessLog = new AccessLog(
+                directory,
+                AuditReplicator.create(transport),
+                new WorkerCopies(
+                        transport,
+                        () -> catalog.readLocally(
+                                state -> state.getRecoverySettings().isLinkClosedByRecovery())));
         RecordLog<LinkAuditRecord> linkLog = AuditCopyEndpoint.openLinkLog(directory);
-        AuditRepair auditRepair =
-                new AuditRepair(transport).addAccessLog(accessLog).addLinkLog(linkLog);
+        AuditRepair auditRepair = new AuditRepair(transport)
+                .addAccessLog(accessLog, Role.COORDINATOR)
+                .addLinkLog(linkLog);
         AuditCopyEndpoint.createServices(linkLog, accessLog).forEach(context::addService);
         context.addService(accessLog.createService());
         StorageManager.register(context, catalog, accessLog, () -> Instant.ofEpochMilli(clock.getCatalogMillis()));

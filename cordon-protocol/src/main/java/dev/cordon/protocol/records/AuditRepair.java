@@ -56,6 +56,7 @@ public final class AuditRepair implements AutoCloseable {
     /** Covers records that reached the source late, and clocks that differ. */
     private static final Duration OVERLAP = Duration.ofDays(1);
 
+    private static final int ATTEMPT_COUNT = 3;
     private static final int MAX_SEGMENT_BYTES = 8 << 20;
 
     private final Transport transport;
@@ -85,10 +86,10 @@ public final class AuditRepair implements AutoCloseable {
         return this;
     }
 
-    public AuditRepair addAccessLog(RecordLog<AccessRecord> log) {
+    public AuditRepair addAccessLog(RecordLog<AccessRecord> log, Role sourceRole) {
         logs.add(new RepairedLog<>(
                 log,
-                listPeerIds(Set.of(Role.COORDINATOR)),
+                listPeerIds(Set.of(sourceRole)),
                 AccessRecord::getRecordId,
                 (channel, sinceMillis) -> AccessAuditServiceGrpc.newBlockingStub(channel)
                         .withDeadlineAfter(READ_TIMEOUT)
@@ -100,6 +101,20 @@ public final class AuditRepair implements AutoCloseable {
 
     public void start() {
         thread.start();
+    }
+
+    /** In place of {@link #start}: copies on this thread, and returns the sources that failed in each of a few attempts. */
+    public Set<String> copyLogs() {
+        try {
+            copyFromReachableSources();
+            for (int attempt = 1; attempt < ATTEMPT_COUNT && !listPendingIds().isEmpty(); attempt++) {
+                Thread.sleep(RETRY_DELAY);
+                copyFromReachableSources();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        return listPendingIds();
     }
 
     /** Whether the logs of all nodes that answered have been copied. The others are copied when they return. */
@@ -124,15 +139,8 @@ public final class AuditRepair implements AutoCloseable {
     private void repairLogs() {
         try {
             while (true) {
-                Set<String> reachableIds = findReachableSources();
-                boolean haveSucceeded = true;
-                for (RepairedLog<?> log : logs) {
-                    haveSucceeded &= log.copyFromSources(reachableIds);
-                }
-                if (haveSucceeded) {
-                    hasCopied = true;
-                }
-                if (logs.stream().allMatch(log -> log.pendingIds.isEmpty())) {
+                copyFromReachableSources();
+                if (listPendingIds().isEmpty()) {
                     return;
                 }
                 Thread.sleep(RETRY_DELAY);
@@ -142,11 +150,24 @@ public final class AuditRepair implements AutoCloseable {
         }
     }
 
+    private void copyFromReachableSources() throws InterruptedException {
+        Set<String> reachableIds = findReachableSources();
+        boolean haveSucceeded = true;
+        for (RepairedLog<?> log : logs) {
+            haveSucceeded &= log.copyFromSources(reachableIds);
+        }
+        if (haveSucceeded) {
+            hasCopied = true;
+        }
+    }
+
+    private Set<String> listPendingIds() {
+        return logs.stream().flatMap(log -> log.pendingIds.stream()).collect(Collectors.toCollection(TreeSet::new));
+    }
+
     private Set<String> findReachableSources() throws InterruptedException {
         Map<String, Future<?>> checks = new HashMap<>();
-        logs.stream()
-                .flatMap(log -> log.pendingIds.stream())
-                .distinct()
+        listPendingIds()
                 .forEach(id -> checks.put(
                         id,
                         LinkAuditServiceGrpc.newFutureStub(transport.getChannel(id))

@@ -44,6 +44,9 @@ public class RecordLog<T extends MessageLite> implements Closeable {
     /** Held while a segment is synced or closed; taken after this object's own lock. */
     private final Object syncLock = new Object();
 
+    /** Held while the temporary file of an added segment exists; taken before this object's own lock. */
+    private final Object additionLock = new Object();
+
     private volatile @Nullable FileOutputStream segment;
     private long segmentBytes;
     private long segmentDay;
@@ -96,6 +99,11 @@ public class RecordLog<T extends MessageLite> implements Closeable {
 
     /** Answers a call with the records that match {@code filter}, under flow control. */
     public final void sendRecords(Predicate<T> filter, StreamObserver<T> observer) {
+        sendRecords(filter, Status.OK, observer);
+    }
+
+    /** Ends the call with {@code endStatus}, unless a segment is damaged. */
+    public final void sendRecords(Predicate<T> filter, Status endStatus, StreamObserver<T> observer) {
         ServerCallStreamObserver<T> records = (ServerCallStreamObserver<T>) observer;
         try {
             readRecords(record -> {
@@ -108,7 +116,11 @@ public class RecordLog<T extends MessageLite> implements Closeable {
                     }
                 }
             });
-            records.onCompleted();
+            if (endStatus.isOk()) {
+                records.onCompleted();
+            } else {
+                records.onError(endStatus.asRuntimeException());
+            }
         } catch (IOException e) {
             records.onError(Status.DATA_LOSS.withDescription(e.getMessage()).asRuntimeException());
         }
@@ -129,6 +141,12 @@ public class RecordLog<T extends MessageLite> implements Closeable {
 
     /** Durably adds a segment of records that this log has missed, oldest first. */
     final void addSegment(List<T> records) throws IOException {
+        synchronized (additionLock) {
+            writeSegment(records);
+        }
+    }
+
+    private void writeSegment(List<T> records) throws IOException {
         Path temporaryFile = directory.resolve("incomplete");
         try (FileOutputStream file = new FileOutputStream(temporaryFile.toFile())) {
             OutputStream output = new BufferedOutputStream(file);
@@ -189,6 +207,21 @@ public class RecordLog<T extends MessageLite> implements Closeable {
             Files.delete(file);
         }
         return byteCount;
+    }
+
+    /** Deletes the segments whose intact records all precede {@code untilMillis}. For copies that no export counts. */
+    public final void deleteSegmentsBefore(long untilMillis) throws IOException {
+        for (Path file : sealSegments()) {
+            LongSummaryStatistics times = new LongSummaryStatistics();
+            try {
+                readSegment(file, record -> times.accept(getTimeMillis.applyAsLong(record)));
+            } catch (IOException _) {
+                // The records after the damage are lost anyway.
+            }
+            if (times.getMax() < untilMillis) {
+                Files.deleteIfExists(file);
+            }
+        }
     }
 
     /** Starts a new segment, so that no number is used twice, and returns the earlier ones. */

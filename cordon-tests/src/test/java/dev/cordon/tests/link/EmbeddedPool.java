@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.coordinator.audit.AccessLog;
 import dev.cordon.coordinator.audit.AuditCopyEndpoint;
+import dev.cordon.coordinator.audit.WorkerCopies;
 import dev.cordon.coordinator.untrusted.PoolCatalog;
 import dev.cordon.coordinator.untrusted.PoolCatalog.ExpectedBlock;
 import dev.cordon.coordinator.untrusted.PoolEndpoint;
@@ -102,7 +103,10 @@ final class EmbeddedPool implements PoolCatalog, UntrustedPool.Listener, AutoClo
         Path coordinatorDirectory = coordinator.getConfig().directory();
         List<GuardedService> services = new ArrayList<>(AuditCopyEndpoint.createServices(
                 AuditCopyEndpoint.openLinkLog(coordinatorDirectory),
-                new AccessLog(coordinatorDirectory, AuditReplicator.create(coordinator))));
+                new AccessLog(
+                        coordinatorDirectory,
+                        AuditReplicator.create(coordinator),
+                        new WorkerCopies(coordinator, () -> false))));
         services.add(PoolEndpoint.createService(pool));
         coordinator.startServer(services);
         startTerm();

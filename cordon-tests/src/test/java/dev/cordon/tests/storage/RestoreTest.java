@@ -61,6 +61,7 @@ class RestoreTest {
         stopNodes(COORDINATOR_IDS);
         for (String id : COORDINATOR_IDS) {
             deleteTree(cordon.getCluster().getNodeDirectory(id).resolve("catalog"));
+            deleteTree(cordon.getCluster().getNodeDirectory(id).resolve("audit"));
         }
         CommandResult restore = cordon.run(
                         "catalog",
@@ -73,6 +74,15 @@ class RestoreTest {
         assertThat(cordon.run("link", "status").assertSuccess().output())
                 .contains("The link is closed", "cordon link open");
         assertThat(restore.output()).contains("cordon link open");
+        stopNodes(List.of("trusted-1"));
+        CommandResult incompleteAudit = cordon.run("audit", "--access");
+        assertThat(incompleteAudit.exitStatus()).isNotZero();
+        assertThat(incompleteAudit.errors()).contains("trusted-1");
+        cordon.getCluster().start();
+        assertThat(List.of(incompleteAudit, cordon.run("audit", "--access").assertSuccess()))
+                .allSatisfy(audit -> assertThat(audit.output())
+                        .containsPattern("ingest.*/patients")
+                        .containsPattern("relabel.*/relabeled"));
         Path analyst = directory.resolve("alice");
         new ClusterDirectory(cordon.getCluster().getDirectory()).provisionUser("alice", Role.ANALYST, analyst);
         assertThat(List.of(runJobAndReadLog(analyst, "MRN0200200"), readStoredJobLogs()))

@@ -8,6 +8,7 @@ import dev.cordon.runtime.sample.WarmUp;
 import dev.cordon.storage.hadoop.AccessListener;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import dev.cordon.trusted.WorkerContext;
+import dev.cordon.trusted.audit.AccessCopyService;
 import dev.cordon.trusted.blob.BlobService;
 import dev.cordon.trusted.ingest.IngestService;
 import dev.cordon.trusted.ingest.SanitizedBlockService;
@@ -43,6 +44,7 @@ public final class TrustedWorkerMain {
         WorkerContext context = new WorkerContext(transport);
         CordonFileSystem.install(context.getStorage(), AccessListener.NONE);
         BlobService.register(context);
+        AccessCopyService.register(context);
         WorkerDictionary dictionary = new WorkerDictionary(context);
         IngestService.register(context, dictionary);
         SanitizedBlockService.register(context, dictionary);
