@@ -36,3 +36,9 @@ with `countReplicas` for the new check, and with an entry point that embeds a ga
 
 No run reached the final assertions, and no labeled value was outside 8 s after the recovery. So the runs show that the test
 detects the lost dictionary and catalog, but not that it detects a leak.
+
+## Open after the fixes of purges and withdrawals
+
+- A failed or killed job's unpublished output stays on the trusted disks until the horizon, while `purge --status` exits with 0.
+  A tester (a model) reproduced it twice; no fix has been tried. A purge could fence a writer tag for each job, as it does for an ingest.
+- A new coordinator leader does not wait for a group to discard the uploads that its predecessor had started.
