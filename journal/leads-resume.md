@@ -1,6 +1,6 @@
 # Leads: drivers and resumes
 
-By a developer, a model, who wrote none of the changes. All of it is from reading; nothing was reproduced.
+By a developer, a model, who wrote none of the changes. The first two sections are from reading.
 
 ## Second reading of `driverThatDeletesItsOutputFirst…`
 
@@ -22,6 +22,18 @@ manual allows a rerun of a job whose output is gone, but here the resume's own c
   not compare targets. That refusal is often needless, and is **not fixed**. Unequal names alone prove nothing: a view, a
   host's alias or a URL's options can name the same table.
 - A changed jar, arguments or original input, and a subprocess, [no longer bypass the check](bug-side-file-disables-repeated-insert-check.md).
+
+## Other leads
+
+| Lead | Outcome |
+|---|---|
+| A skipped driver misses a variable that only Hadoop expands, or a resource given as a URL | Fixed: a submission records the variables of all its settings, and `addResource` its URL. |
+| A driver that skips jobs gives the next ones their IDs | Fixed: in a run, the ID also depends on the job's settings. |
+| A method near 64 KB no longer fits after `AccessRewriter` | Fixed: the large methods of such a class are not observed, and count as a subprocess. |
+| A driver that deletes its output first runs its job in each resume | Kept, unless new versions would recall a driver whose input the run has consumed. To skip it would trade a needless job for a stale result after a read that is not observed. |
+| Tasks' reads outside the cluster, and the calls of `-libjars` classes in a driver | **Not fixed.** A resume cannot tell whether a table has changed without running the job, and Hadoop's own loader defines those classes. |
+
+The tests of the fixes are `ResumeTest.skippedDriverSeesWhatOnlyHadoopReadsAndSkippedJobKeepsItsId` and `ExitRewriterTest`.
 
 ## The seeded test on bfbe6e28
 

@@ -15,12 +15,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - `intern()` among one job's tasks on a worker; `leads-library-rules.md` says why it has no single right result.
 - A disk error that a shared library swallows other than in a quiet `close` is not seen.
 - A resume does not see what tasks read outside the cluster, or what `-libjars` classes do in a driver.
-  A resumed driver that skips jobs gives the next ones their IDs.
-- A driver's method near 64 KB may no longer fit after `AccessRewriter`.
-
-## Labels and tasks, from the last reviews
-
-- A driver that a resume skips misses a change of a variable that only Hadoop expands, or of a resource given as a URL.
 
 ## Seen once by testers
 
@@ -29,9 +23,8 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - A mapper that formats the clock in `setup` got a sample mismatch attributed to an honest worker.
 - `batch --reference` can lose a driver's zone when its threads run jobs concurrently. The reference's tasks share one
   working directory, and its `rename` replaces an existing file.
-- A driver that reads its own
-  unclosed file fails.
 - After a downgrade, a reused job ID reported about twice its link bytes.
+- A driver that reads its own unclosed file fails, unless it has synced it.
 
 ## Availability and lesser promises
 

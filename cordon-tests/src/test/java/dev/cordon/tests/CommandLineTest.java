@@ -138,6 +138,16 @@ class CommandLineTest {
     }
 
     @Test
+    void explanationKeepsTheSourceOfADroppedUpload() throws IOException {
+        Path source = Files.writeString(directory.resolve("upload.txt"), "a\n");
+
+        CommandResult result = cordon.run("explain", jar, DRIVER, "-Dupload=" + source, "/words.txt", "/unused");
+
+        assertThat(source).exists();
+        result.assertFailure(1, "refuses to remove the local path");
+    }
+
+    @Test
     void driverSurvivesFailoverAndReportsAKill() throws IOException {
         TestCluster.RunningCommand driver =
                 cordon.startCommand("jar", jar, DRIVER, "-Dbehavior=hang", "/words.txt", "/killed");

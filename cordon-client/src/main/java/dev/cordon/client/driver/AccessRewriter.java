@@ -20,14 +20,22 @@ final class AccessRewriter extends BufferedMethod {
     /** The method's name, the array and its copy, an index and an element. */
     private static final int EXTRA_STACK_SIZE = 5;
 
-    AccessRewriter(MethodVisitor next) {
+    private final int maxInstructionCount;
+
+    /** A method of more than {@code maxInstructionCount} instructions reports only that it may reach beyond the cluster. */
+    AccessRewriter(MethodVisitor next, int maxInstructionCount) {
         super(next);
+        this.maxInstructionCount = maxInstructionCount;
     }
 
     @Override
     void rewriteCode() {
         int firstFreeLocal = maxLocals;
         int instructionCount = instructions.size();
+        if (instructionCount > maxInstructionCount) {
+            instructions.insert(createCall("beforeUnobservedMethod", "()V"));
+            return;
+        }
         for (AbstractInsnNode instruction : instructions.toArray()) {
             if (instruction instanceof MethodInsnNode call
                     && DriverCalls.isObserved(call.owner, call.name, call.desc)) {
@@ -35,6 +43,13 @@ final class AccessRewriter extends BufferedMethod {
                 if (DriverCalls.hasObservedResult(call.owner, call.name)) {
                     instructions.insert(call, reportResult(call, firstFreeLocal));
                 }
+            } else if (instruction instanceof MethodInsnNode call
+                    && call.name.matches("getConnection|connect")
+                    && call.desc.endsWith(")Ljava/sql/Connection;")) {
+                instructions.insert(call, createCall("afterConnect", "(Ljava/sql/Connection;)V"));
+                instructions.insert(call, new InsnNode(DUP));
+            } else if (instruction instanceof MethodInsnNode call && call.name.equals("addShutdownHook")) {
+                instructions.insertBefore(call, createCall("beforeAddShutdownHook", "()V"));
             } else if (instruction instanceof InvokeDynamicInsnNode lambda) {
                 for (Object argument : lambda.bsmArgs) {
                     if (argument instanceof Handle target
@@ -58,6 +73,9 @@ final class AccessRewriter extends BufferedMethod {
         code.add(new LdcInsnNode(call.owner + "." + call.name));
         code.add(new IntInsnNode(SIPUSH, operands.size()));
         code.add(new TypeInsnNode(ANEWARRAY, "java/lang/Object"));
+        int deleteSourceIndex = (call.owner + "." + call.name).equals("org/apache/hadoop/fs/FileUtil.copy")
+                ? operands.indexOf(Type.BOOLEAN_TYPE)
+                : -1;
         int local = firstFreeLocal;
         for (int index = 0; index < operands.size(); index++) {
             Type type = operands.get(index);
@@ -68,6 +86,9 @@ final class AccessRewriter extends BufferedMethod {
                 code.add(new IntInsnNode(SIPUSH, index));
                 code.add(new VarInsnNode(ALOAD, local));
                 code.add(new InsnNode(AASTORE));
+            }
+            if (deleteSourceIndex == index) {
+                reloads.add(createCall("filterDeleteSource", "(Z)Z"));
             }
             local += type.getSize();
         }

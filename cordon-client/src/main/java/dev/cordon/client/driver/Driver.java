@@ -50,7 +50,12 @@ public record Driver(
             main.setDaemon(false);
             main.setContextClassLoader(loader);
             main.start();
-            int status = loader.getExitStatus().get();
+            int status;
+            try {
+                status = loader.getExitStatus().get();
+            } finally {
+                loader.getConnections().closeConnections();
+            }
             return status == 0
                     ? DriverResult.SUCCESS
                     : new DriverResult(

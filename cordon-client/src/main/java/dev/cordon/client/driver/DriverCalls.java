@@ -2,17 +2,20 @@ package dev.cordon.client.driver;
 
 import dev.cordon.protocol.catalog.PathDepth;
 import java.io.File;
+import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.http.HttpRequest;
 import java.nio.file.FileSystems;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -49,14 +52,18 @@ public final class DriverCalls {
                     + "|java/util/((Date|GregorianCalendar)\\.<init>|\\w*Calendar\\.getInstance)|org/joda/time/\\w+\\.(now|<init>)");
     private static final Pattern SQL_METHOD =
             Pattern.compile("java/sql/(\\w*Statement\\.(execute\\w*|addBatch)|Connection\\.prepare\\w+)");
+    private static final Pattern LIBRARY_CLASS = Pattern.compile("org\\.(h2|hsqldb|apache\\.(derby|logging))\\..*");
     private static final Pattern COMMAND_METHOD = Pattern.compile(
             "java/lang/(ProcessBuilder\\.start\\w*|Runtime\\.exec)|org/apache/hadoop/util/Shell\\S*\\.exec\\w*"
                     + "|java/net/(http/HttpClient\\.send\\w*|HttpURLConnection\\.setRequestMethod|\\w*URLConnection\\.getOutputStream)"
                     + "|org/apache/(http|hc)/.*/methods/Http(Get|Head|Post|Put|Patch|Delete)\\.<init>");
-    private static final Pattern URL_METHOD = Pattern.compile("java/net/URL\\.open(Stream|Connection)");
+    private static final Pattern URL_METHOD = Pattern.compile(
+            "java/net/URL\\.open(Stream|Connection)|org/apache/hadoop/(conf/Configuration|mapred/JobConf)\\.addResource");
 
     private static final Pattern WRITING_NAME =
             Pattern.compile("(?i).*(write|output|print|create|delete|mkdir|append|store|touch|toLocal).*");
+    private static final Pattern REMOVING_NAME =
+            Pattern.compile("(?i).*\\.(\\w*delete|cleanDirectory|rename|move(?!FromLocal|ToLocal))\\w*");
     private static final Pattern COPYING_NAME = Pattern.compile("(?i).*\\.(copy|move|rename).*");
     private static final Pattern LISTING_NAME = Pattern.compile("(?i).*(\\.list|DirectoryStream).*");
     private static final Pattern WALKING_NAME =
@@ -101,10 +108,59 @@ public final class DriverCalls {
         findAccesses(WALKER.getCallerClass()).ifPresent(ExternalAccesses::recordUnverifiableRead);
     }
 
+    /** A method that is too large for reports may do whatever a subprocess can. */
+    public static void beforeUnobservedMethod() {
+        findAccesses(WALKER.getCallerClass()).ifPresent(ExternalAccesses::recordCommand);
+    }
+
     /** {@code method} is OWNER.NAME. {@code operands} start with the receiver, and are null for primitive values. */
     public static void beforeCall(String method, @Nullable Object[] operands) {
-        findAccesses(WALKER.getCallerClass())
-                .ifPresent(accesses -> recordCall(accesses, method, Arrays.asList(operands)));
+        Class<?> caller = WALKER.getCallerClass();
+        findDryRunGuard(caller).ifPresent(guard -> checkCall(guard, method, Arrays.asList(operands)));
+        findAccesses(caller).ifPresent(accesses -> recordCall(accesses, method, Arrays.asList(operands)));
+    }
+
+    public static void afterConnect(@Nullable Connection connection) {
+        if (connection != null) {
+            DriverClassLoader.find(WALKER.getCallerClass().getClassLoader())
+                    .ifPresent(loader -> loader.getConnections().addConnection(connection));
+        }
+    }
+
+    /** The hook of an embedded database or a logging library needs no open connection. */
+    public static void beforeAddShutdownHook() {
+        Class<?> caller = WALKER.getCallerClass();
+        if (!LIBRARY_CLASS.matcher(caller.getName()).matches()) {
+            DriverClassLoader.find(caller.getClassLoader())
+                    .ifPresent(loader -> loader.getConnections().recordShutdownHook());
+        }
+    }
+
+    /** Replaces the argument of {@code FileUtil.copy}. */
+    public static boolean filterDeleteSource(boolean deleteSource) {
+        return deleteSource && findDryRunGuard(WALKER.getCallerClass()).isEmpty();
+    }
+
+    private static Optional<DryRunGuard> findDryRunGuard(Class<?> caller) {
+        return DriverClassLoader.find(caller.getClassLoader())
+                .flatMap(loader -> loader.getEnvironment().findDryRunGuard());
+    }
+
+    private static void checkCall(DryRunGuard guard, String method, List<@Nullable Object> operands) {
+        if (SQL_METHOD.matcher(method).matches()) {
+            findText(operands).ifPresent(guard::checkSql);
+        } else if (REMOVING_NAME.matcher(method).matches()) {
+            listLocalPaths(method, operands).stream().limit(1).forEach(guard::checkRemoval);
+        } else if (WRITING_NAME.matcher(method).matches()) {
+            listLocalPaths(method, operands).forEach(guard::recordWrite);
+        }
+    }
+
+    private static Optional<String> findText(List<@Nullable Object> operands) {
+        return operands.stream()
+                .filter(String.class::isInstance)
+                .map(String.class::cast)
+                .findFirst();
     }
 
     /** See {@link ExternalAccesses#recordSqlResult}. */
@@ -121,10 +177,7 @@ public final class DriverCalls {
     }
 
     private static void recordCall(ExternalAccesses accesses, String method, List<@Nullable Object> operands) {
-        Optional<String> text = operands.stream()
-                .filter(String.class::isInstance)
-                .map(String.class::cast)
-                .findFirst();
+        Optional<String> text = findText(operands);
         if (VARIABLE_METHOD.matcher(method).matches()) {
             if (method.endsWith("getenv")) {
                 accesses.recordEnvironmentVariable(text.orElse(""));
@@ -148,11 +201,11 @@ public final class DriverCalls {
             } else {
                 accesses.recordCommand();
             }
-        } else if (URL_METHOD.matcher(method).matches()) {
-            if (operands.getFirst() instanceof URL url && url.getProtocol().equals("file")) {
-                accesses.recordFileRead(url.getPath(), PathDepth.PATH_DEPTH_STATUS);
-            } else if (operands.getFirst() instanceof URL url
-                    && !url.getProtocol().equals("jar")) {
+        } else if (URL_METHOD.matcher(method).matches()
+                && operands.stream().filter(URL.class::isInstance).findFirst().orElse(null) instanceof URL url) {
+            if (url.getProtocol().equals("file")) {
+                accesses.recordFileRead(decodePath(url), PathDepth.PATH_DEPTH_STATUS);
+            } else if (!url.getProtocol().equals("jar")) {
                 accesses.recordUnverifiableRead();
             }
         } else {
@@ -162,6 +215,21 @@ public final class DriverCalls {
                 paths.forEach(accesses::recordFileWrite);
             }
         }
+    }
+
+    /** The JDK also opens a {@code url} that is not a valid URI, such as one with a space. */
+    private static String decodePath(URL url) {
+        try {
+            return Objects.requireNonNullElse(url.toURI().getPath(), url.getPath());
+        } catch (URISyntaxException e) {
+            return url.getPath();
+        }
+    }
+
+    /** Records the variables in the settings {@code names}, which Hadoop's own classes expand for a submission. */
+    public static void recordVariables(ExternalAccesses accesses, Configuration settings, Set<String> names) {
+        Set<String> visitedNames = new HashSet<>();
+        names.forEach(name -> recordVariables(accesses, settings, name, visitedNames));
     }
 
     /** Hadoop expands these from the environment, or from a system property or else another setting. */

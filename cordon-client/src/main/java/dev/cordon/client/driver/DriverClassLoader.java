@@ -24,6 +24,7 @@ public final class DriverClassLoader extends PackageLoader implements DefaultRes
             List.of("java.", "javax.", "org.apache.hadoop.", "org.slf4j.", "dev.cordon.api.");
 
     private final DefaultResources defaultResources = new DefaultResources();
+    private final OpenConnections connections = new OpenConnections();
     private final JobJar jar;
     private final DriverEnvironment environment;
     /** Replaced once the jar's providers are known, whose constructors may already read settings. */
@@ -60,6 +61,10 @@ public final class DriverClassLoader extends PackageLoader implements DefaultRes
 
     public DriverEnvironment getEnvironment() {
         return environment;
+    }
+
+    OpenConnections getConnections() {
+        return connections;
     }
 
     public ProcessStateLock getStateLock() {

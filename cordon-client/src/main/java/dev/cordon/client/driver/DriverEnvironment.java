@@ -9,6 +9,11 @@ public interface DriverEnvironment {
     /** Returns the content of the driver's core-site.xml and mapred-site.xml. */
     Map<String, String> getSiteSettings();
 
+    /** Empty unless the driver's writes to the cluster are dropped. */
+    default Optional<DryRunGuard> findDryRunGuard() {
+        return Optional.empty();
+    }
+
     /** Empty if what the driver does outside the cluster is not recorded. */
     default Optional<ExternalAccesses> findExternalAccesses() {
         return Optional.empty();

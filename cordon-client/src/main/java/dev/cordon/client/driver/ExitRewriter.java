@@ -3,6 +3,7 @@ package dev.cordon.client.driver;
 import dev.cordon.jvm.DefaultResources;
 import dev.cordon.jvm.ProcessStateRewriter;
 import org.objectweb.asm.Handle;
+import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -10,16 +11,27 @@ import org.objectweb.asm.Type;
 /** Redirects calls and method references that would end the JVM to {@link DriverExit}. */
 final class ExitRewriter extends MethodVisitor {
     private static final String TARGET = Type.getInternalName(DriverExit.class);
+    /** A method of this size stays below the limit of 64 KB even if each instruction is an observed call. */
+    private static final int SMALL_METHOD_INSTRUCTION_COUNT = 500;
 
     private ExitRewriter(MethodVisitor next) {
         super(Opcodes.ASM9, next);
     }
 
     static byte[] rewrite(byte[] bytecode) {
+        try {
+            return rewrite(bytecode, Integer.MAX_VALUE);
+        } catch (MethodTooLargeException e) {
+            return rewrite(bytecode, SMALL_METHOD_INSTRUCTION_COUNT);
+        }
+    }
+
+    private static byte[] rewrite(byte[] bytecode, int maxObservedInstructionCount) {
         return ProcessStateRewriter.rewriteClass(
                 bytecode,
-                next -> new StateLockRewriter(
-                        new AccessRewriter(new HandlerBypass(new ExitRewriter(DefaultResources.redirectCalls(next))))));
+                next -> new StateLockRewriter(new AccessRewriter(
+                        new HandlerBypass(new ExitRewriter(DefaultResources.redirectCalls(next))),
+                        maxObservedInstructionCount)));
     }
 
     @Override

@@ -62,7 +62,7 @@ public final class SqlChanges {
             String clauses = SUBQUERY.matcher(update.group(2)).replaceAll(" ");
             String sources = clauses.replaceFirst("(?s).*?(\\bfrom\\b|\\z)", " ");
             updatedNames.addAll(splitWords(update.group(1) + sources));
-        } else if (!ADDITION.matcher(statement).matches()) {
+        } else if (!isAddition(statement)) {
             recordUnknownChange();
             Matcher deletion = FULL_DELETION.matcher(statement);
             if (deletion.matches()) {
@@ -72,6 +72,10 @@ public final class SqlChanges {
                         .forEach(emptiedTables::add);
             }
         }
+    }
+
+    static boolean isAddition(String statement) {
+        return ADDITION.matcher(statement).matches();
     }
 
     /** The database has reported that {@code text} changed {@code rowCount} rows. */

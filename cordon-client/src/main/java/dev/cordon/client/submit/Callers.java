@@ -6,6 +6,12 @@ final class Callers {
 
     private Callers() {}
 
+    /** Whether any caller is a method of {@code className}. */
+    static boolean includeClass(String className) {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(className)));
+    }
+
     /** Whether one of the nearest callers is a Hadoop MapReduce method named {@code methodName}. */
     static boolean include(String methodName) {
         return StackWalker.getInstance()

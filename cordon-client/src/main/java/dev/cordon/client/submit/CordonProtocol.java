@@ -26,7 +26,7 @@ final class CordonProtocol extends TasklessProtocol {
     }
 
     @Override
-    public JobID getNewJobID() {
+    public JobID getNewJobID() throws IOException {
         return session.createJobId(configuration);
     }
 

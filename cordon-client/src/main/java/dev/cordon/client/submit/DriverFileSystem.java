@@ -1,5 +1,6 @@
 package dev.cordon.client.submit;
 
+import dev.cordon.client.driver.DryRunGuard;
 import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.job.OutputRule;
@@ -65,6 +66,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
     @Override
     public FSDataInputStream open(Path path, int bufferSize) throws IOException {
         session.recordInspection();
+        session.publishSyncedStreams(getAbsolutePath(path));
         return call(() -> getCluster().open(makeQualified(path), bufferSize));
     }
 
@@ -74,12 +76,18 @@ public final class DriverFileSystem extends ClusterFileSystem {
             return new FSDataOutputStream(session.getStaging().createFile(getAbsolutePath(path)), null);
         }
         if (isExplaining()) {
+            if (Callers.includeClass("org.apache.hadoop.fs.shell.MoveCommands$MoveFromLocal")) {
+                throw new IOException("explain drops the write of " + path + ", so it refuses -moveFromLocal");
+            }
+            session.findDryRunGuard().ifPresent(DryRunGuard::recordDroppedWrite);
             return new FSDataOutputStream(OutputStream.nullOutputStream(), null);
         }
         recordWrite(path);
         session.getInputs().recordProduct(getAbsolutePath(path));
-        DriverStream stream =
-                new DriverStream(call(() -> getCluster().create(makeQualified(path), overwrite)), openStreams::remove);
+        DriverStream stream = new DriverStream(
+                getAbsolutePath(path),
+                call(() -> getCluster().create(makeQualified(path), overwrite)),
+                openStreams::remove);
         openStreams.add(stream);
         session.closeAtExit(this);
         return new FSDataOutputStream(stream, null);
@@ -111,6 +119,10 @@ public final class DriverFileSystem extends ClusterFileSystem {
         super.close();
     }
 
+    Set<DriverStream> getOpenStreams() {
+        return openStreams;
+    }
+
     void closeStreams(boolean hasSucceeded) throws IOException {
         for (DriverStream stream : openStreams) {
             stream.closeAtExit(hasSucceeded);
@@ -134,6 +146,12 @@ public final class DriverFileSystem extends ClusterFileSystem {
         } else {
             super.copyFromLocalFile(deleteSource && !isExplaining(), overwrite, source, target);
         }
+    }
+
+    @Override
+    public void copyFromLocalFile(boolean deleteSource, boolean overwrite, Path[] sources, Path target)
+            throws IOException {
+        super.copyFromLocalFile(deleteSource && !isExplaining(), overwrite, sources, target);
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.cordon.client.driver.DriverClassLoader;
 import dev.cordon.client.driver.DriverEnvironment;
 import dev.cordon.client.driver.DriverExit;
 import dev.cordon.client.driver.DriverResult;
+import dev.cordon.client.driver.DryRunGuard;
 import dev.cordon.client.driver.ExternalAccesses;
 import dev.cordon.protocol.InputManifest;
 import dev.cordon.protocol.catalog.PathDepth;
@@ -30,8 +31,11 @@ import dev.cordon.storage.hadoop.ReadSet;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -88,12 +92,14 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     private final ConsumedInputGuard guard;
     private final DriverKnowledge knowledge;
     private final ReadSet readSet;
+    private final DryRunGuard dryRunGuard = new DryRunGuard();
     private final StagingArea staging = new StagingArea();
     private final Map<String, Long> versionsByPath = new ConcurrentHashMap<>();
-    private final Map<JobID, JobReport> reports = new ConcurrentSkipListMap<>();
+    private final Map<JobID, JobReport> reports =
+            new ConcurrentSkipListMap<>(Comparator.comparingInt(JobID::getId).thenComparing(JobID::getJtIdentifier));
     private final Map<JobID, SplitListing> listingsByJob = new ConcurrentHashMap<>();
     /** Unique, but the same in each resume, which may reuse the files that tasks have named after their job. */
-    private final String jobIdPrefix;
+    private final String jobIdSeed;
 
     private final AtomicInteger lastJobNumber = new AtomicInteger();
     private final ThreadLocal<DirectoryPrefetcher> prefetchers = ThreadLocal.withInitial(this::createPrefetcher);
@@ -126,9 +132,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         this.driver = driver;
         knowledge = new DriverKnowledge(driver.arguments());
         String runId = runner.getOptions().runId();
-        jobIdPrefix = Long.toUnsignedString(Hashing.sha256()
-                .hashUnencodedChars(runId.isEmpty() ? UUID.randomUUID().toString() : runId + driver.name())
-                .asLong());
+        jobIdSeed = runId.isEmpty() ? UUID.randomUUID().toString() : runId + driver.name();
         storage = runner.getStorage().createFailStopView();
         files = CordonFileSystem.create(storage, this).trackPendingFiles(new PendingFiles());
         readSet = new ReadSet(runner.getStorage().catalog());
@@ -166,6 +170,11 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     @Override
     public Optional<ExternalAccesses> findExternalAccesses() {
         return getOptions().runId().isEmpty() ? Optional.empty() : Optional.of(external);
+    }
+
+    @Override
+    public Optional<DryRunGuard> findDryRunGuard() {
+        return getOptions().mode() == RunOptions.Mode.EXPLAIN ? Optional.of(dryRunGuard) : Optional.empty();
     }
 
     ExternalAccesses getExternalAccesses() {
@@ -219,6 +228,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     }
 
     private void recordOwnChange(String path) throws IOException {
+        listOpenStreams().forEach(stream -> stream.recordChange(path));
         hasChangedFiles = true;
         if (!reports.isEmpty()) {
             hasUnrepeatableChange = true;
@@ -278,6 +288,27 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         unclosedFileSystems.add(fileSystem);
     }
 
+    private List<DriverStream> listOpenStreams() {
+        return unclosedFileSystems.stream()
+                .flatMap(fileSystem -> fileSystem.getOpenStreams().stream())
+                .toList();
+    }
+
+    /** Precedes a read of anything at or below {@code tree}, which on Hadoop sees what a stream has synced. */
+    void publishSyncedStreams(String tree) throws IOException {
+        for (DriverStream stream : listOpenStreams()) {
+            stream.publishSyncedContent(tree, path -> {
+                checkRunning();
+                Path file = new Path(null, null, path);
+                OutputStream output = files.create(file);
+                try (InputStream input = runner.getFiles().open(file)) {
+                    input.transferTo(output);
+                }
+                return output;
+            });
+        }
+    }
+
     Set<DriverFileSystem> getUnclosedFileSystems() {
         return unclosedFileSystems;
     }
@@ -329,8 +360,15 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     }
 
     /** Hadoop asks for the ID just before it computes the job's splits. */
-    JobID createJobId(Configuration configuration) {
-        JobID jobId = new JobID(jobIdPrefix, lastJobNumber.incrementAndGet());
+    JobID createJobId(Configuration configuration) throws IOException {
+        publishSyncedStreams("/");
+        // A resumed driver that skips a finished job gives its number to a job with other settings.
+        String key = getOptions().runId().isEmpty()
+                ? jobIdSeed
+                : jobIdSeed + StagedJob.collectPortableSettings(configuration);
+        JobID jobId = new JobID(
+                Long.toUnsignedString(Hashing.sha256().hashUnencodedChars(key).asLong()),
+                lastJobNumber.incrementAndGet());
         BundledServices.addCodecs(configuration);
         listingsByJob.put(jobId, new SplitListing(configuration));
         discardPrefetchedListings();

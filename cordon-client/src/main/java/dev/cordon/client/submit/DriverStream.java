@@ -2,19 +2,50 @@ package dev.cordon.client.submit;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.hadoop.fs.Syncable;
+import org.jspecify.annotations.Nullable;
 
 /** A driver's stream to a cluster file. As on Hadoop, the end of the driver completes it. Thread-safe. */
 final class DriverStream extends OutputStream implements Syncable {
-    private final OutputStream file;
+    /** The cluster's files, for the repeated publication of a stream. */
+    interface Store {
+        /** Returns a stream that will replace the file {@code path}, and that has received its content. */
+        OutputStream reopenFile(String path) throws IOException;
+    }
+
     private final Consumer<DriverStream> onClosed;
+    private OutputStream file;
+    /** Null once the driver has moved, deleted or replaced the file. */
+    private @Nullable String path;
+
     private boolean isSynced;
+    private boolean hasUnpublishedSync;
     private boolean isClosed;
 
-    DriverStream(OutputStream file, Consumer<DriverStream> onClosed) {
+    DriverStream(String path, OutputStream file, Consumer<DriverStream> onClosed) {
+        this.path = path;
         this.file = file;
         this.onClosed = onClosed;
+    }
+
+    /** Precedes a change of anything at or below {@code changedPath}. */
+    synchronized void recordChange(String changedPath) {
+        if (path != null && PathStates.isWithin(path, Set.of(changedPath))) {
+            path = null;
+        }
+    }
+
+    /** If the file is within {@code tree}, publishes what the driver has synced, and continues the stream in its next version. */
+    synchronized void publishSyncedContent(String tree, Store store) throws IOException {
+        if (hasUnpublishedSync && !isClosed && path != null && PathStates.isWithin(path, Set.of(tree))) {
+            hasUnpublishedSync = false;
+            isClosed = true;
+            file.close();
+            file = store.reopenFile(path);
+            isClosed = false;
+        }
     }
 
     @Override
@@ -38,6 +69,7 @@ final class DriverStream extends OutputStream implements Syncable {
     @Override
     public synchronized void hsync() {
         isSynced = true;
+        hasUnpublishedSync = true;
     }
 
     @Override

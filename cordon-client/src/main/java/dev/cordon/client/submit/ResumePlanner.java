@@ -13,6 +13,7 @@ import dev.cordon.protocol.run.PathChange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +64,7 @@ final class ResumePlanner {
         }
         return (call.completion.getSkippable()
                         || !call.changesByKey.isEmpty()
-                        || (call.completion.getChangedFiles() && call.hasUnrepeatableReader()))
+                        || (call.completion.getChangedFiles() && call.hasUnrepeatableReader(new HashSet<>())))
                 && isCurrent(driver);
     }
 
@@ -150,12 +151,15 @@ final class ResumePlanner {
             return true;
         }
 
-        /** Whether new versions of this call's files would recall a driver that cannot be called again. */
-        boolean hasUnrepeatableReader() throws IOException {
+        /** Whether new versions of this call's files would recall, directly or through others, a driver that cannot be called again. */
+        boolean hasUnrepeatableReader(Set<String> visitedNames) throws IOException {
             List<Long> versions =
                     call.getChangesList().stream().map(PathChange::getNewState).toList();
             for (Driver reader : listDrivers(listReaders(versions))) {
-                if (!listConsumedInputs(reader).isEmpty()) {
+                if (visitedNames.add(reader.name())
+                        && (!listConsumedInputs(reader).isEmpty()
+                                || (hasSucceeded(reader)
+                                        && new CompletedCall(reader).hasUnrepeatableReader(visitedNames)))) {
                     return true;
                 }
             }

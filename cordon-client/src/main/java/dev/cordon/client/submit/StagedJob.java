@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import dev.cordon.client.driver.DriverCalls;
 import dev.cordon.client.driver.HadoopResources;
 import dev.cordon.client.driver.JobJar;
 import dev.cordon.client.driver.SqlChanges;
@@ -172,8 +173,9 @@ final class StagedJob {
         uploadCacheFiles(MRJobConfig.CACHE_ARCHIVES);
         spec.setManifestHash(manifest.getHash());
         addRowLayouts(manifest);
-        Map<String, String> settings = collectSettings();
+        Map<String, String> settings = collectSettings(job);
         if (!options.runId().isEmpty()) {
+            DriverCalls.recordVariables(session.getExternalAccesses(), job, settings.keySet());
             stageKey.putBytes(spec.build().toByteArray())
                     .putUnencodedChars(session.getRunner().getPlatform());
             settings.forEach((name, value) -> stageKey.putUnencodedChars('\0' + name + '\0' + value));
@@ -222,7 +224,15 @@ final class StagedJob {
                 : ByteString.copyFrom(WritableUtils.toByteArray(credentials));
     }
 
-    private Map<String, String> collectSettings() {
+    /** The settings of a job that is not yet staged, without those that may differ between two clients. */
+    static Map<String, String> collectPortableSettings(Configuration job) {
+        Map<String, String> settings = collectSettings(job);
+        settings.remove(MRJobConfig.CACHE_FILES);
+        settings.remove(MRJobConfig.CACHE_ARCHIVES);
+        return settings;
+    }
+
+    private static Map<String, String> collectSettings(Configuration job) {
         Map<String, String> settings = new TreeMap<>();
         for (Map.Entry<String, String> setting : job) {
             String name = setting.getKey();

@@ -6,6 +6,7 @@ import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.VersionConflictException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,7 @@ public final class ReadSet implements AccessListener {
         versionsByPath.put(path, file.getVersion());
         openedPaths.add(path);
         if (!validatedPaths.contains(path)) {
-            validateTree(getTree(path));
+            validateTree(getTree(path), getParent(path));
         }
     }
 
@@ -81,20 +82,30 @@ public final class ReadSet implements AccessListener {
         }
     }
 
-    /** Checks with one listing that every recorded version below {@code tree} is current. */
-    private void validateTree(String tree) throws IOException {
+    /** Checks with one listing that the files opened below {@code tree}, and those listed in {@code directory}, are current. */
+    private void validateTree(String tree, String directory) throws IOException {
         SortedMap<String, Long> recorded = versionsByPath.subMap(getChildPrefix(tree), getSubtreeEnd(tree));
         if (recorded.size() <= 1) {
             return;
         }
         String prefix = Strings.commonPrefix(recorded.firstKey(), recorded.lastKey());
         Map<String, Long> current = listVersions(prefix.substring(0, prefix.lastIndexOf('/')));
+        List<String> currentPaths = new ArrayList<>();
         for (Map.Entry<String, Long> file : recorded.entrySet()) {
-            if (!file.getValue().equals(current.get(file.getKey()))) {
+            if (file.getValue().equals(current.get(file.getKey()))) {
+                currentPaths.add(file.getKey());
+            } else if (openedPaths.contains(file.getKey())
+                    || getParent(file.getKey()).equals(directory)) {
                 throw reportConflict(file.getKey());
+            } else {
+                validatedPaths.remove(file.getKey());
             }
         }
-        validatedPaths.addAll(recorded.keySet());
+        validatedPaths.addAll(currentPaths);
+    }
+
+    private static String getParent(String path) {
+        return path.substring(0, path.lastIndexOf('/'));
     }
 
     private Map<String, Long> listVersions(String directory) throws IOException {

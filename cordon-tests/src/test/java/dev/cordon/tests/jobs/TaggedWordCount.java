@@ -1,8 +1,12 @@
 package dev.cordon.tests.jobs;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import org.apache.hadoop.conf.Configured;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FileUtil;
+import org.apache.hadoop.fs.FsShell;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
@@ -39,11 +43,23 @@ public final class TaggedWordCount extends Configured implements Tool {
         }
     }
 
+    /** Tries each way to move a file to the cluster. */
+    private void moveLocalFile(String source) throws Exception {
+        FileSystem files = FileSystem.get(getConf());
+        files.moveFromLocalFile(new Path[] {new Path(source)}, new Path("/moved"));
+        FileUtil.copy(new File(source), files, new Path("/moved"), true, getConf());
+        new FsShell(getConf()).run(new String[] {"-moveFromLocal", source, "/moved"});
+        Files.delete(new File(source).toPath());
+    }
+
     @Override
     public int run(String[] arguments) throws Exception {
         Path output = new Path(arguments[1]);
         if (getConf().get("behavior", "").equals("delete-output")) {
             output.getFileSystem(getConf()).delete(output, true);
+        }
+        if (getConf().get("upload") != null) {
+            moveLocalFile(getConf().get("upload"));
         }
         Job job = Job.getInstance(getConf(), "tagged word count");
         job.setJarByClass(TaggedWordCount.class);

@@ -167,6 +167,25 @@ class ResumeInterruptionTest extends ResumeFixture {
     }
 
     @Test
+    void jobReadsASyncedStreamAndEndOfADriverClosesItsConnections() throws IOException {
+        createInput("synced");
+        // Each driver has its own copy of the database's classes, and the first one locks the file until it is closed.
+        String arguments = "'-Ddatabase=" + getDatabaseUrl("locks") + "', locking, /synced";
+
+        cordon.run(
+                        "batch",
+                        writeManifest(
+                                describeJob("synced", "synced, /synced"),
+                                describeJob("first", arguments),
+                                describeJob("second", arguments, "first")))
+                .assertSuccess();
+
+        assertThat(cordon.downloadTree("/synced"))
+                .containsEntry("out/synced/part-r-00000", "ICU\t70\n")
+                .containsEntry("rates/rate", "70");
+    }
+
+    @Test
     void driverUnderJobControlLetsOthersRun() throws Exception {
         createInput("controlled");
         Gate taskGate = closeGate("controlled");
@@ -224,7 +243,11 @@ class ResumeInterruptionTest extends ResumeFixture {
             ReadSet reader = new ReadSet(catalog);
             reader.onFileOpened(catalog.getFile("/swap/current/part-0"));
             reader.onFileOpened(catalog.getFile("/swap/current/part-1"));
+            ReadSet lister = new ReadSet(catalog);
+            lister.onDirectoryListed("/swap/current", catalog.listStatus("/swap/current", false, false));
             catalog.renamePath("/swap/current", "/swap/rejected", false);
+            // A file that was only listed, in another directory, is no part of this read.
+            lister.onFileOpened(catalog.getFile("/swap/previous/part-0"));
             catalog.renamePath("/swap/previous", "/swap/current", false);
             assertThatThrownBy(() -> reader.onFileOpened(catalog.getFile("/swap/current/part-2")))
                     .hasMessageContaining("two versions");

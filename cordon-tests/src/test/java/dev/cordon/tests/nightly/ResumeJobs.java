@@ -307,6 +307,27 @@ public final class ResumeJobs extends Configured implements Tool {
                 files.delete(output, true);
                 runJob(createJob(input, output));
             }
+            case "expanded" -> {
+                getConf()
+                        .addResource(java.nio.file.Path.of(getConf().get("resource"))
+                                .toUri()
+                                .toURL());
+                Job job = createJob(input, output.suffix("-new"));
+                job.getConfiguration().set(FileInputFormat.INPUT_DIR, root + "/days/${report.day}");
+                runJob(job);
+                files.delete(output, true);
+                files.rename(output.suffix("-new"), output);
+            }
+            case "named" -> {
+                for (FileStatus day : files.listStatus(new Path(root, "days"))) {
+                    Path marker = new Path(output, day.getPath().getName());
+                    if (!files.exists(marker)) {
+                        Job job = createJob(day.getPath(), marker);
+                        runJob(job);
+                        files.create(new Path(root, "ids/" + job.getJobID())).close();
+                    }
+                }
+            }
             case "filtered" -> {
                 Job job = createJob(input, output);
                 FileInputFormat.setInputPathFilter(job, GatedFilter.class);
@@ -319,6 +340,26 @@ public final class ResumeJobs extends Configured implements Tool {
                 FSDataOutputStream report = files.create(output.suffix("/report"));
                 report.writeBytes("total");
                 report.hsync();
+            }
+            case "synced" -> {
+                Path rate = new Path(root, "rates/rate");
+                getConf().set("rate.path", rate.toString());
+                try (FSDataOutputStream stream = files.create(rate)) {
+                    stream.writeBytes("7");
+                    stream.hsync();
+                    runJob(createJob(input, output));
+                    stream.writeBytes("0");
+                }
+            }
+            case "locking" -> {
+                DBConfiguration.configureDB(
+                        getConf(), "org.h2.Driver", getConf().get("database"));
+                Connection connection = new DBConfiguration(getConf()).getConnection();
+                try (Statement statement = connection.createStatement()) {
+                    statement.execute("create table if not exists locks (id int primary key)");
+                    connection.setAutoCommit(false);
+                    statement.execute("insert into locks values (1)");
+                }
             }
             case "exit" -> {
                 Thread.ofPlatform().start(() -> System.exit(0));

@@ -2,6 +2,7 @@ package dev.cordon.tests.nightly;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cordon.tests.CommandResult;
 import dev.cordon.tests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -98,5 +99,32 @@ class ResumeTest extends ResumeFixture {
                 .join()
                 .assertSuccess();
         assertThat(readOutput("/variable/out/variable")).isEqualTo("ICU\t30\n");
+    }
+
+    @Test
+    void skippedDriverSeesWhatOnlyHadoopReadsAndSkippedJobKeepsItsId() throws IOException {
+        createInput("expanded");
+        Path resource = Files.writeString(directory.resolve("expanded site.xml"), "<configuration/>");
+        Path manifest = writeManifest(
+                describeJob("expanded", "'-Dresource=" + resource + "', expanded, /expanded"),
+                describeJob("named", "named, /expanded"));
+        putFile("expanded/days/3/visits", "LAB\t1\n");
+        String runId = getRunId(runWithDay(2, "batch", manifest));
+
+        runWithDay(3, "batch", "--resume", runId, manifest);
+        assertThat(readOutput("/expanded/out/expanded")).isEqualTo("LAB\t1\n");
+
+        Files.writeString(resource, "<configuration><property name='factor' value='2'/></configuration>");
+        putFile("expanded/days/4/visits", "LAB\t4\n");
+        runWithDay(3, "batch", "--resume", runId, manifest);
+        assertThat(readOutput("/expanded/out/expanded")).isEqualTo("LAB\t2\n");
+        assertThat(cordon.downloadTree("/expanded/ids")).hasSize(3);
+    }
+
+    private static CommandResult runWithDay(int day, Object... arguments) throws IOException {
+        return cordon.startJava(List.of("-Dreport.day=" + day), arguments)
+                .result()
+                .join()
+                .assertSuccess();
     }
 }

@@ -1,0 +1,33 @@
+package dev.cordon.client.driver;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DryRunGuardTest {
+    private final DryRunGuard guard = new DryRunGuard();
+
+    @Test
+    void refusesOnlySqlThatMayChangeRows() {
+        guard.checkSql("create table if not exists visits (a int); select * from visits");
+
+        assertThatThrownBy(() -> guard.checkSql("select 1; truncate visits")).hasMessageContaining("refuses");
+    }
+
+    @Test
+    void refusesOnlyTheRemovalOfAnEarlierFileAfterADroppedWrite(@TempDir Path directory) throws IOException {
+        String earlier = Files.writeString(directory.resolve("earlier"), "a").toString();
+        guard.recordWrite(directory.resolve("own").toString());
+        String own = Files.writeString(directory.resolve("own"), "a").toString();
+        guard.checkRemoval(earlier);
+
+        guard.recordDroppedWrite();
+
+        guard.checkRemoval(own);
+        assertThatThrownBy(() -> guard.checkRemoval(earlier)).hasMessageContaining(earlier);
+    }
+}
