@@ -10,16 +10,14 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## Possible wrong answers and loss
 
-- Identity order is not recognized for lambdas that reach a hash collection through another container, or for a `Pattern`
-  that a record's stream collects into a set.
 - `intern()` among one job's tasks on a worker; `leads-library-rules.md` says why it has no single right result.
 - A disk error that a shared library swallows other than in a quiet `close` is not seen.
 - A resume does not see what tasks read outside the cluster, or what `-libjars` classes do in a driver.
 
 ## Seen once by testers
 
-- A getter on a null receiver in a throttled log statement counts as unable to fail.
-- A driver's `addDeprecation` reaches tasks on the reference only. A `toString` that is passed to SLF4J runs on the cluster only.
+- A driver's `addDeprecation` reaches tasks on the reference only. A `toString` that is passed to SLF4J runs on the cluster only:
+  the level is `error` on the reference, `info` on trusted workers and `off` on untrusted ones. It matters if `toString` has an effect.
 - A mapper that formats the clock in `setup` got a sample mismatch attributed to an honest worker.
 - `batch --reference` can lose a driver's zone when its threads run jobs concurrently. The reference's tasks share one
   working directory, and its `rename` replaces an existing file.

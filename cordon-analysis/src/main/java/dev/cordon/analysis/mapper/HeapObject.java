@@ -27,6 +27,8 @@ final class HeapObject implements Referent {
         INPUT_FIELDS,
         /** Iteration order differs between virtual machines. */
         UNORDERED,
+        /** A lambda that a library call has taken as an element, and not as a function. */
+        STORED_AS_ELEMENT,
         /** A collector that fills a hash collection. */
         HASHES_ELEMENTS,
         /** A date format whose pattern may hold a time zone, which parsing then stores in the format. */

@@ -14,12 +14,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LookupSwitchInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -45,6 +47,7 @@ final class LibraryHazards {
         if (LibraryRules.isLogging(call.owner())) {
             return;
         }
+        markStoredLambdas(call);
         checkIdentity(site, call, reached);
         checkOrder(site, call, reached);
         checkReceivers(site, call);
@@ -180,6 +183,28 @@ final class LibraryHazards {
                 && (format.type == null || format.traits.contains(Trait.PARSES_TIME_ZONE));
     }
 
+    private void markStoredLambdas(Call call) {
+        if (!call.name().matches("(add|put|offer|singleton|of).*|push|set|asList|entry|nCopies|fill")) {
+            return;
+        }
+        Type[] types = Type.getArgumentTypes(call.descriptor());
+        for (int index = 0; index < types.length; index++) {
+            ValueSet parameter = call.getParameters().get(index);
+            Stream<ValueSet> stored = switch (types[index].getClassName()) {
+                case "java.lang.Object" -> Stream.of(parameter);
+                case "java.lang.Object[]" ->
+                    parameter.getObjects().stream().map(array -> array.getLocation(HeapObject.CONTENT).values);
+                default -> Stream.empty();
+            };
+            addTrait(
+                    stored.filter(values -> !values.contains(Referent.Opaque.UNKNOWN))
+                            .flatMap(values -> values.getObjects().stream())
+                            .filter(object -> object.lambda != null)
+                            .toList(),
+                    Trait.STORED_AS_ELEMENT);
+        }
+    }
+
     private void checkIdentity(Site site, Call call, Set<HeapObject> reached) {
         boolean hashes = LibraryRules.hashesOperands(call.name());
         boolean appendsString = call.owner().startsWith("java/lang/StringBu")
@@ -285,7 +310,7 @@ final class LibraryHazards {
 
     /**
      * Whether a key is, or has in a field, an immutable object or a lambda without a hash code of its own.
-     * Lambdas in a library's result do not count, since it stands for every function that the call was given.
+     * A library's result stands for every function that the call was given, so there only a stored lambda counts.
      *
      * @param includesLambdas false where a lambda among {@code keys} may only be a function that a call was given
      */
@@ -293,7 +318,8 @@ final class LibraryHazards {
         return keys.contains(Referent.Opaque.IDENTITY_HASHED)
                 || keys.getObjects().stream()
                         .anyMatch(key -> key.lambda != null
-                                ? includesLambdas && !keys.contains(Referent.Opaque.UNKNOWN)
+                                ? key.traits.contains(Trait.STORED_AS_ELEMENT)
+                                        || (includesLambdas && !keys.contains(Referent.Opaque.UNKNOWN))
                                 : analysis.hierarchy.isAnalyzed(key.type)
                                         && !analysis.hierarchy.isSubtype(key.getExactType(), "java/lang/Enum")
                                         && visited.add(key)
@@ -324,10 +350,33 @@ final class LibraryHazards {
                                 .filter(element ->
                                         "[".equals(element.type) || analysis.hierarchy.isAnalyzed(element.type))
                                 .anyMatch(this::hasIdentityHash)
-                        || (result.site.getPhase().outlivesRecord()
+                        || ((result.site.getPhase().outlivesRecord() || !streamsPlainValues(result.site))
                                 && mayHashIdentity(elements, false, new HashSet<>())))) {
             addTrait(List.of(result), Trait.UNORDERED);
         }
+    }
+
+    /** Whether the last {@code map} or {@code filter} of the stream that {@code site} collects shows strings or numbers. */
+    private static boolean streamsPlainValues(Site site) {
+        for (AbstractInsnNode node = site.instruction.getPrevious(); node != null; node = node.getPrevious()) {
+            if (!(node instanceof MethodInsnNode step) || step.owner.equals("java/util/stream/Collectors")) {
+                continue;
+            }
+            if (!step.owner.matches("java/util/stream/\\w*Stream") || step.getOpcode() == Opcodes.INVOKESTATIC) {
+                return false;
+            }
+            if (step.name.matches("map|mapToObj|filter")
+                    && step.getPrevious() instanceof InvokeDynamicInsnNode lambda
+                    && lambda.bsmArgs.length > 2
+                    && lambda.bsmArgs[2] instanceof Type function) {
+                Type element = step.name.equals("filter") ? function.getArgumentTypes()[0] : function.getReturnType();
+                return element.getClassName().matches("java\\.lang\\.(String|Integer|Long|Double|Character)");
+            }
+            if (!step.name.matches("distinct|sorted|limit|skip")) {
+                return false;
+            }
+        }
+        return false;
     }
 
     /** Whether the collector's first function returns only keys with a hash code of their own, or a collection without order by hash. */

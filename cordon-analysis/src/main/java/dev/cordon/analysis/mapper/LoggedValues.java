@@ -37,7 +37,7 @@ import org.objectweb.asm.tree.analysis.SourceValue;
  */
 final class LoggedValues implements Opcodes {
     private static final String BUILDER = "java/lang/StringBuilder";
-    /** Calls that cannot fail and change nothing. */
+    /** Calls that change nothing, and cannot fail unless their receiver is null. */
     private static final Pattern GETTERS =
             Pattern.compile("java/lang/(System\\.(currentTimeMillis|nanoTime)|Runtime\\.(getRuntime|\\w+Memory))\\(.*"
                     + "|java/lang/(Integer|Long|Double)\\.valueOf\\([IJD]\\).*|java/time/\\w+\\.now\\(\\).*"
@@ -193,7 +193,23 @@ final class LoggedValues implements Opcodes {
             return (LibraryRules.isLogging(call.owner)
                             && (call.desc.endsWith(")V") || call.desc.endsWith(")Ljava/io/PrintStream;")))
                     || (FrameworkCalls.isFramework(call.owner) && reportsProgress)
-                    || GETTERS.matcher(call.owner + "." + call.name + call.desc).matches();
+                    || (GETTERS.matcher(call.owner + "." + call.name + call.desc)
+                                    .matches()
+                            && (call.getOpcode() == INVOKESTATIC
+                                    || getOperand(call, 0).insns.stream().allMatch(this::isNonNull)));
+        }
+
+        /** Whether {@code source} gives the runtime, a caught exception, or a key or value that Hadoop has passed. */
+        private boolean isNonNull(AbstractInsnNode source) {
+            if (!(source instanceof VarInsnNode load)) {
+                return source instanceof MethodInsnNode call && call.name.equals("getRuntime");
+            }
+            // A parameter and a caught exception have no source.
+            Set<AbstractInsnNode> stores = frames[instructions.indexOf(load)].getLocal(load.var).insns;
+            return stores.isEmpty()
+                    ? method.node().name.matches("map|reduce") && !method.hasAccess(ACC_STATIC)
+                    : stores.stream()
+                            .allMatch(store -> getOperand(store, 0).insns.isEmpty());
         }
 
         /** Whether the format is a constant that accepts every value of the arguments' types. */
