@@ -33,7 +33,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
 ## From reading the availability fixes
 
 - `FileTaskDispatcher.checkProgress` counts the client's own pause. A stalled export attempt may recreate the staging directory.
-- An untrusted worker with a read-only disk stays `UP`; [reproduced](bug-unwritable-worker-shown-up.md).
 - A stale `mismatches` file may exclude a replaced untrusted worker. A gateway without a route to the link stays `UP`, as do gateways that each lack equally many trusted workers, but not all.
 
 ## Tests

@@ -93,6 +93,7 @@ final class InboundDecoder {
                 .setLeaderIndex(leaderIndex)
                 .setLiveMembers(status.getLiveMembers())
                 .setIncompatibleMembers(status.getIncompatibleMembers() & group.getAllMembers())
+                .setUnwritableMembers(status.getUnwritableMembers() & group.getAllMembers())
                 .setThreadCount(status.getThreadCount())
                 .setBacklogBytes(Math.clamp(status.getResultBytes() - receivedResultBytes.get(), 0, MAX_BACKLOG_BYTES));
     }

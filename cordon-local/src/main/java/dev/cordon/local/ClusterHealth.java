@@ -17,6 +17,7 @@ import dev.cordon.protocol.pool.GetPoolStatusRequest;
 import dev.cordon.protocol.pool.LinkBytes;
 import dev.cordon.protocol.pool.PoolServiceGrpc;
 import dev.cordon.protocol.pool.PoolStatus;
+import dev.cordon.protocol.pool.UntrustedWorkerStatus;
 import dev.cordon.protocol.transport.Failures;
 import dev.cordon.protocol.transport.Transport;
 import io.grpc.Channel;
@@ -105,6 +106,9 @@ public record ClusterHealth(
                             worker.getId(), worker.getLive() ? NodeState.NODE_STATE_UP : NodeState.NODE_STATE_DOWN));
         });
         Map<String, String> diskFaults = new LinkedHashMap<>(Maps.transformValues(workers, WorkerStatus::getDiskFault));
+        pool.ifPresent(answer -> answer.getWorkersList().stream()
+                .filter(UntrustedWorkerStatus::getHasDiskFault)
+                .forEach(worker -> diskFaults.put(worker.getId(), "its disk is full, read-only or stalled")));
         diskFaults
                 .entrySet()
                 .removeIf(fault -> fault.getValue().isEmpty() || states.get(fault.getKey()) != NodeState.NODE_STATE_UP);

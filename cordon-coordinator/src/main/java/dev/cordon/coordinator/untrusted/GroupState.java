@@ -64,6 +64,8 @@ final class GroupState {
     /** The members that were last seen with another protocol version. */
     long incompatibleMembers;
 
+    long unwritableMembers;
+
     long membershipChangedNanos;
     /** Blocks were withdrawn after the last status, so {@code liveMembers} may still list their holders. */
     boolean isStatusStale;

@@ -437,6 +437,7 @@ final class PoolState {
                         .setLive((group.liveMembers >>> index & 1) != 0)
                         .setRemovingBlocks(removingBlocks)
                         .setIncompatible((group.incompatibleMembers >>> index & 1) != 0)
+                        .setHasDiskFault((group.unwritableMembers >>> index & 1) != 0)
                         .setLeader(attachment != null && attachment.leaderIndex == index)
                         .setExcluded(excludedWorkerIds.contains(group.workers.getMemberId(index)))
                         .setGatewayId(attachment == null ? "" : attachment.gateway.gatewayId);
@@ -541,6 +542,7 @@ final class PoolState {
                     }
                 }
                 group.incompatibleMembers = status.getIncompatibleMembers();
+                group.unwritableMembers = status.getUnwritableMembers();
                 group.setLiveMembers(status.getLiveMembers(), clock.getNanos());
                 listener.onGroupStatus(group.getNumber(), status.getThreadCount(), status.getBacklogBytes());
             }

@@ -62,10 +62,7 @@ abstract class LastingDiskFaults {
             JobReport report = workload.runJobs(() -> Files.createFile(marker));
 
             assertThat(report.getRowsMappedUntrusted()).as("%s", report).isPositive();
-            // An untrusted worker does not report a disk that only refuses writes.
-            if (fault == DiskFaultAgent.Fault.STALLED || role != Role.UNTRUSTED_WORKER) {
-                workload.waitUntilNotUp(nodeId);
-            }
+            workload.waitUntilNotUp(nodeId);
         } finally {
             Files.deleteIfExists(marker);
         }

@@ -354,9 +354,17 @@ final class GroupLeader implements EpochFence.Session {
                     .setStatus(LeaderStatus.newBuilder()
                             .setLiveMembers(replicas.getLiveMembers())
                             .setIncompatibleMembers(incompatibleMembers)
+                            .setUnwritableMembers(findUnwritableMembers())
                             .setThreadCount(dispatcher.getThreadCount())
                             .setResultBytes(results.getResultBytes())));
         }
+    }
+
+    private long findUnwritableMembers() {
+        return connections.values().stream()
+                .filter(MemberConnection::hasDiskFault)
+                .mapToLong(connection -> MemberSets.of(connection.getIndex()))
+                .reduce(0, (first, second) -> first | second);
     }
 
     private MemberConnection connect(int member) {

@@ -21,6 +21,7 @@ final class MemberConnection {
     private final CodeEncoder encoder = new CodeEncoder();
     private final Set<Long> definedJobIds = new HashSet<>();
     private volatile long lastMessageNanos = System.nanoTime();
+    private volatile boolean hasDiskFault;
 
     /** Opens the stream. The callbacks run on a network thread. */
     MemberConnection(
@@ -35,7 +36,9 @@ final class MemberConnection {
                 .follow(new StreamReceiver<>(
                         event -> {
                             resetSilence();
-                            if (!event.hasHeartbeat()) {
+                            if (event.hasHeartbeat()) {
+                                hasDiskFault = event.getHasDiskFault();
+                            } else {
                                 onEvent.accept(this, event);
                             }
                         },
@@ -45,6 +48,10 @@ final class MemberConnection {
 
     int getIndex() {
         return index;
+    }
+
+    boolean hasDiskFault() {
+        return hasDiskFault;
     }
 
     long getSilenceNanos() {

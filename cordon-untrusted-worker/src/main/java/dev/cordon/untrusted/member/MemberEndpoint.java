@@ -15,6 +15,7 @@ import dev.cordon.protocol.group.MemberHello;
 import dev.cordon.protocol.group.MemberServiceGrpc;
 import dev.cordon.protocol.link.CodeDecoder;
 import dev.cordon.protocol.link.CodeDefinition;
+import dev.cordon.protocol.transport.DiskMonitor;
 import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.protocol.transport.StreamReceiver;
 import dev.cordon.protocol.transport.StreamSender;
@@ -49,10 +50,13 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
     private static final Duration ORPHAN_RETENTION = Duration.ofSeconds(60);
 
     private static final int BLOCK_FRAME_BYTES = 256 * 1024;
+    /** A disk that has space for the probe may have none for a block. */
+    private static final long MIN_USABLE_BYTES = 64 << 20;
 
     private record Orphan(JobHandle job, long sinceNanos) {}
 
     private final BlockStore store;
+    private final DiskMonitor disk;
     private final BlockFetcher fetcher;
     private final TaskRunner runner;
     private final MergeRunner merges;
@@ -79,6 +83,8 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
         this.fetcher = new BlockFetcher(transport, store);
         this.runner = new TaskRunner(store, threadCount);
         this.merges = new MergeRunner(transport, threadCount);
+        this.disk = new DiskMonitor(List.of(transport.getConfig().directory()), MIN_USABLE_BYTES);
+        disk.start();
         timer.scheduleWithFixedDelay(NodeProcess.reportFailures(this::enforceTimeouts), 1, 1, TimeUnit.SECONDS);
     }
 
@@ -139,6 +145,7 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
         timer.shutdownNow();
         merges.close();
         runner.close();
+        disk.close();
     }
 
     private void enforceTimeouts() {
@@ -243,7 +250,11 @@ public final class MemberEndpoint extends MemberServiceGrpc.MemberServiceImplBas
                 return;
             }
             switch (command.getCommandCase()) {
-                case HEARTBEAT -> send(MemberEvent.newBuilder().setHeartbeat(true));
+                case HEARTBEAT ->
+                    send(MemberEvent.newBuilder()
+                            .setHeartbeat(true)
+                            .setHasDiskFault(
+                                    disk.isStalled() || disk.findFailure().isPresent()));
                 case DEFINE_JOB -> defineJob(command.getDefineJob());
                 case RELEASE_JOB_ID -> releaseJob(command.getReleaseJobId());
                 case START_ATTEMPT -> startAttempt(command.getStartAttempt());

@@ -1,4 +1,4 @@
-package dev.cordon.storage;
+package dev.cordon.protocol.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

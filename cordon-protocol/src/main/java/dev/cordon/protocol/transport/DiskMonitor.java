@@ -1,6 +1,5 @@
-package dev.cordon.storage;
+package dev.cordon.protocol.transport;
 
-import dev.cordon.protocol.transport.NodeProcess;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
@@ -20,6 +19,7 @@ public final class DiskMonitor implements AutoCloseable {
     private static final int PROBE_BYTES = 8 << 10;
 
     private final List<Path> directories;
+    private final long minUsableBytes;
     private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().daemon().name("disk-monitor-", 0).factory());
 
@@ -29,6 +29,12 @@ public final class DiskMonitor implements AutoCloseable {
     private volatile @Nullable IOException failure;
 
     public DiskMonitor(List<Path> directories) {
+        this(directories, 0);
+    }
+
+    /** A probe also fails if its disk has less than {@code minUsableBytes} free. */
+    public DiskMonitor(List<Path> directories, long minUsableBytes) {
+        this.minUsableBytes = minUsableBytes;
         this.directories = List.copyOf(directories);
     }
 
@@ -62,6 +68,9 @@ public final class DiskMonitor implements AutoCloseable {
                 file.getFD().sync();
                 // The next probe must allocate its space again.
                 file.setLength(0);
+                if (directory.toFile().getUsableSpace() < minUsableBytes) {
+                    throw new IOException("less than " + minUsableBytes + " bytes are free");
+                }
             } catch (IOException e) {
                 latestFailure = new IOException("Cannot write to " + directory + ": " + e.getMessage(), e);
             }
