@@ -60,11 +60,14 @@ final class StoredJobs {
         JobReport submitted = job.getReport();
         JobReport.Builder merged = report.toBuilder()
                 .clearExternalWrites()
+                .clearChangedLocalPaths()
                 .clearFailedTaskId()
                 .setWroteExternally(submitted.getWroteExternally() || report.getExternalWritesCount() > 0);
         if (report.getState() == JobState.JOB_STATE_RUNNING) {
             merged.putAllExternalWrites(submitted.getExternalWritesMap())
-                    .putAllExternalWrites(report.getExternalWritesMap());
+                    .putAllExternalWrites(report.getExternalWritesMap())
+                    .putAllChangedLocalPaths(submitted.getChangedLocalPathsMap())
+                    .putAllChangedLocalPaths(report.getChangedLocalPathsMap());
         }
         return raiseLinkBytes(merged, submitted.getLinkBytesToUntrusted(), submitted.getLinkBytesToTrusted())
                 .setName(submitted.getName())

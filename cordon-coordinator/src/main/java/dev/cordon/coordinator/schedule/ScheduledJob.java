@@ -62,6 +62,7 @@ final class ScheduledJob {
 
     final ReduceLedger reduces = new ReduceLedger();
     final ExternalWrites writes;
+    final ChangedLocalPaths localPaths;
     final JobFailures failures = new JobFailures();
     /** The workers that get none of its tasks for now; set by {@link WorkerAvoidance}. */
     Set<String> avoidedWorkerIds = Set.of();
@@ -120,7 +121,8 @@ final class ScheduledJob {
         inputs = job.inputs();
         this.share = share;
         submittedNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(job.ageMillis());
-        report = job.report().toBuilder().clearExternalWrites();
+        report = job.report().toBuilder().clearExternalWrites().clearChangedLocalPaths();
+        localPaths = new ChangedLocalPaths(job.report().getChangedLocalPathsMap());
         writes = new ExternalWrites(job.report().getExternalWritesMap());
         savedLinkBytes = getLinkBytes();
     }

@@ -4,6 +4,8 @@ import dev.cordon.coordinator.JobCatalog;
 import dev.cordon.protocol.job.ExternalWrite;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobState;
+import dev.cordon.protocol.job.PathHashes;
+import dev.cordon.protocol.task.FileChangeRequest;
 import dev.cordon.protocol.task.MapFinished;
 import dev.cordon.protocol.task.ReduceFinished;
 import dev.cordon.protocol.task.WorkerCommand;
@@ -43,10 +45,70 @@ final class WritePermits {
             when !map.assignments().getFirst().job().scan.isOfBlocks() ->
                 tryRecordStart(
                         session, taskId, map.assignments().getFirst().job(), ExternalWrites.getSplitKey(map.slice()));
-            default ->
-                session.connection.send(
-                        WorkerCommand.newBuilder().setCancelTaskId(taskId).build());
+            default -> cancelTask(session, taskId);
         }
+    }
+
+    void onFileChangeRequest(WorkerSession session, FileChangeRequest request) {
+        Task task = session.tasks.get(request.getTaskId());
+        if (task == null || task.isObsolete()) {
+            return;
+        }
+        switch (task) {
+            case Task.Reduce reduce ->
+                recordFileChange(session, request, reduce.job(), reduce.unit().partition());
+            case Task.Replay replay ->
+                recordFileChange(session, request, replay.job(), ExternalWrites.getSplitKey(replay.splitIndex()));
+            case Task.Map map
+            when !map.assignments().getFirst().job().scan.isOfBlocks() ->
+                recordFileChange(
+                        session, request, map.assignments().getFirst().job(), ExternalWrites.getSplitKey(map.slice()));
+            default -> cancelTask(session, request.getTaskId());
+        }
+    }
+
+    private void recordFileChange(WorkerSession session, FileChangeRequest request, ScheduledJob job, int key) {
+        long taskId = request.getTaskId();
+        if (job.phase != ScheduledJob.Phase.RUNNING) {
+            cancelTask(session, taskId);
+            return;
+        }
+        Optional<PathHashes> hashes = job.localPaths.tryAddPath(job.plan, key, request);
+        if (hashes.isEmpty()) {
+            lifecycle.failAfterExternalWrite(
+                    job,
+                    ExternalWrites.describeTask(key) + " ran again, and chose the local path " + request.getPath()
+                            + " in place of an earlier attempt's");
+            return;
+        }
+        // Also for a known path, whose earlier save may have failed.
+        var unused = catalog.updateJob(job.buildStoredReport()
+                        .putChangedLocalPaths(key, hashes.get())
+                        .build())
+                .whenCompleteAsync(
+                        (report, error) -> {
+                            if (error == null && mayProceed(session, taskId, job, report)) {
+                                session.connection.send(WorkerCommand.newBuilder()
+                                        .setPermitFileChangeTaskId(taskId)
+                                        .build());
+                            } else {
+                                cancelTask(session, taskId);
+                            }
+                        },
+                        environment);
+    }
+
+    /** {@code saved} is the final report if the catalog has ended the job meanwhile. */
+    private static boolean mayProceed(WorkerSession session, long taskId, ScheduledJob job, JobReport saved) {
+        return saved.getState() == JobState.JOB_STATE_RUNNING
+                && job.phase == ScheduledJob.Phase.RUNNING
+                && session.tasks.get(taskId) instanceof Task task
+                && !task.isObsolete();
+    }
+
+    private static void cancelTask(WorkerSession session, long taskId) {
+        session.connection.send(
+                WorkerCommand.newBuilder().setCancelTaskId(taskId).build());
     }
 
     void onMapFinished(@Nullable Task task, MapFinished finished) {
@@ -95,12 +157,7 @@ final class WritePermits {
         var unused = saveWrite(job, key, ExternalWrite.getDefaultInstance())
                 .whenCompleteAsync(
                         (report, error) -> {
-                            // The catalog returns the final report of a job that it has ended meanwhile.
-                            boolean isPermitted = error == null
-                                    && report.getState() == JobState.JOB_STATE_RUNNING
-                                    && job.phase == ScheduledJob.Phase.RUNNING
-                                    && session.tasks.get(taskId) instanceof Task task
-                                    && !task.isObsolete();
+                            boolean isPermitted = error == null && mayProceed(session, taskId, job, report);
                             WorkerCommand.Builder answer = WorkerCommand.newBuilder();
                             if (!isPermitted) {
                                 job.writes.getAll().remove(key);

@@ -192,6 +192,39 @@ class ExactRecoveryTest {
                 .contains("has written outside the cluster", "reduce task 0");
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, /a /b /c, 3", "true, /b /a /c, 3", "false, /c, 0", "true, /c, 0", "true, /a /c, 1"})
+    void repeatedTaskChangesANewLocalPathOnlyAfterAllEarlierOnes(
+            boolean losesLeader, String pathList, int expectedPermitCount) {
+        long jobId = startReducers();
+        Call first = findPartition(0);
+        first.requestFileChange(0, "/a");
+        first.requestFileChange(1, "/b");
+        findPartition(1).requestFileChange(0, "/c");
+        cluster.runFor(1);
+        assertThat(cluster.permittedTaskIds).hasSize(3);
+        cluster.permittedTaskIds.clear();
+        cluster.intercepts = call -> call.isPartition(0);
+        cluster.listCalls(call -> call.isPartition(1) || call.isPartition(2))
+                .forEach(call -> call.finishReduce(ReduceFinished.newBuilder()));
+        loseNode(losesLeader, first.worker());
+
+        Call second = cluster.listCalls(call -> call.isPartition(0)).getLast();
+        assertThat(second).isNotSameAs(first);
+        String[] paths = pathList.split(" ", -1);
+        for (int index = 0; index < paths.length; index++) {
+            second.requestFileChange(index, paths[index]);
+            cluster.runFor(1);
+        }
+        second.finishReduce(ReduceFinished.newBuilder());
+        cluster.runFor(10);
+
+        assertThat(cluster.permittedTaskIds).hasSize(expectedPermitCount);
+        assertThat(cluster.getState(jobId))
+                .isEqualTo(
+                        expectedPermitCount == paths.length ? JobState.JOB_STATE_SUCCEEDED : JobState.JOB_STATE_FAILED);
+    }
+
     @Test
     void finishedWriteOfUnstablePartitionsFailsTheJobWhenAStoreIsLost() {
         cluster.plan.setHasUnstablePartitions(true);

@@ -11,6 +11,7 @@ import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.job.Split;
+import dev.cordon.protocol.task.FileChangeRequest;
 import dev.cordon.protocol.task.Heartbeat;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.MapFinished;
@@ -58,6 +59,14 @@ final class ScriptedCluster implements JobCatalog, UntrustedPool {
 
         void requestWrite() {
             worker.send(WorkerEvent.newBuilder().setRequestWriteTaskId(getTaskId()));
+        }
+
+        void requestFileChange(int index, String path) {
+            worker.send(WorkerEvent.newBuilder()
+                    .setRequestFileChange(FileChangeRequest.newBuilder()
+                            .setTaskId(getTaskId())
+                            .setIndex(index)
+                            .setPath(path)));
         }
 
         void fail(TaskFailure.Builder failure) {
@@ -231,6 +240,8 @@ final class ScriptedCluster implements JobCatalog, UntrustedPool {
             commands.add(command);
             if (command.hasPermitWriteTaskId()) {
                 permittedTaskIds.add(command.getPermitWriteTaskId());
+            } else if (command.hasPermitFileChangeTaskId()) {
+                permittedTaskIds.add(command.getPermitFileChangeTaskId());
             } else if (command.hasCancelTaskId()) {
                 listCalls(call -> call.getTaskId() == command.getCancelTaskId())
                         .forEach(call -> call.fail(TaskFailure.newBuilder()));
@@ -280,6 +291,7 @@ final class ScriptedCluster implements JobCatalog, UntrustedPool {
                 (_, job) -> new RunningJob(
                         job.report().toBuilder()
                                 .putAllExternalWrites(report.getExternalWritesMap())
+                                .putAllChangedLocalPaths(report.getChangedLocalPathsMap())
                                 .build(),
                         job.spec(),
                         job.inputs(),

@@ -51,6 +51,7 @@ public final class JobExecution implements ProcessStateGuard.Listener {
     private final OutputStream log;
     private final Queue<Process> subprocesses = new ConcurrentLinkedQueue<>();
     private volatile Consumer<String> externalWriteListener = _ -> {};
+    private volatile Consumer<LocalFileChange> fileChangeListener = _ -> {};
     private volatile Consumer<Throwable> caughtFailureListener = _ -> {};
     private volatile Runnable commonPoolListener = () -> {};
     private volatile boolean cancelled;
@@ -201,6 +202,17 @@ public final class JobExecution implements ProcessStateGuard.Listener {
     /** Call before {@link #call}. {@code listener} gets each operation that may write outside the cluster, and throws to prevent it. */
     public void setExternalWriteListener(Consumer<String> listener) {
         externalWriteListener = listener;
+    }
+
+    /** Call before {@link #call}. {@code listener} throws to prevent the change. */
+    public void setFileChangeListener(Consumer<LocalFileChange> listener) {
+        fileChangeListener = listener;
+    }
+
+    static void beforeFileChange(LocalFileChange change) {
+        if (CURRENT.get() instanceof JobExecution execution) {
+            execution.fileChangeListener.accept(change);
+        }
     }
 
     /** Call before {@link #call}. {@code listener} gets each exception that job code catches, or that the JDK swallows for it. */

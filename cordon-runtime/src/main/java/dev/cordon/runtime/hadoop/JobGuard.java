@@ -59,11 +59,15 @@ public final class JobGuard {
 
     /** Job code appends to a file outside its own directories, or sends through a socket. */
     public static void beforeRawWrite(String method) {
-        if (StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
-                .walk(frames ->
-                        frames.map(StackWalker.StackFrame::getDeclaringClass).noneMatch(JobGuard::isExemptWriter))) {
+        if (!hasExemptCaller()) {
             JobExecution.beforeOperationOfCurrent(method, ProcessStateGuard.Effect.WRITES_EXTERNALLY);
         }
+    }
+
+    static boolean hasExemptCaller() {
+        return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+                .walk(frames ->
+                        frames.map(StackWalker.StackFrame::getDeclaringClass).anyMatch(JobGuard::isExemptWriter));
     }
 
     /** A log may repeat lines, and a JDBC or HTTP client's writes are known by their statements and methods. */

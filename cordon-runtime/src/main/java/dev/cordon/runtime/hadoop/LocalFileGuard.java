@@ -20,6 +20,7 @@ import java.io.UnsupportedEncodingException;
 import java.io.Writer;
 import java.net.URI;
 import java.nio.charset.Charset;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
@@ -52,23 +53,62 @@ public final class LocalFileGuard {
     private static final Pattern APPEND_FLAG_METHOD =
             Pattern.compile("new \\w*File(OutputStream|Writer\\w*)|(File|Path)Utils\\.(write\\w*|\\w+OutputStream)");
 
+    private static final Pattern DIRECTORY_METHOD = Pattern.compile("(?i).*\\.\\w*(mkdir|create(Parent)?Dir).*");
+    private static final Pattern REMOVING_METHOD =
+            Pattern.compile("(?i).*\\.\\w*(delete|rename|move|cleanDirectory).*");
+    private static final Pattern PROCESS_ID =
+            Pattern.compile("(?<!\\p{Alnum})" + ProcessHandle.current().pid() + "(?!\\p{Alnum})");
+
     private LocalFileGuard() {}
 
     /** {@code operands} are the receiver, if any, and the arguments; null for a primitive other than a boolean. */
     public static void beforeChange(String method, @Nullable Object[] operands) {
-        if (isAppend(method, operands)
-                && listLocalPaths(method, operands)
+        List<String> paths = opensForReading(method, operands)
+                ? List.of()
+                : listLocalPaths(method, operands)
                         .map(LocalFileGuard::normalizePath)
-                        .anyMatch(path -> !isPrivate(path) && !path.startsWith("/dev/"))) {
+                        .toList();
+        boolean isExternal = paths.stream().anyMatch(LocalFileGuard::isExternal);
+        if (isExternal && (isAppend(method, operands) || method.contains(".createTemp"))) {
             JobGuard.beforeRawWrite(method);
         }
-        if (UNCONDITIONAL_METHOD.matcher(method).matches()
-                || (!opensForReading(method, operands)
-                        && listLocalPaths(method, operands)
-                                .map(LocalFileGuard::normalizePath)
-                                .anyMatch(LocalFileGuard::isPrivate))) {
+        if (UNCONDITIONAL_METHOD.matcher(method).matches() || paths.stream().anyMatch(LocalFileGuard::isPrivate)) {
             requireOwnDirectory(method);
         }
+        if (isExternal && !JobGuard.hasExemptCaller()) {
+            for (int index = 0; index < paths.size(); index++) {
+                reportChange(method, paths.get(index), index == 0);
+            }
+        }
+    }
+
+    private static void reportChange(String method, String name, boolean isFirstOperand) {
+        Path path;
+        try {
+            path = Path.of(name);
+        } catch (InvalidPathException e) {
+            // The job's own call fails.
+            return;
+        }
+        if (!isExternal(name) || isProcessMarker(method, path)) {
+            return;
+        }
+        LocalFileChange.Kind kind = DIRECTORY_METHOD.matcher(method).matches()
+                ? LocalFileChange.Kind.CREATE_DIRECTORY
+                : isFirstOperand && REMOVING_METHOD.matcher(method).matches()
+                        ? LocalFileChange.Kind.REMOVE
+                        : LocalFileChange.Kind.WRITE;
+        JobExecution.beforeFileChange(new LocalFileChange(method, path, kind));
+    }
+
+    /** An empty file that is named after the process. The number of these depends on the placement even without a retry. */
+    private static boolean isProcessMarker(String method, Path path) {
+        return (method.endsWith(".createNewFile") || method.equals("Files.createFile"))
+                && PROCESS_ID.matcher(String.valueOf(path.getFileName())).find();
+    }
+
+    private static boolean isExternal(String path) {
+        return !isPrivate(path) && (!path.startsWith("/dev/") || path.startsWith("/dev/shm/"));
     }
 
     public static void requireOwnDirectory(String method) {

@@ -7,11 +7,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Random;
+import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileSystem;
@@ -160,6 +162,32 @@ public final class GatedJobs {
         }
     }
 
+    /** Writes its lines to one file in the local directory {@code side}, or renames a file there. */
+    public static class SpoolingReducer extends Reducer<Text, NullWritable, Text, NullWritable> {
+        @Override
+        public void run(Context context) throws IOException, InterruptedException {
+            Configuration configuration = context.getConfiguration();
+            String partition =
+                    Integer.toString(context.getTaskAttemptID().getTaskID().getId());
+            String name = context.getJobName().equals("random-name")
+                    ? UUID.randomUUID().toString()
+                    : partition;
+            File file = new File(configuration.get("side"), name);
+            if (context.getJobName().equals("renamed-file")) {
+                new File(configuration.get("side"), "queued-" + partition).renameTo(file);
+            } else {
+                try (Writer writer = Files.newBufferedWriter(file.toPath())) {
+                    while (context.nextKey()) {
+                        writer.write(context.getCurrentKey() + "\n");
+                    }
+                }
+            }
+            // This restarts a job that does not have its own process yet.
+            File.createTempFile("values", ".tmp").delete();
+            waitAtGate(context);
+        }
+    }
+
     private static LineRow createRow(Text line) {
         LineRow row = new LineRow();
         row.set(line);
@@ -203,6 +231,11 @@ public final class GatedJobs {
                 job.setReducerClass(AppendingReducer.class);
                 job.getConfiguration().set("side", arguments[2]);
                 FileOutputFormat.setOutputPath(job, new Path("/appended"));
+            }
+            case "fixed-name", "random-name", "renamed-file" -> {
+                job.setReducerClass(SpoolingReducer.class);
+                job.getConfiguration().set("side", arguments[2]);
+                FileOutputFormat.setOutputPath(job, new Path("/spooled", new File(arguments[2]).getName()));
             }
             case "temporary-file" -> {
                 job.setPartitionerClass(RandomPartitioner.class);

@@ -136,6 +136,50 @@ class RepeatedTaskTest {
         assertThat(Files.readAllLines(file)).containsExactlyInAnyOrderElementsOf(LINES);
     }
 
+    @ParameterizedTest
+    @CsvSource({"fixed-name, KILL_WORKER, true", "random-name, KILL_WORKER, false", "random-name, KILL_LEADER, false"})
+    void repeatedTaskLeavesNoSecondLocalFile(String kind, Fault fault, boolean expectsSuccess) throws Exception {
+        Path spool = Files.createTempDirectory(directory, "spool");
+
+        CommandResult result = runJob(kind, spool.toString(), fault);
+
+        if (expectsSuccess) {
+            result.assertSuccess();
+        } else {
+            result.assertFailure(1, "chose the local path " + spool);
+        }
+        assertHoldsEachLineOnce(spool);
+    }
+
+    @Test
+    void jobWithRandomLocalNamesRestartsBeforeItsFirstFile() throws Exception {
+        Path spool = Files.createTempDirectory(directory, "spool");
+        Path gate = Files.createTempDirectory(directory, "gate");
+        TestCluster.RunningCommand client = runUntilGate("random-name", spool.toString(), gate);
+
+        Files.createFile(gate.resolve("open"));
+
+        client.result().join().assertSuccess();
+        assertHoldsEachLineOnce(spool);
+    }
+
+    @Test
+    void jobFailsRatherThanRepeatATaskThatHasRenamedALocalFile() throws Exception {
+        Path spool = Files.createTempDirectory(directory, "spool");
+        for (int partition = 0; partition < GatedJobs.TASK_COUNT; partition++) {
+            Files.createFile(spool.resolve("queued-" + partition));
+        }
+
+        runJob("renamed-file", spool.toString(), Fault.KILL_WORKER)
+                .assertFailure(1, "reduce task 2 would have to run again");
+    }
+
+    private static void assertHoldsEachLineOnce(Path spool) throws IOException {
+        assertThat(spool.toFile().list()).hasSize(GatedJobs.TASK_COUNT);
+        assertThat(TestCluster.readTree(spool).values().stream().flatMap(String::lines))
+                .containsExactlyInAnyOrderElementsOf(LINES);
+    }
+
     @Test
     void temporaryFileOfTheLastReducerDoesNotRestartADatabaseJob() throws Exception {
         runSql("drop table if exists lines; create table lines (line varchar)");

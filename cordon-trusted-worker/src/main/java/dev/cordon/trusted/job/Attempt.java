@@ -7,17 +7,23 @@ import dev.cordon.protocol.JobPlans;
 import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.catalog.TaskStage;
 import dev.cordon.protocol.task.FailureKind;
+import dev.cordon.protocol.task.SliceKind;
 import dev.cordon.runtime.hadoop.JobClassLoader;
 import dev.cordon.runtime.hadoop.JobExecution;
+import dev.cordon.runtime.hadoop.LocalFileChange;
 import dev.cordon.storage.hadoop.PendingFiles;
 import dev.cordon.trusted.NodeFaults;
 import dev.cordon.trusted.TaskException;
 import java.io.Closeable;
 import java.io.InterruptedIOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 /** One job's part of a task. Everything that may call the job's code runs in {@link #call}. */
 public final class Attempt {
     private static final TaskLocal<Attempt> CURRENT = new TaskLocal<>();
+    /** A random number, a UUID or a timestamp. */
+    private static final Pattern GENERATED_NAME = Pattern.compile("\\p{XDigit}{8}");
 
     private final WorkerJob job;
     private final JobResources resources;
@@ -39,6 +47,7 @@ public final class Attempt {
     private volatile String kind = "";
     private volatile String taskId = "";
     private volatile WritePermit writePermit = new WritePermit();
+    private volatile LocalFileChanges fileChanges = new LocalFileChanges();
     /** The wait for another job is not the task's own lack of progress. */
     private volatile boolean waitsForSideFiles;
 
@@ -52,6 +61,7 @@ public final class Attempt {
         resources = job.loadResources();
         execution = new JobExecution(resources.getJob().configuration().getClassLoader(), job.getLog());
         execution.setExternalWriteListener(this::beforeExternalWrite);
+        execution.setFileChangeListener(this::beforeFileChange);
         execution.setCaughtFailureListener(this::inspectCaughtFailure);
         execution.setCommonPoolListener(CURRENT::shareWithPool);
     }
@@ -190,8 +200,53 @@ public final class Attempt {
         execution.cancel();
     }
 
-    void setWritePermit(WritePermit permit) {
+    void setPermits(WritePermit permit, LocalFileChanges changes) {
         writePermit = permit;
+        fileChanges = changes;
+    }
+
+    /** Returns once the catalog has recorded enough to fail the job if another attempt would have a different effect. */
+    private void beforeFileChange(LocalFileChange change) {
+        Path path = change.path();
+        boolean exists = Files.exists(path, LinkOption.NOFOLLOW_LINKS);
+        switch (change.kind()) {
+            case CREATE_DIRECTORY -> {
+                if (!exists) {
+                    fileChanges.addOwnPath(path);
+                }
+            }
+            case REMOVE -> {
+                // Another attempt would not find the file.
+                if (exists && !fileChanges.isOwnPath(path)) {
+                    beforeExternalWrite(change.operation());
+                }
+            }
+            case WRITE -> {
+                acquireFilePermit(change);
+                if (!exists || !Files.isDirectory(path)) {
+                    fileChanges.addOwnPath(path);
+                }
+            }
+        }
+    }
+
+    private void acquireFilePermit(LocalFileChange change) {
+        if (fileChanges.exceedsPermitLimit(change.path())) {
+            beforeExternalWrite(change.operation());
+            return;
+        }
+        // The catalog records paths by split. A restart after a generated name would fail the job.
+        if ((kind.equals(Task.Kind.MAP.name()) && resources.getPlan().getSliceKind() == SliceKind.SLICE_KIND_BLOCK)
+                || GENERATED_NAME
+                        .matcher(String.valueOf(change.path().getFileName()))
+                        .find()) {
+            requireFinalPlan(change.operation());
+        }
+        execution.recordProgress();
+        if (!fileChanges.tryAcquirePermit(change.path())) {
+            abort(TaskException.forCancellation());
+        }
+        execution.recordProgress();
     }
 
     void beforeExternalWrite(String operation) {

@@ -19,6 +19,7 @@ public abstract class Task {
     }
 
     private final WritePermit writePermit = new WritePermit();
+    private final LocalFileChanges fileChanges = new LocalFileChanges();
     private volatile boolean cancelled;
     private volatile @Nullable Attempt runningAttempt;
 
@@ -50,6 +51,7 @@ public abstract class Task {
     public final void cancel() {
         cancelled = true;
         writePermit.deny();
+        fileChanges.denyRequests();
         Attempt attempt = runningAttempt;
         if (attempt != null) {
             attempt.abort(TaskException.forCancellation());
@@ -58,6 +60,10 @@ public abstract class Task {
 
     public final WritePermit getWritePermit() {
         return writePermit;
+    }
+
+    public final LocalFileChanges getFileChanges() {
+        return fileChanges;
     }
 
     public final boolean isCancelled() {
@@ -76,7 +82,7 @@ public abstract class Task {
 
     public final <T> T callAttempt(Attempt attempt, Callable<T> body) {
         attempt.setTask(getKind(), getTaskId());
-        attempt.setWritePermit(writePermit);
+        attempt.setPermits(writePermit, fileChanges);
         runningAttempt = attempt;
         try {
             throwIfCancelled();

@@ -210,7 +210,7 @@ final class JobProcess {
 
     private void handleEvent(WorkerEvent event) {
         deadlineNanos = System.nanoTime() + SILENCE_TIMEOUT.toNanos();
-        if (event.hasRequestWriteTaskId()) {
+        if (event.hasRequestWriteTaskId() || event.hasRequestFileChange()) {
             reply.accept(event);
             return;
         }

@@ -37,7 +37,10 @@ final class JobProcesses implements MapOutputEndpoint.OtherProcesses {
 
     /** Returns whether the command is a task that a job's process will answer. Other commands reach the processes too. */
     synchronized boolean forwardCommand(WorkerCommand command, JobTable jobs, Consumer<WorkerEvent> reply) {
-        if (command.hasCancelTaskId() || command.hasDropStore() || command.hasPermitWriteTaskId()) {
+        if (command.hasCancelTaskId()
+                || command.hasDropStore()
+                || command.hasPermitWriteTaskId()
+                || command.hasPermitFileChangeTaskId()) {
             listProcesses().forEach(process -> process.sendCommand(command));
         }
         long jobId = command.hasMap()

@@ -90,6 +90,10 @@ final class TaskQueue implements AutoCloseable {
                 .setRequestSender(() -> reply.accept(WorkerEvent.newBuilder()
                         .setRequestWriteTaskId(task.getTaskId())
                         .build()));
+        task.getFileChanges()
+                .setRequestSender(request -> reply.accept(WorkerEvent.newBuilder()
+                        .setRequestFileChange(request.setTaskId(task.getTaskId()))
+                        .build()));
         unanswered.add(entry);
         ioThreads.execute(() -> entry.runStep(task::prepare, () -> cpuThreads.execute(entry)));
     }
@@ -106,6 +110,12 @@ final class TaskQueue implements AutoCloseable {
         unanswered.stream()
                 .filter(entry -> entry.task.getTaskId() == taskId)
                 .forEach(entry -> entry.task.getWritePermit().grant());
+    }
+
+    void permitFileChange(long taskId) {
+        unanswered.stream()
+                .filter(entry -> entry.task.getTaskId() == taskId)
+                .forEach(entry -> entry.task.getFileChanges().grantRequest());
     }
 
     /** Answers the tasks that are blocked or ignore an abort, and replaces their threads. One thread calls this. */
