@@ -60,15 +60,33 @@ final class ExportDirectory implements Closeable {
 
     /** Does nothing if an earlier attempt has copied {@code file}. */
     void copyFile(CallableRaisingIOE<InputStream> opener, SourceLocation file, LongConsumer meter) throws IOException {
-        boolean targetExists = fileSystem.exists(target);
-        if (targetExists && !fileSystem.exists(commitMarker)) {
+        if (isTargetFinal()) {
             throw new FileAlreadyExistsException(target + " already exists");
         }
+        try (Closeable _ = this::discardLateCopy) {
+            stageFile(opener, file, meter);
+        }
+    }
+
+    /** An attempt that stalled until after the commit may have created the hidden directory again. */
+    private void discardLateCopy() throws IOException {
+        if (isTargetFinal()) {
+            fileSystem.delete(directory, true);
+            throw new FileAlreadyExistsException(target + " already exists");
+        }
+    }
+
+    /** Whether the target is committed, or another writer's. */
+    private boolean isTargetFinal() throws IOException {
+        return fileSystem.exists(target) && !fileSystem.exists(commitMarker);
+    }
+
+    private void stageFile(CallableRaisingIOE<InputStream> opener, SourceLocation file, LongConsumer meter) throws IOException {
         long length = file.getStored().getLength();
         Path complete = getStagedPath(file.getRelativePath());
         configured.checkAccess(complete, Access.WRITE);
         if (hasLength(complete, length)
-                || (targetExists && hasLength(ExternalSources.resolveName(target, file.getRelativePath()), length))) {
+                || hasLength(ExternalSources.resolveName(target, file.getRelativePath()), length)) {
             meter.accept(length);
             return;
         }

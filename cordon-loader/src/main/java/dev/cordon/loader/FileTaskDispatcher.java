@@ -1,5 +1,6 @@
 package dev.cordon.loader;
 
+import java.util.function.LongSupplier;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.cordon.ingest.InvalidInputException;
@@ -53,18 +54,25 @@ final class FileTaskDispatcher {
     /** A task fails after this many retry timeouts without progress, plus the time to rename its files. */
     private static final int STALL_TIMEOUT_RATIO = 10;
 
+    /** The clock is read after every {@link #RETRY_DELAY}, so a longer interval than this is a pause of the process. */
+    private static final Duration MAX_CLOCK_INTERVAL = RETRY_DELAY.multipliedBy(2);
+
     private static final long MIN_RENAME_BYTES_PER_SECOND = 10_000_000;
 
     private final Transport transport;
     private final LongConsumer meter;
     private final Duration retryTimeout;
+    private final LongSupplier clock;
     private final List<Task> pending;
     private int unfinishedCount;
     private @Nullable IOException failure;
     private String lastProblem = "";
     private int runningCount;
     /** When a task last ended. */
-    private long progressNanos = System.nanoTime();
+    private long progressNanos;
+
+    private long lastClockNanos;
+    private long activeNanos;
 
     interface ResultConsumer {
         void acceptResult(FileTaskResult result) throws IOException;
@@ -102,7 +110,9 @@ final class FileTaskDispatcher {
         }
     }
 
-    private FileTaskDispatcher(Transport transport, List<Task> tasks, LongConsumer meter, Duration retryTimeout) {
+    private FileTaskDispatcher(Transport transport, List<Task> tasks, LongConsumer meter, Duration retryTimeout, LongSupplier clock) {
+        this.clock = clock;
+        lastClockNanos = clock.getAsLong();
         this.retryTimeout = retryTimeout;
         this.transport = transport;
         this.meter = meter;
@@ -149,12 +159,12 @@ final class FileTaskDispatcher {
 
     /** Returns when each task's consumer has taken one result. */
     static void runTasks(Transport transport, List<Task> tasks, LongConsumer meter) throws IOException {
-        runTasks(transport, tasks, meter, RETRY_TIMEOUT);
+        runTasks(transport, tasks, meter, RETRY_TIMEOUT, System::nanoTime);
     }
 
-    static void runTasks(Transport transport, List<Task> tasks, LongConsumer meter, Duration retryTimeout)
+    static void runTasks(Transport transport, List<Task> tasks, LongConsumer meter, Duration retryTimeout, LongSupplier clock)
             throws IOException {
-        FileTaskDispatcher dispatcher = new FileTaskDispatcher(transport, tasks, meter, retryTimeout);
+        FileTaskDispatcher dispatcher = new FileTaskDispatcher(transport, tasks, meter, retryTimeout, clock);
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
         try {
             listWorkerIds(transport)
@@ -168,12 +178,19 @@ final class FileTaskDispatcher {
         }
     }
 
+    /** The time since the start, without this process's own pauses, which say nothing about the workers. */
+    private synchronized long readActiveNanos() {
+        long nowNanos = clock.getAsLong();
+        activeNanos += Math.min(nowNanos - lastClockNanos, MAX_CLOCK_INTERVAL.toNanos());
+        lastClockNanos = nowNanos;
+        return activeNanos;
+    }
+
     private synchronized void waitForEnd() throws IOException, InterruptedException {
         while (unfinishedCount > 0 && failure == null) {
             wait(RETRY_DELAY.toMillis());
-            if (unfinishedCount > 0
-                    && runningCount == 0
-                    && System.nanoTime() - progressNanos > retryTimeout.toNanos()) {
+            long idleNanos = readActiveNanos() - progressNanos;
+            if (unfinishedCount > 0 && runningCount == 0 && idleNanos > retryTimeout.toNanos()) {
                 throw new ClusterUnavailableException(
                         "No trusted worker that sees the remaining files can be reached: " + lastProblem);
             }
@@ -259,13 +276,13 @@ final class FileTaskDispatcher {
     private synchronized long recordEvent(Task task, long readBytes) {
         long newBytes = Math.max(0, readBytes - task.meteredBytes);
         task.meteredBytes += newBytes;
-        task.lastEventNanos = System.nanoTime();
+        task.lastEventNanos = readActiveNanos();
         return newBytes;
     }
 
     /** Offers a stalled task to one more worker after each retry timeout. */
     private synchronized void checkProgress(Task task) throws IOException {
-        Duration silence = Duration.ofNanos(System.nanoTime() - task.lastEventNanos);
+        Duration silence = Duration.ofNanos(readActiveNanos() - task.lastEventNanos);
         if (silence.compareTo(retryTimeout.multipliedBy(STALL_TIMEOUT_RATIO).plus(computeRenameTimeout(task.byteCount)))
                 > 0) {
             throw new IOException("The task that starts with %s has made no progress for %d s on %s"
@@ -308,7 +325,7 @@ final class FileTaskDispatcher {
             if (task.isPresent()) {
                 pending.remove(task.get());
                 if (task.get().runningWorkerIds.isEmpty()) {
-                    task.get().lastEventNanos = System.nanoTime();
+                    task.get().lastEventNanos = readActiveNanos();
                 }
                 task.get().runningWorkerIds.add(workerId);
                 runningCount++;
@@ -325,7 +342,7 @@ final class FileTaskDispatcher {
 
     private synchronized void recordSuccess(boolean isFirstResult) {
         runningCount--;
-        progressNanos = System.nanoTime();
+        progressNanos = readActiveNanos();
         if (isFirstResult && --unfinishedCount == 0) {
             notifyAll();
         }
@@ -348,7 +365,7 @@ final class FileTaskDispatcher {
             default -> {}
         }
         if (task != null && task.runningWorkerIds.isEmpty()) {
-            progressNanos = System.nanoTime();
+            progressNanos = readActiveNanos();
             if (task.firstFailureNanos == null) {
                 task.firstFailureNanos = progressNanos;
             } else if (++task.retryCount > MIN_RETRY_COUNT

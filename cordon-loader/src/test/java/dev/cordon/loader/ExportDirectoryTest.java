@@ -99,6 +99,25 @@ class ExportDirectoryTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"file", "objects"})
+    void attemptThatResumesAfterTheCommitLeavesNoCopy(String scheme) throws IOException {
+        SourceLocation.Builder location = SourceLocation.newBuilder().setRelativePath("part-0");
+        location.getStoredBuilder().setLength(3);
+        try (ExportDirectory stalled = openExport(scheme)) {
+            assertThatThrownBy(() -> stalled.copyFile(
+                            () -> {
+                                commitAndCheck(copyFiles(scheme));
+                                return new ByteArrayInputStream(new byte[3]);
+                            },
+                            location.build(),
+                            _ -> {}))
+                    .hasMessageContaining("already exists");
+        }
+        assertThat(directory.resolve("_out.1")).doesNotExist();
+        commitAndCheck(openExport(scheme));
+    }
+
     private void commitAndCheck(ExportDirectory export) throws IOException {
         try (export) {
             export.commit();
@@ -109,14 +128,18 @@ class ExportDirectoryTest {
         assertThat(directory.resolve("_out.1")).doesNotExist();
     }
 
-    private ExportDirectory copyFiles(String scheme) throws IOException {
-        ExportDirectory export = new ExportDirectory(
+    private ExportDirectory openExport(String scheme) throws IOException {
+        return new ExportDirectory(
                 new ExternalFileSystems(directory.resolve("node")),
                 ExportStep.newBuilder()
                         .setTargetUri(scheme + ":" + directory.resolve("out"))
                         .setContentDigest("1")
                         .putAllLengthsByPath(LENGTHS)
                         .build());
+    }
+
+    private ExportDirectory copyFiles(String scheme) throws IOException {
+        ExportDirectory export = openExport(scheme);
         for (Map.Entry<String, Long> file : LENGTHS.entrySet()) {
             SourceLocation.Builder location = SourceLocation.newBuilder().setRelativePath(file.getKey());
             location.getStoredBuilder().setLength(file.getValue());

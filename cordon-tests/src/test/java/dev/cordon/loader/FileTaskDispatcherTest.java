@@ -3,6 +3,9 @@ package dev.cordon.loader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.atomic.AtomicLong;
 import dev.cordon.protocol.load.FileTask;
 import dev.cordon.protocol.load.FileTaskEvent;
 import dev.cordon.protocol.load.FileTaskResult;
@@ -39,15 +42,18 @@ class FileTaskDispatcherTest {
     private final List<Transport> transports = new ArrayList<>();
     private final List<String> calledWorkerIds = new CopyOnWriteArrayList<>();
     private final AtomicInteger resultCount = new AtomicInteger();
+    private final AtomicLong pausedNanos = new AtomicLong();
 
     @AfterEach
     void closeTransports() {
         transports.forEach(Transport::close);
     }
 
-    @Test
-    void taskThatHangsOnOneWorkerRunsOnAnother() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3600})
+    void taskThatHangsOnOneWorkerRunsOnAnother(int clientPauseSeconds) throws IOException {
         runTask(Duration.ofSeconds(3), response -> {
+            pausedNanos.set(Duration.ofSeconds(clientPauseSeconds).toNanos());
             if (calledWorkerIds.size() > 1) {
                 response.onNext(FileTaskEvent.newBuilder()
                         .setResult(FileTaskResult.getDefaultInstance())
@@ -92,7 +98,7 @@ class FileTaskDispatcherTest {
                 SourceLocation.newBuilder().setRelativePath("visits.csv").build(), "");
         FileTaskDispatcher.Task task = new FileTaskDispatcher.Task(
                 List.of(file), FileTask::getDefaultInstance, _ -> resultCount.incrementAndGet());
-        FileTaskDispatcher.runTasks(client, List.of(task), _ -> {}, retryTimeout);
+        FileTaskDispatcher.runTasks(client, List.of(task), _ -> {}, retryTimeout, () -> System.nanoTime() + pausedNanos.get());
     }
 
     private LoadServiceGrpc.LoadServiceImplBase createService(

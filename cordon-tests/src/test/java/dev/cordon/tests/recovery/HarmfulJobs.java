@@ -62,6 +62,17 @@ public final class HarmfulJobs {
         }
     }
 
+    /** Leaves a subprocess whose parent has exited, and waits until its job is killed. */
+    public static class OrphaningMapper extends LineMapper {
+        @Override
+        protected void setup(Context context) throws IOException, InterruptedException {
+            String signal = context.getConfiguration().get("signal");
+            Shell.execCommand("sh", "-c", "sleep 600 >/dev/null 2>&1 & echo $! > $0.new", signal);
+            Shell.execCommand("mv", signal + ".new", signal);
+            Thread.sleep(Long.MAX_VALUE);
+        }
+    }
+
     /** Makes progress, and so keeps the name of its side file, until its job is killed. */
     public static class EndlessMapper extends LineMapper {
         @Override

@@ -4,6 +4,8 @@ import static dev.cordon.tests.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import dev.cordon.client.JobClient;
 import dev.cordon.local.LaunchOptions;
 import dev.cordon.local.LocalCluster;
@@ -223,10 +225,11 @@ class LastingFaultTest {
         job.result().join().assertFailure(1, "killed");
     }
 
-    @Test
-    void subprocessOfALibraryEndsWithItsJob() throws IOException {
-        Path signal = directory.resolve("subprocess");
-        TestCluster.RunningCommand job = startJob(selectMapper("ShellMapper"), "-Dsignal=" + signal);
+    @ParameterizedTest
+    @ValueSource(strings = {"ShellMapper", "OrphaningMapper"})
+    void subprocessOfALibraryEndsWithItsJob(String mapperName) throws IOException {
+        Path signal = directory.resolve(mapperName);
+        TestCluster.RunningCommand job = startJob(selectMapper(mapperName), "-Dsignal=" + signal);
         waitUntil(() -> Files.exists(signal));
         long processId = Long.parseLong(Files.readString(signal).strip());
 

@@ -51,6 +51,7 @@ class ReuseTest {
             "replayed",
             "whole");
     private static final List<String> UNCACHED_JOBS = List.of("clock");
+    private static final List<String> ALL_JOBS = Stream.concat(CACHED_JOBS.stream(), UNCACHED_JOBS.stream()).toList();
     private static final List<String> WORKER_IDS = List.of("trusted-1", "trusted-2");
     private static final String POLICY =
             "{format: csv, columns: {patient: sensitive, ward: public, amount: %s, day: public, born: sensitive}}";
@@ -136,7 +137,22 @@ class ReuseTest {
                     .as("rows whose cached result came from the untrusted pool")
                     .isPositive();
             assertMappedRows(runNight("trusted"), "fold", 0);
+            assertTrustedNightMapsOnlyUntrustedResults();
         }
+    }
+
+    /** Every cached result of the job is the trusted pool's at the start. */
+    private void assertTrustedNightMapsOnlyUntrustedResults() throws IOException {
+        List<String> names = List.of("fold");
+        Path[] files = Stream.of("r", "s", "t", "u").map(this::writeRows).toArray(Path[]::new);
+        ingest("/data", files);
+        Map<String, JobReport> outside = runNight("untrusted", names, null);
+        assertMappedRows(outside, "fold", files.length * (ROWS_PER_FILE + 1L));
+        long untrustedBlockCount = getReport(outside, "fold").getRowsMappedUntrusted() / ROWS_PER_FILE;
+        assertThat(untrustedBlockCount).isGreaterThan(1);
+
+        assertMappedRows(runNight("trusted", names, null), "fold", untrustedBlockCount * (ROWS_PER_FILE + 1));
+        assertMappedRows(runNight("untrusted", names, null), "fold", 0);
     }
 
     private void applyChange(Change change) throws IOException {
@@ -214,7 +230,7 @@ class ReuseTest {
             }
             case KILLED_WORKER -> {
                 ingest("/data", writeRows("k"));
-                runNight(placement, () -> {
+                runNight(placement, ALL_JOBS, () -> {
                     cordon.getCluster().killNode(WORKER_IDS.getLast());
                     cordon.getCluster().start();
                 });
@@ -242,14 +258,12 @@ class ReuseTest {
     }
 
     private Map<String, JobReport> runNight(String placement) throws IOException {
-        return runNight(placement, null);
+        return runNight(placement, ALL_JOBS, null);
     }
 
     /** Returns the reports of the night with reuse, by job. {@code fault} runs once that night has submitted a job. */
-    private Map<String, JobReport> runNight(String placement, @Nullable Fault fault) throws IOException {
+    private Map<String, JobReport> runNight(String placement, List<String> names, @Nullable Fault fault) throws IOException {
         String root = "/out" + ++nightNumber;
-        List<String> names =
-                Stream.concat(CACHED_JOBS.stream(), UNCACHED_JOBS.stream()).toList();
         List<Map<String, Object>> jobs = new ArrayList<>();
         for (String name : names) {
             List<String> arguments = new ArrayList<>();

@@ -54,11 +54,15 @@ class RestoreTest {
         ingestRow("loose.yaml", "/relabeled", "Ottoline Vexworth,ER,stable");
         cordon.run("catalog", "backup", "catalog.backup").assertSuccess();
         protectValues();
-        assertThat(runJobAndReadLog(cordon.getCluster().getDirectory(), "MRN0100100"))
-                .contains("MRN0100100");
+        String earlierJobId = runJob(cordon.getCluster().getDirectory(), "MRN0100100");
+        assertThat(readJobLog(cordon.getCluster().getDirectory(), earlierJobId)).contains("MRN0100100");
         assertThat(readStoredJobLogs()).contains("MRN0100100");
 
         stopNodes(COORDINATOR_IDS);
+        stopNodes(GATEWAY_IDS);
+        for (String id : GATEWAY_IDS) {
+            Files.delete(cordon.getCluster().getNodeDirectory(id).resolve("link-totals"));
+        }
         for (String id : COORDINATOR_IDS) {
             deleteTree(cordon.getCluster().getNodeDirectory(id).resolve("catalog"));
             deleteTree(cordon.getCluster().getNodeDirectory(id).resolve("audit"));
@@ -85,7 +89,8 @@ class RestoreTest {
                         .containsPattern("relabel.*/relabeled"));
         Path analyst = directory.resolve("alice");
         new ClusterDirectory(cordon.getCluster().getDirectory()).provisionUser("alice", Role.ANALYST, analyst);
-        assertThat(List.of(runJobAndReadLog(analyst, "MRN0200200"), readStoredJobLogs()))
+        assertThat(runJob(analyst, "MRN0200200")).isEqualTo(earlierJobId);
+        assertThat(List.of(readJobLog(analyst, earlierJobId), readStoredJobLogs()))
                 .allSatisfy(log -> assertThat(log).contains("MRN0200200").doesNotContain("MRN0100100"));
         protectValues();
         ingestRow("strict.yaml", "/before-opening", "Other Person,BURNS,stable", "--wait");
@@ -135,8 +140,8 @@ class RestoreTest {
                 .output();
     }
 
-    /** Runs a job that prints {@code row}, as the user of {@code userDirectory}. */
-    private static String runJobAndReadLog(Path userDirectory, String row) throws IOException {
+    /** Runs a job that prints {@code row}, as the user of {@code userDirectory}, and returns its ID. */
+    private static String runJob(Path userDirectory, String row) throws IOException {
         String user = "--cluster=" + userDirectory;
         Path jar = TestJars.writeJar(directory.resolve(row + ".jar"), PrintingJob.class);
         cordon.run(user, "fs", "-put", Files.writeString(directory.resolve("row.txt"), row), "/printed")
@@ -144,13 +149,16 @@ class RestoreTest {
         String progress = cordon.run(user, "jar", jar, PrintingJob.class.getName(), "/printed", "/printed-output")
                 .assertSuccess()
                 .errors();
-        String jobId = Pattern.compile("Job (\\d+)")
+        return Pattern.compile("Job (\\d+)")
                 .matcher(progress)
                 .results()
                 .findFirst()
                 .orElseThrow()
                 .group(1);
-        return cordon.run(user, "job", "logs", jobId).assertSuccess().output();
+    }
+
+    private static String readJobLog(Path userDirectory, String jobId) throws IOException {
+        return cordon.run("--cluster=" + userDirectory, "job", "logs", jobId).assertSuccess().output();
     }
 
     private static String readStoredJobLogs() throws IOException {

@@ -182,6 +182,7 @@ final class JobProcess {
         failTasks(failure);
         if (process instanceof Process killed) {
             killed.onExit().join();
+            ProcessGroups.killGroup(killed.toHandle());
         }
         FileUtil.fullyDelete(directory.toFile());
     }

@@ -65,12 +65,14 @@ public final class JobProcessMain {
     public static void main(String[] arguments) throws IOException, InterruptedException {
         NodeProcess.exitWhenThreadsFail();
         NodeProcess.haltOnShutdown();
+        ProcessGroups.createGroup();
         // The worker holds the other end of standard input.
         InputStream workerPipe = System.in;
         System.setIn(InputStream.nullInputStream());
         startThread("worker-watch", () -> {
             workerPipe.transferTo(OutputStream.nullOutputStream());
             ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
+            ProcessGroups.killGroup(ProcessHandle.current());
             Runtime.getRuntime().halt(0);
         });
         Transport transport = Transport.open(Path.of(arguments[0]));
