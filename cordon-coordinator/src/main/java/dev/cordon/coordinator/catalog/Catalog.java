@@ -169,6 +169,7 @@ public final class Catalog {
         ChangeResult.Builder result = ChangeResult.newBuilder();
         if (change.hasAttempt()) {
             jobs.admitAttempt(change.getJobId(), change.getAttempt(), timeMillis);
+            new SideOutputs(namespace).validateStageOrder(change);
         } else if (change.hasRunClient()) {
             runs.admitClient(
                     change.getRunClient().getRunId(), change.getRunClient().getClientId());

@@ -2,6 +2,8 @@ package dev.cordon.coordinator.catalog;
 
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
+import dev.cordon.protocol.catalog.Change;
+import java.util.List;
 import com.google.common.collect.ImmutableMap;
 import dev.cordon.coordinator.catalog.PathHistory.State;
 import dev.cordon.protocol.catalog.Publish;
@@ -41,6 +43,29 @@ record SideOutputs(Namespace namespace) {
                     path);
         }
         rollBackFiles(jobId, isRepeated, timeMillis);
+    }
+
+    /** Rejects a repeated map task's change of paths that a reduce task has changed, since it would act on that later state. */
+    void validateStageOrder(Change change) {
+        if (change.getAttempt().getStage() != TaskStage.TASK_STAGE_MAP) {
+            return;
+        }
+        List<String> paths = switch (change.getChangeCase()) {
+            case PUBLISH -> change.getPublish().getFilesList().stream().map(FileEntry::getPath).toList();
+            case MAKE_DIRECTORY -> List.of(change.getMakeDirectory().getPath());
+            case DELETE -> List.of(change.getDelete().getPath());
+            case RENAME -> List.of(change.getRename().getSource(), change.getRename().getTarget());
+            default -> List.of();
+        };
+        UndoLog undoLog = namespace.getHistory().getUndoLog();
+        Predicate<UndoLog.Writer> isReducer =
+                writer -> writer.jobId() == change.getJobId() && writer.stage() == TaskStage.TASK_STAGE_REDUCE;
+        for (String path : paths) {
+            if (undoLog.hasChangeAbove(CatalogPaths.validatePath(path), isReducer)
+                    || (!change.hasMakeDirectory() && undoLog.hasChangeBelow(path, isReducer))) {
+                throw reject(Status.DATA_LOSS, "a map task has to run again, but a reduce task has since changed %s", path);
+            }
+        }
     }
 
     /** Undoes all of the job's changes, except that a file which the failed task has moved away, such as a malformed input, stays there. */

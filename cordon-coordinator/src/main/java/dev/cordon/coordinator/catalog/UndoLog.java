@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** For each path that a task of a running job has changed, what it named before that writer and before each later one. */
 final class UndoLog {
-    private final Map<String, List<Entry>> entriesByPath = new TreeMap<>();
+    private final NavigableMap<String, List<Entry>> entriesByPath = new TreeMap<>();
 
     /** A task of a running job. The changes of any other writer are never undone. */
     record Writer(long jobId, String taskId, TaskStage stage) {
@@ -105,6 +105,23 @@ final class UndoLog {
                         : later.findMovedFile() != null
                                 || (first.previous.node() instanceof FileVersion
                                         && (isOpened || later.previous.node() == null)));
+    }
+
+    /** Whether a selected writer has changed {@code path} or one of its ancestors. */
+    boolean hasChangeAbove(String path, Predicate<Writer> isSelected) {
+        return !path.equals(CatalogPaths.ROOT)
+                && (entriesByPath.getOrDefault(path, List.of()).stream().map(Entry::writer).anyMatch(isSelected)
+                        || hasChangeAbove(CatalogPaths.getParent(path), isSelected));
+    }
+
+    /** Whether a selected writer has changed a descendant of {@code directory}. */
+    boolean hasChangeBelow(String directory, Predicate<Writer> isSelected) {
+        String prefix = directory.equals(CatalogPaths.ROOT) ? directory : directory + "/";
+        return entriesByPath.tailMap(prefix).entrySet().stream()
+                .takeWhile(path -> path.getKey().startsWith(prefix))
+                .flatMap(path -> path.getValue().stream())
+                .map(Entry::writer)
+                .anyMatch(isSelected);
     }
 
     private boolean isLastWriter(String path, Predicate<Writer> isSelected) {

@@ -2,6 +2,7 @@ package dev.cordon.coordinator.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cordon.protocol.catalog.MakeDirectory;
 import com.google.common.collect.Maps;
 import dev.cordon.protocol.catalog.Change;
 import dev.cordon.protocol.catalog.Delete;
@@ -335,6 +336,31 @@ class WriterFencingTest {
 
         assertStatus(driver.applyChange(createWrite(jobId, "reduce-2", 2, "/late")), Status.ABORTED);
         assertThat(driver.listFilePaths()).containsExactly("/first", "/second");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"write, /staging/a, true", "write, /side/report, true", "write, /side/report-2, false",
+        "delete, /side, true", "mkdir, /side, false", "mkdir, /staging, true", "rename, /staging/b, true"})
+    void repeatedMapTaskChangesNoPathThatAReducerHasChanged(String operation, String path, boolean expectsConflict) {
+        long jobId = driver.submitJob(driver.createJob("/out")).getJobReport().getId();
+        for (String file : List.of("/staging/a", "/side/lines")) {
+            Change.Builder first = createWrite(jobId, "map" + file, 1, file);
+            first.getAttemptBuilder().setStage(TaskStage.TASK_STAGE_MAP);
+            assertStatus(driver.applyChange(first), Status.OK);
+        }
+        assertStatus(driver.applyChange(createWrite(jobId, "reduce-0", 2, "/side/report")), Status.OK);
+        assertStatus(driver.applyChange(createWrite(jobId, "reduce-0", 2, "/").setDelete(Delete.newBuilder().setPath("/staging").setRecursive(true))), Status.OK);
+
+        Change.Builder repeated = createWrite(jobId, "map/staging/a", 3, path);
+        repeated.getAttemptBuilder().setStage(TaskStage.TASK_STAGE_MAP);
+        switch (operation) {
+            case "delete" -> repeated.setDelete(Delete.newBuilder().setPath(path).setRecursive(true));
+            case "mkdir" -> repeated.setMakeDirectory(MakeDirectory.newBuilder().setPath(path));
+            case "rename" -> repeated.setRename(Rename.newBuilder().setSource("/side/lines").setTarget(path));
+            default -> {}
+        }
+
+        assertStatus(driver.applyChange(repeated), expectsConflict ? Status.DATA_LOSS : Status.OK);
     }
 
     private void renameFile(long jobId, String source, String target) {
