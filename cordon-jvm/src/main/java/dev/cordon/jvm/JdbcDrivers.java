@@ -1,5 +1,6 @@
 package dev.cordon.jvm;
 
+import java.sql.Wrapper;
 import java.sql.Driver;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
@@ -28,6 +29,12 @@ public final class JdbcDrivers {
     };
 
     private JdbcDrivers() {}
+
+    /** Whether a JDBC driver or a connection pool is on the stack, and so acts for a call that was already inspected. */
+    public static boolean isCaller() {
+        return WALKER.walk(frames -> frames.map(StackWalker.StackFrame::getDeclaringClass)
+                .anyMatch(caller -> Driver.class.isAssignableFrom(caller) || Wrapper.class.isAssignableFrom(caller)));
+    }
 
     /** Precedes each call by which job code asks {@code DriverManager} for a driver. */
     public static void registerDrivers() {

@@ -58,6 +58,16 @@ public final class ProcessStateGuard {
                     + "|java/net/http/HttpRequest\\$Builder\\.(POST|PUT|DELETE|method)"
                     + "|org/apache/(http|hc)/.*/methods/Http(Post|Put|Patch|Delete)\\.<init>");
 
+    private static final String VENDOR_PACKAGE = "(org/(postgresql|mariadb|duckdb|h2|sqlite|hsqldb)|oracle/jdbc|net/snowflake"
+            + "|com/(mysql|microsoft/sqlserver|clickhouse|ibm/db2|vertica|amazon/redshift))/(\\w+/)*";
+    private static final Pattern VENDOR_STATEMENT = Pattern.compile(VENDOR_PACKAGE + "\\w*Statement");
+
+    /** The bulk loaders and statement types of JDBC drivers. */
+    private static final Pattern VENDOR_WRITE_METHODS = Pattern.compile(VENDOR_PACKAGE
+            + "(\\w*Statement\\.execute((Large)?(Update|Batch))?|CopyManager\\.copy(In|Dual)|(PGCopyOutput|VerticaCopy)Stream\\.<init>"
+            + "|LargeObject(Manager)?\\.(create\\w*|delete|unlink|write|truncate\\w*|getOutputStream)"
+            + "|SQLServerBulkCopy\\.writeToServer|\\w*Connection\\.(create\\w*Appender|uploadStream))");
+
     private static final Pattern COMMON_POOL_METHODS = Pattern.compile(
             "java/util/(stream/\\w+\\.parallel|Arrays\\.parallel(SetAll|Prefix))"
                     + "|java/util/concurrent/(Complet\\w+\\.\\w+Async|ForkJoinPool\\.commonPool|ForkJoinTask\\.(fork|invokeAll))");
@@ -85,6 +95,9 @@ public final class ProcessStateGuard {
             // The owner is any collection class, possibly the job's own.
             return Effect.USES_COMMON_POOL;
         }
+        if (isVendorWrite(owner, name)) {
+            return Effect.WRITES_EXTERNALLY;
+        }
         if (!owner.startsWith("java") && !owner.startsWith("org/apache/")) {
             return null;
         }
@@ -102,9 +115,17 @@ public final class ProcessStateGuard {
         return OUTLIVING_METHODS.matcher(method).matches() ? Effect.OUTLIVES_TASK : null;
     }
 
+    static boolean isVendorStatement(String owner) {
+        return owner.endsWith("Statement") && VENDOR_STATEMENT.matcher(owner).matches();
+    }
+
+    private static boolean isVendorWrite(String owner, String name) {
+        return VENDOR_WRITE_METHODS.matcher(owner + "." + name).matches();
+    }
+
     /** {@code owner} is an internal name. */
     public static void beforeCall(String owner, String name) {
-        if (findEffect(owner, name) instanceof Effect effect) {
+        if (findEffect(owner, name) instanceof Effect effect && !(isVendorWrite(owner, name) && JdbcDrivers.isCaller())) {
             notifyListener(owner.substring(owner.lastIndexOf('/') + 1) + "." + name, effect);
         }
     }

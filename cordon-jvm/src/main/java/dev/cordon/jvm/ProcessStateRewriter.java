@@ -49,7 +49,7 @@ public final class ProcessStateRewriter extends MethodVisitor implements Opcodes
                 return;
             }
             case "java/sql/Connection.prepareStatement" -> {
-                if (opcode == INVOKEINTERFACE && descriptor.matches("\\(Ljava/lang/String;(II)?\\).*")) {
+                if (opcode == INVOKEINTERFACE && descriptor.matches("\\(Ljava/lang/String;(III?)?\\).*")) {
                     super.visitMethodInsn(
                             INVOKESTATIC, STATEMENTS, name, "(L" + owner + ";" + descriptor.substring(1), false);
                     return;
@@ -80,7 +80,7 @@ public final class ProcessStateRewriter extends MethodVisitor implements Opcodes
                 } else if (owner.equals("java/util/concurrent/ConcurrentHashMap") && descriptor.startsWith("(J")) {
                     // The first parameter of each bulk operation is its parallelism threshold.
                     guardCall("java/util/concurrent/ForkJoinPool", "commonPool");
-                } else if (owner.startsWith("java/sql/")
+                } else if ((owner.startsWith("java/sql/") || ProcessStateGuard.isVendorStatement(owner))
                         && name.matches("execute(Query)?")
                         && Type.getArgumentCount(descriptor) <= 1) {
                     needsStack = true;

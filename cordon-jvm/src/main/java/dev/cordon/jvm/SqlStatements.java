@@ -1,5 +1,9 @@
 package dev.cordon.jvm;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.base.Splitter;
+import java.util.Locale;
+import java.util.Set;
 import com.google.common.collect.MapMaker;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -17,6 +21,21 @@ public final class SqlStatements {
             Pattern.compile("(?i)(^|[;()])\\s*(insert|update|delete|merge|upsert)\\s+[^\\s(]");
     private static final Map<Object, String> TEXTS_BY_STATEMENT =
             new MapMaker().weakKeys().makeMap();
+
+    /** A name that precedes a parenthesis, with its schema. */
+    private static final Pattern CALL = Pattern.compile("(?U)(?<![\\w$.\"`\\]])([\\w$.\"`\\]]++)\\s*\\(");
+
+    /** Keywords, types and built-in functions. Any other function may write. */
+    private static final Set<String> READ_ONLY_NAMES = ImmutableSet.copyOf(Splitter.on(' ').split(
+            "all and any array as between by case distinct else except exists filter from group having in intersect join lateral"
+                    + " like limit not offset on or over row select some then top union using values when where"
+                    + " char datetime decimal float number numeric nvarchar timestamp varchar varchar2"
+                    + " array_agg avg count dense_rank first_value group_concat lag last_value lead listagg max min rank row_number"
+                    + " stddev string_agg sum cast coalesce convert decode greatest if ifnull isnull least nullif nvl"
+                    + " abs ceil ceiling floor mod power round sqrt trunc"
+                    + " concat left length lower lpad ltrim md5 position replace right rpad rtrim split_part substr substring trim upper"
+                    + " current_schema database date date_add date_format date_part date_trunc dateadd datediff day extract getdate month"
+                    + " now to_char to_date to_number to_timestamp unnest version year"));
 
     private SqlStatements() {}
 
@@ -36,15 +55,23 @@ public final class SqlStatements {
 
     /** {@code statement} is the text, or a prepared statement. */
     public static void beforeExecute(@Nullable Object statement) {
-        if (!isQuery(findText(statement))) {
+        String text = findText(statement);
+        if (!isQuery(text) || (callsUnknownFunction(text) && !JdbcDrivers.isCaller())) {
             ProcessStateGuard.beforeCall("java/sql/Statement", "execute");
         }
     }
 
     public static void beforeExecuteQuery(@Nullable Object statement) {
-        if (isChange(findText(statement))) {
+        String text = findText(statement);
+        if (isChange(text) || ((!isQuery(text) || callsUnknownFunction(text)) && !JdbcDrivers.isCaller())) {
             ProcessStateGuard.beforeCall("java/sql/Statement", "execute");
         }
+    }
+
+    private static boolean callsUnknownFunction(String text) {
+        return CALL.matcher(extractSyntax(text))
+                .results()
+                .anyMatch(call -> !READ_ONLY_NAMES.contains(call.group(1).toLowerCase(Locale.ROOT)));
     }
 
     public static PreparedStatement prepareStatement(Connection connection, String text) throws SQLException {
@@ -54,6 +81,11 @@ public final class SqlStatements {
     public static PreparedStatement prepareStatement(
             Connection connection, String text, int resultType, int concurrency) throws SQLException {
         return recordText(connection.prepareStatement(text, resultType, concurrency), text);
+    }
+
+    public static PreparedStatement prepareStatement(
+            Connection connection, String text, int resultType, int concurrency, int holdability) throws SQLException {
+        return recordText(connection.prepareStatement(text, resultType, concurrency, holdability), text);
     }
 
     private static PreparedStatement recordText(PreparedStatement statement, String text) {

@@ -1,11 +1,10 @@
 package dev.cordon.runtime.hadoop;
 
+import dev.cordon.jvm.JdbcDrivers;
 import dev.cordon.jvm.ProcessStateGuard;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MutableCallSite;
-import java.sql.Driver;
-import java.sql.Wrapper;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -64,17 +63,10 @@ public final class JobGuard {
         }
     }
 
-    static boolean hasExemptCaller() {
-        return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
-                .walk(frames ->
-                        frames.map(StackWalker.StackFrame::getDeclaringClass).anyMatch(JobGuard::isExemptWriter));
-    }
-
     /** A log may repeat lines, and a JDBC or HTTP client's writes are known by their statements and methods. */
-    private static boolean isExemptWriter(Class<?> caller) {
-        return Driver.class.isAssignableFrom(caller)
-                || Wrapper.class.isAssignableFrom(caller)
-                || EXEMPT_PACKAGE.matcher(caller.getName()).find();
+    static boolean hasExemptCaller() {
+        return JdbcDrivers.isCaller()
+                || StackWalker.getInstance().walk(frames -> frames.map(StackWalker.StackFrame::getClassName).anyMatch(EXEMPT_PACKAGE.asPredicate()));
     }
 
     public static void addThreadLocal(ThreadLocal<?> variable) {
