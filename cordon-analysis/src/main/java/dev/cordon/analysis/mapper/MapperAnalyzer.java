@@ -171,6 +171,7 @@ public final class MapperAnalyzer {
                         .anyMatch(this::mayHaveSideEffect));
     }
 
+    /** {@code MultipleOutputs} has one, since its base path may lie outside the output directory. */
     private boolean mayHaveSideEffect(MemberUse use) {
         if (hierarchy.isAnalyzed(use.owner())) {
             return hierarchy.findMethod(use.owner(), use.name(), use.descriptor()) instanceof JobMethod method
@@ -178,7 +179,7 @@ public final class MapperAnalyzer {
         }
         return use.isCall()
                 && !FrameworkCalls.isFramework(use.owner())
-                && !use.owner().matches("org/apache/hadoop/mapred.*/(MultipleOutputs|FileSplit)")
+                && !use.owner().matches("org/apache/hadoop/mapred.*/FileSplit")
                 && LibraryRules.getEffect(use.owner(), use.name(), use.descriptor()) == LibraryRules.Effect.UNKNOWN;
     }
 }

@@ -148,10 +148,12 @@ class MapperAnalyzerTest {
     void findsSideEffects() throws IOException {
         MapperAnalyzer analyzer = compile(
                 " ## emit(context, new Random().nextInt());",
-                "static void save() throws IOException { new FileWriter(\"f\").close(); } ## save();");
+                "static void save() throws IOException { new FileWriter(\"f\").close(); } ## save();",
+                "org.apache.hadoop.mapreduce.lib.output.MultipleOutputs<Text, Text> outputs; ## outputs.write(new Text(), new Text(), \"/export/rows\");");
 
         assertThat(analyzer.mayHaveSideEffects("M0")).isFalse();
         assertThat(analyzer.mayHaveSideEffects("M1")).isTrue();
+        assertThat(analyzer.mayHaveSideEffects("M2")).isTrue();
     }
 
     private MapperAnalyzer compile(String... mappers) throws IOException {
