@@ -71,17 +71,26 @@ record SideOutputs(Namespace namespace) {
     /** Undoes all of the job's changes, except that a file which the failed task has moved away, such as a malformed input, stays there. */
     void rollBackJob(long jobId, String failedTaskId, long timeMillis) {
         UndoLog undoLog = namespace.getHistory().getUndoLog();
-        undoLog.listMovedFiles(
-                        writer -> writer.jobId() == jobId && writer.taskId().equals(failedTaskId))
-                .forEach((source, file) -> {
-                    if (isFree(source) && file.getMetadata().getCreatorJobId() != jobId) {
-                        undoLog.keepPath(file.getPath());
-                        for (String path = source; isFree(path); path = CatalogPaths.getParent(path)) {
-                            undoLog.keepPath(path);
-                        }
-                    }
-                });
+        Map<String, FileVersion> keptFiles =
+                undoLog.listMovedFiles(writer -> writer.jobId() == jobId && writer.taskId().equals(failedTaskId));
+        keptFiles.entrySet().removeIf(move -> move.getValue().getMetadata().getCreatorJobId() == jobId
+                || !isFree(move.getKey())
+                || isReplaced(move.getKey())
+                || isReplaced(move.getValue().getPath()));
+        keptFiles.forEach((source, file) -> {
+            undoLog.keepPath(file.getPath());
+            for (String path = source; isFree(path); path = CatalogPaths.getParent(path)) {
+                undoLog.keepPath(path);
+            }
+        });
         rollBackFiles(jobId, writer -> writer.jobId() == jobId, timeMillis);
+    }
+
+    /** Whether {@code path} or an ancestor exists, and a task has removed an earlier file or directory of that name, as in a rotation. */
+    private boolean isReplaced(String path) {
+        return !path.equals(CatalogPaths.ROOT)
+                && ((namespace.findNode(path) != null && namespace.getHistory().getUndoLog().hasEarlierNode(path))
+                        || isReplaced(CatalogPaths.getParent(path)));
     }
 
     /**

@@ -141,6 +141,11 @@ final class UndoLog {
         return files;
     }
 
+    /** Whether {@code path} named a file or a directory before its first change that can be undone. */
+    boolean hasEarlierNode(String path) {
+        return entriesByPath.get(path) instanceof List<Entry> entries && entries.getFirst().previous.node() != null;
+    }
+
     /** Makes all changes of {@code path} final. */
     void keepPath(String path) {
         entriesByPath.remove(path);

@@ -273,12 +273,7 @@ class WriterFencingTest {
         driver.applyChange(createWrite(jobId, "reduce-1", 1, "/draft"));
         renameFile(jobId, "/draft", "/report");
 
-        driver.apply(LogRecord.newBuilder()
-                .setEndJob(EndJob.newBuilder()
-                        .setReport(JobReport.newBuilder()
-                                .setId(jobId)
-                                .setState(JobState.JOB_STATE_FAILED)
-                                .setFailedTaskId(failedTaskId))));
+        failJob(jobId, failedTaskId);
 
         assertThat(listBlobIds(driver.catalog, 0, TaskStage.TASK_STAGE_REDUCE))
                 .containsOnlyKeys("/ledger", expectedPath, CatalogPaths.getParent(expectedPath));
@@ -361,6 +356,32 @@ class WriterFencingTest {
         }
 
         assertStatus(driver.applyChange(repeated), expectsConflict ? Status.DATA_LOSS : Status.OK);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/current, /previous, /current/a", "/current, /previous, /other", "/current, /new, /current/a", "/current/a, /previous/a, /other"})
+    void failedRotationIsUndoneAsAWhole(String source, String target, String writtenPath) {
+        for (String path : List.of("/current/a", "/current/b", "/previous/a", "/previous/c")) {
+            driver.replaceFiles(driver.createFile(path, ""));
+        }
+        Map<String, String> submitted = listBlobIds(driver.catalog, 0, TaskStage.TASK_STAGE_REDUCE);
+        long jobId = driver.submitJob(driver.createJob("/out")).getJobReport().getId();
+        driver.applyChange(createWrite(jobId, "reduce-0", 1, "/").setDelete(Delete.newBuilder().setPath(target).setRecursive(true)));
+        renameFile(jobId, source, target);
+        assertStatus(driver.applyChange(createWrite(jobId, "reduce-0", 1, writtenPath)), Status.OK);
+
+        failJob(jobId, "reduce-0");
+
+        assertThat(listBlobIds(driver.catalog, 0, TaskStage.TASK_STAGE_REDUCE)).isEqualTo(submitted);
+    }
+
+    private void failJob(long jobId, String failedTaskId) {
+        driver.apply(LogRecord.newBuilder()
+                .setEndJob(EndJob.newBuilder()
+                        .setReport(JobReport.newBuilder()
+                                .setId(jobId)
+                                .setState(JobState.JOB_STATE_FAILED)
+                                .setFailedTaskId(failedTaskId))));
     }
 
     private void renameFile(long jobId, String source, String target) {

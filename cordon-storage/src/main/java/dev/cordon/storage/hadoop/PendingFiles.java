@@ -26,6 +26,10 @@ public final class PendingFiles {
         return movedPaths.stream().anyMatch(this::containsFileWithin);
     }
 
+    public synchronized boolean hasMovedFiles() {
+        return !movedPaths.isEmpty();
+    }
+
     synchronized void addStream(Object stream, Target target) {
         discardFiles(target.path);
         targetsByStream.put(stream, target);

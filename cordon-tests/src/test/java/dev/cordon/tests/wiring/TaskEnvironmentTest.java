@@ -213,6 +213,15 @@ class TaskEnvironmentTest {
     }
 
     @Test
+    void failedReducerKeepsNoRenameOfTheMappersInItsCommittersTask() throws IOException {
+        cordon.run("fs", "-put", input, "/unarchived").assertSuccess();
+
+        cordon.run("jar", committerJar, JOBS, RECORDING, "archive", "/unarchived", "/archive-report").assertFailure(1, "the reducer has failed");
+
+        assertThat(cordon.downloadTree("/unarchived")).containsOnlyKeys("a.txt", "b.txt");
+    }
+
+    @Test
     void renameOntoAFileAcrossTheOutputDirectoryReturnsFalse() throws IOException {
         cordon.run("jar", jar, JOBS, "-Dreducers=1", "rename", "/input", "/renamed")
                 .assertSuccess();

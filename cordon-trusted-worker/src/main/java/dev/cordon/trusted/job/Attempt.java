@@ -43,6 +43,9 @@ public final class Attempt {
     private final PendingFiles pendingFiles = new PendingFiles();
     private volatile OpenFiles openFiles = new OpenFiles();
     private volatile boolean runsNestedTask;
+    /** The catalog cannot tell the renames of the committer or of finished nested tasks from those of the failing one. */
+    private volatile boolean followsRenames;
+
     private volatile long number;
     private volatile String kind = "";
     private volatile String taskId = "";
@@ -110,7 +113,7 @@ public final class Attempt {
 
     /** Lets the task's renames outlast the job's failure, unless an open stream may have been about to replace a renamed file. */
     private TaskException addFailedTask(TaskException error) {
-        return error.getFailure().getKind() == FailureKind.FAILURE_KIND_JOB && !pendingFiles.replacesMovedFile()
+        return error.getFailure().getKind() == FailureKind.FAILURE_KIND_JOB && !followsRenames && !pendingFiles.replacesMovedFile()
                 ? new TaskException(error.getFailure().toBuilder()
                         .setFailedTaskId(getCatalogTaskId())
                         .build())
@@ -159,9 +162,11 @@ public final class Attempt {
         OpenFiles committerFiles = openFiles;
         openFiles = new OpenFiles();
         runsNestedTask = true;
+        followsRenames = pendingFiles.hasMovedFiles();
         try (Closeable _ = process == null ? () -> {} : process.suspendState()) {
             T result = body.call();
             openFiles.close();
+            followsRenames = pendingFiles.hasMovedFiles();
             return result;
         } finally {
             runsNestedTask = false;

@@ -99,6 +99,10 @@ public final class EnvironmentJobs {
             if (getKind(context).equals("map-free-name")) {
                 writeFreeNames(
                         context, ((FileSplit) context.getInputSplit()).getPath().getName());
+            } else if (getKind(context).equals("archive")) {
+                Path input = ((FileSplit) context.getInputSplit()).getPath();
+                FileSystem files = FileSystem.get(context.getConfiguration());
+                files.rename(input, new Path("/archived-" + input.getName()));
             } else if (getKind(context).equals("quarantine")) {
                 Path input = ((FileSplit) context.getInputSplit()).getPath();
                 if (input.getName().equals("b.txt")) {
@@ -323,6 +327,13 @@ public final class EnvironmentJobs {
         }
     }
 
+    public static class FailingReducer extends Reducer<Text, LongWritable, Text, LongWritable> {
+        @Override
+        protected void setup(Context context) throws IOException {
+            throw new IOException("the reducer has failed");
+        }
+    }
+
     private static Configuration createInPool() throws InterruptedException {
         BlockingQueue<Configuration> result = new LinkedBlockingQueue<>();
         ForkJoinPool.commonPool().execute(() -> result.add(new Configuration()));
@@ -351,7 +362,9 @@ public final class EnvironmentJobs {
         } else {
             FileOutputFormat.setOutputPath(job, output);
         }
-        if (arguments[0].equals("link")) {
+        if (arguments[0].equals("archive")) {
+            job.setReducerClass(FailingReducer.class);
+        } else if (arguments[0].equals("link")) {
             job.addCacheFile(URI.create(arguments[1] + "/a.txt#tmp"));
         } else if (arguments[0].equals("existing")) {
             job.setOutputFormatClass(AddingFormat.class);
