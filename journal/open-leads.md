@@ -27,13 +27,11 @@ What the fixes left undone, and what testers suspected without a script. Develop
 ## Availability and lesser promises
 
 - A kill or timeout calls neither `abortJob` nor `abortTask`. `addDeprecation` and `setLoginUser` are shared between drivers.
-- A subprocess whose parent has exited survives `job kill`.
 - A change has no audit record if its coordinator and its client both die.
 
 ## From reading the availability fixes
 
-- `FileTaskDispatcher.checkProgress` counts the client's own pause. A stalled export attempt may recreate the staging directory.
-- A stale `mismatches` file may exclude a replaced untrusted worker. A gateway without a route to the link stays `UP`, as do gateways that each lack equally many trusted workers, but not all.
+- A gateway without a route to the link stays `UP`, as do gateways that each lack equally many trusted workers, but not all.
 
 ## Tests
 

@@ -1,7 +1,7 @@
 package dev.cordon.jvm;
 
-import java.sql.Wrapper;
 import java.sql.Driver;
+import java.sql.Wrapper;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 

@@ -58,8 +58,9 @@ public final class ProcessStateGuard {
                     + "|java/net/http/HttpRequest\\$Builder\\.(POST|PUT|DELETE|method)"
                     + "|org/apache/(http|hc)/.*/methods/Http(Post|Put|Patch|Delete)\\.<init>");
 
-    private static final String VENDOR_PACKAGE = "(org/(postgresql|mariadb|duckdb|h2|sqlite|hsqldb)|oracle/jdbc|net/snowflake"
-            + "|com/(mysql|microsoft/sqlserver|clickhouse|ibm/db2|vertica|amazon/redshift))/(\\w+/)*";
+    private static final String VENDOR_PACKAGE =
+            "(org/(postgresql|mariadb|duckdb|h2|sqlite|hsqldb)|oracle/jdbc|net/snowflake"
+                    + "|com/(mysql|microsoft/sqlserver|clickhouse|ibm/db2|vertica|amazon/redshift))/(\\w+/)*";
     private static final Pattern VENDOR_STATEMENT = Pattern.compile(VENDOR_PACKAGE + "\\w*Statement");
 
     /** The bulk loaders and statement types of JDBC drivers. */
@@ -125,7 +126,8 @@ public final class ProcessStateGuard {
 
     /** {@code owner} is an internal name. */
     public static void beforeCall(String owner, String name) {
-        if (findEffect(owner, name) instanceof Effect effect && !(isVendorWrite(owner, name) && JdbcDrivers.isCaller())) {
+        if (findEffect(owner, name) instanceof Effect effect
+                && !(isVendorWrite(owner, name) && JdbcDrivers.isCaller())) {
             notifyListener(owner.substring(owner.lastIndexOf('/') + 1) + "." + name, effect);
         }
     }

@@ -1,14 +1,14 @@
 package dev.cordon.jvm;
 
-import com.google.common.collect.ImmutableSet;
 import com.google.common.base.Splitter;
-import java.util.Locale;
-import java.util.Set;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.MapMaker;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -26,16 +26,17 @@ public final class SqlStatements {
     private static final Pattern CALL = Pattern.compile("(?U)(?<![\\w$.\"`\\]])([\\w$.\"`\\]]++)\\s*\\(");
 
     /** Keywords, types and built-in functions. Any other function may write. */
-    private static final Set<String> READ_ONLY_NAMES = ImmutableSet.copyOf(Splitter.on(' ').split(
-            "all and any array as between by case distinct else except exists filter from group having in intersect join lateral"
-                    + " like limit not offset on or over row select some then top union using values when where"
-                    + " char datetime decimal float number numeric nvarchar timestamp varchar varchar2"
-                    + " array_agg avg count dense_rank first_value group_concat lag last_value lead listagg max min rank row_number"
-                    + " stddev string_agg sum cast coalesce convert decode greatest if ifnull isnull least nullif nvl"
-                    + " abs ceil ceiling floor mod power round sqrt trunc"
-                    + " concat left length lower lpad ltrim md5 position replace right rpad rtrim split_part substr substring trim upper"
-                    + " current_schema database date date_add date_format date_part date_trunc dateadd datediff day extract getdate month"
-                    + " now to_char to_date to_number to_timestamp unnest version year"));
+    private static final Set<String> READ_ONLY_NAMES = ImmutableSet.copyOf(Splitter.on(' ')
+            .split(
+                    "all and any array as between by case distinct else except exists filter from group having in intersect join lateral"
+                            + " like limit not offset on or over row select some then top union using values when where"
+                            + " char datetime decimal float number numeric nvarchar timestamp varchar varchar2"
+                            + " array_agg avg count dense_rank first_value group_concat lag last_value lead listagg max min rank row_number"
+                            + " stddev string_agg sum cast coalesce convert decode greatest if ifnull isnull least nullif nvl"
+                            + " abs ceil ceiling floor mod power round sqrt trunc"
+                            + " concat left length lower lpad ltrim md5 position replace right rpad rtrim split_part substr substring trim upper"
+                            + " current_schema database date date_add date_format date_part date_trunc dateadd datediff day extract getdate month"
+                            + " now to_char to_date to_number to_timestamp unnest version year"));
 
     private SqlStatements() {}
 

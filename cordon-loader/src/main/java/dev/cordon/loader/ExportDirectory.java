@@ -81,7 +81,8 @@ final class ExportDirectory implements Closeable {
         return fileSystem.exists(target) && !fileSystem.exists(commitMarker);
     }
 
-    private void stageFile(CallableRaisingIOE<InputStream> opener, SourceLocation file, LongConsumer meter) throws IOException {
+    private void stageFile(CallableRaisingIOE<InputStream> opener, SourceLocation file, LongConsumer meter)
+            throws IOException {
         long length = file.getStored().getLength();
         Path complete = getStagedPath(file.getRelativePath());
         configured.checkAccess(complete, Access.WRITE);

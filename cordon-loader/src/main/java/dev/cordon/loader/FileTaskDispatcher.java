@@ -1,6 +1,5 @@
 package dev.cordon.loader;
 
-import java.util.function.LongSupplier;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.cordon.ingest.InvalidInputException;
@@ -33,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -110,7 +110,8 @@ final class FileTaskDispatcher {
         }
     }
 
-    private FileTaskDispatcher(Transport transport, List<Task> tasks, LongConsumer meter, Duration retryTimeout, LongSupplier clock) {
+    private FileTaskDispatcher(
+            Transport transport, List<Task> tasks, LongConsumer meter, Duration retryTimeout, LongSupplier clock) {
         this.clock = clock;
         lastClockNanos = clock.getAsLong();
         this.retryTimeout = retryTimeout;
@@ -162,7 +163,8 @@ final class FileTaskDispatcher {
         runTasks(transport, tasks, meter, RETRY_TIMEOUT, System::nanoTime);
     }
 
-    static void runTasks(Transport transport, List<Task> tasks, LongConsumer meter, Duration retryTimeout, LongSupplier clock)
+    static void runTasks(
+            Transport transport, List<Task> tasks, LongConsumer meter, Duration retryTimeout, LongSupplier clock)
             throws IOException {
         FileTaskDispatcher dispatcher = new FileTaskDispatcher(transport, tasks, meter, retryTimeout, clock);
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();

@@ -3,9 +3,6 @@ package dev.cordon.loader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.atomic.AtomicLong;
 import dev.cordon.protocol.load.FileTask;
 import dev.cordon.protocol.load.FileTaskEvent;
 import dev.cordon.protocol.load.FileTaskResult;
@@ -27,11 +24,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs one task on two workers whose answers the test scripts. */
 @Timeout(90)
@@ -98,7 +98,8 @@ class FileTaskDispatcherTest {
                 SourceLocation.newBuilder().setRelativePath("visits.csv").build(), "");
         FileTaskDispatcher.Task task = new FileTaskDispatcher.Task(
                 List.of(file), FileTask::getDefaultInstance, _ -> resultCount.incrementAndGet());
-        FileTaskDispatcher.runTasks(client, List.of(task), _ -> {}, retryTimeout, () -> System.nanoTime() + pausedNanos.get());
+        FileTaskDispatcher.runTasks(
+                client, List.of(task), _ -> {}, retryTimeout, () -> System.nanoTime() + pausedNanos.get());
     }
 
     private LoadServiceGrpc.LoadServiceImplBase createService(

@@ -2,10 +2,9 @@ package dev.cordon.coordinator.catalog;
 
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
-import dev.cordon.protocol.catalog.Change;
-import java.util.List;
 import com.google.common.collect.ImmutableMap;
 import dev.cordon.coordinator.catalog.PathHistory.State;
+import dev.cordon.protocol.catalog.Change;
 import dev.cordon.protocol.catalog.Publish;
 import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.catalog.TaskStage;
@@ -13,6 +12,7 @@ import dev.cordon.protocol.files.FileEntry;
 import io.grpc.Status;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -51,10 +51,14 @@ record SideOutputs(Namespace namespace) {
             return;
         }
         List<String> paths = switch (change.getChangeCase()) {
-            case PUBLISH -> change.getPublish().getFilesList().stream().map(FileEntry::getPath).toList();
+            case PUBLISH ->
+                change.getPublish().getFilesList().stream()
+                        .map(FileEntry::getPath)
+                        .toList();
             case MAKE_DIRECTORY -> List.of(change.getMakeDirectory().getPath());
             case DELETE -> List.of(change.getDelete().getPath());
-            case RENAME -> List.of(change.getRename().getSource(), change.getRename().getTarget());
+            case RENAME ->
+                List.of(change.getRename().getSource(), change.getRename().getTarget());
             default -> List.of();
         };
         UndoLog undoLog = namespace.getHistory().getUndoLog();
@@ -63,7 +67,8 @@ record SideOutputs(Namespace namespace) {
         for (String path : paths) {
             if (undoLog.hasChangeAbove(CatalogPaths.validatePath(path), isReducer)
                     || (!change.hasMakeDirectory() && undoLog.hasChangeBelow(path, isReducer))) {
-                throw reject(Status.DATA_LOSS, "a map task has to run again, but a reduce task has since changed %s", path);
+                throw reject(
+                        Status.DATA_LOSS, "a map task has to run again, but a reduce task has since changed %s", path);
             }
         }
     }
@@ -71,12 +76,14 @@ record SideOutputs(Namespace namespace) {
     /** Undoes all of the job's changes, except that a file which the failed task has moved away, such as a malformed input, stays there. */
     void rollBackJob(long jobId, String failedTaskId, long timeMillis) {
         UndoLog undoLog = namespace.getHistory().getUndoLog();
-        Map<String, FileVersion> keptFiles =
-                undoLog.listMovedFiles(writer -> writer.jobId() == jobId && writer.taskId().equals(failedTaskId));
-        keptFiles.entrySet().removeIf(move -> move.getValue().getMetadata().getCreatorJobId() == jobId
-                || !isFree(move.getKey())
-                || isReplaced(move.getKey())
-                || isReplaced(move.getValue().getPath()));
+        Map<String, FileVersion> keptFiles = undoLog.listMovedFiles(
+                writer -> writer.jobId() == jobId && writer.taskId().equals(failedTaskId));
+        keptFiles
+                .entrySet()
+                .removeIf(move -> move.getValue().getMetadata().getCreatorJobId() == jobId
+                        || !isFree(move.getKey())
+                        || isReplaced(move.getKey())
+                        || isReplaced(move.getValue().getPath()));
         keptFiles.forEach((source, file) -> {
             undoLog.keepPath(file.getPath());
             for (String path = source; isFree(path); path = CatalogPaths.getParent(path)) {
@@ -89,7 +96,8 @@ record SideOutputs(Namespace namespace) {
     /** Whether {@code path} or an ancestor exists, and a task has removed an earlier file or directory of that name, as in a rotation. */
     private boolean isReplaced(String path) {
         return !path.equals(CatalogPaths.ROOT)
-                && ((namespace.findNode(path) != null && namespace.getHistory().getUndoLog().hasEarlierNode(path))
+                && ((namespace.findNode(path) != null
+                                && namespace.getHistory().getUndoLog().hasEarlierNode(path))
                         || isReplaced(CatalogPaths.getParent(path)));
     }
 

@@ -110,7 +110,9 @@ final class UndoLog {
     /** Whether a selected writer has changed {@code path} or one of its ancestors. */
     boolean hasChangeAbove(String path, Predicate<Writer> isSelected) {
         return !path.equals(CatalogPaths.ROOT)
-                && (entriesByPath.getOrDefault(path, List.of()).stream().map(Entry::writer).anyMatch(isSelected)
+                && (entriesByPath.getOrDefault(path, List.of()).stream()
+                                .map(Entry::writer)
+                                .anyMatch(isSelected)
                         || hasChangeAbove(CatalogPaths.getParent(path), isSelected));
     }
 
@@ -143,7 +145,8 @@ final class UndoLog {
 
     /** Whether {@code path} named a file or a directory before its first change that can be undone. */
     boolean hasEarlierNode(String path) {
-        return entriesByPath.get(path) instanceof List<Entry> entries && entries.getFirst().previous.node() != null;
+        return entriesByPath.get(path) instanceof List<Entry> entries
+                && entries.getFirst().previous.node() != null;
     }
 
     /** Makes all changes of {@code path} final. */

@@ -8,6 +8,7 @@ import dev.cordon.protocol.job.PathHashes;
 import dev.cordon.protocol.task.FileChangeRequest;
 import dev.cordon.protocol.task.MapFinished;
 import dev.cordon.protocol.task.ReduceFinished;
+import dev.cordon.protocol.task.SliceOutcome;
 import dev.cordon.protocol.task.WorkerCommand;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -112,31 +113,51 @@ final class WritePermits {
     }
 
     void onMapFinished(@Nullable Task task, MapFinished finished) {
-        if (finished.hasFinishedWrite() && task instanceof Task.Replay replay) {
-            recordEnd(replay.job(), ExternalWrites.getSplitKey(replay.splitIndex()), finished.getFinishedWrite());
-        } else if (finished.hasFinishedWrite() && task instanceof Task.Map map) {
-            recordEnd(
-                    map.assignments().getFirst().job(),
-                    ExternalWrites.getSplitKey(map.slice()),
-                    finished.getFinishedWrite());
+        if (task instanceof Task.Replay replay) {
+            onSplitFinished(task, replay.job(), replay.splitIndex(), finished);
+        } else if (task instanceof Task.Map map) {
+            onSplitFinished(task, map.assignments().getFirst().job(), map.slice(), finished);
         }
+    }
+
+    private void onSplitFinished(Task task, ScheduledJob job, int splitIndex, MapFinished finished) {
+        int key = ExternalWrites.getSplitKey(splitIndex);
+        if (finished.hasFinishedWrite()) {
+            recordEnd(job, key, finished.getFinishedWrite());
+        } else if (job.writes.getAll().get(key) instanceof ExternalWrite write
+                && !(write.getFinished() && job.spec.getReduceCount() == 0)
+                && !task.isObsolete()
+                && finished.getOutcomesList().stream().noneMatch(SliceOutcome::hasFailure)) {
+            failRepeatedTask(job, key);
+        }
+    }
+
+    /** Also if the later attempt has written nothing: it may have found the earlier one's changes in place of its input. */
+    private void failRepeatedTask(ScheduledJob job, int key) {
+        lifecycle.failAfterExternalWrite(job, ExternalWrites.describeTask(key) + " would have to run again");
     }
 
     /** A reducer that has side effects and no files is assumed to have written by a means that needs no permit. */
     void onReduceFinished(@Nullable Task task, ReduceFinished finished) {
-        if (task instanceof Task.Reduce reduce
-                && reduce.isCurrent()
-                && !finished.hasFailure()
-                && (reduce.attempts().isWriting()
-                        || (reduce.job().plan.getHasSideEffects()
-                                && !reduce.job().plan.getSplitsReduce()
-                                && reduce.job().spec.getReduceCount() > 0
-                                && reduce.job().spec.getOutputPath().isEmpty()))) {
+        if (!(task instanceof Task.Reduce reduce) || !reduce.isCurrent() || finished.hasFailure()) {
+            return;
+        }
+        ScheduledJob job = reduce.job();
+        int key = reduce.unit().partition();
+        boolean isWriting = reduce.attempts().isWriting();
+        if (!isWriting && job.writes.getAll().get(key) instanceof ExternalWrite write && !write.getAssumed()) {
+            failRepeatedTask(job, key);
+        } else if (isWriting
+                || (job.plan.getHasSideEffects()
+                        && !job.plan.getSplitsReduce()
+                        && job.spec.getReduceCount() > 0
+                        && job.spec.getOutputPath().isEmpty())) {
             recordEnd(
-                    reduce.job(),
-                    reduce.unit().partition(),
+                    job,
+                    key,
                     ExternalWrite.newBuilder()
                             .setFinished(true)
+                            .setAssumed(!isWriting)
                             .addAllCounters(finished.getCountersList())
                             .addAllFiles(finished.getFilesList())
                             .build());
@@ -147,8 +168,7 @@ final class WritePermits {
         Optional<Integer> repeatedKey =
                 job.writes.getAll().containsKey(key) ? Optional.of(key) : job.writes.findRepeatedPartition(job.reduces);
         if (repeatedKey.isPresent()) {
-            lifecycle.failAfterExternalWrite(
-                    job, ExternalWrites.describeTask(repeatedKey.get()) + " would have to run again");
+            failRepeatedTask(job, repeatedKey.get());
             return false;
         }
         if (job.phase != ScheduledJob.Phase.RUNNING) {

@@ -2,12 +2,12 @@ package dev.cordon.coordinator.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cordon.protocol.catalog.MakeDirectory;
 import com.google.common.collect.Maps;
 import dev.cordon.protocol.catalog.Change;
 import dev.cordon.protocol.catalog.Delete;
 import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.catalog.ListStatusRequest;
+import dev.cordon.protocol.catalog.MakeDirectory;
 import dev.cordon.protocol.catalog.Publish;
 import dev.cordon.protocol.catalog.Rename;
 import dev.cordon.protocol.catalog.RunClient;
@@ -334,8 +334,15 @@ class WriterFencingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"write, /staging/a, true", "write, /side/report, true", "write, /side/report-2, false",
-        "delete, /side, true", "mkdir, /side, false", "mkdir, /staging, true", "rename, /staging/b, true"})
+    @CsvSource({
+        "write, /staging/a, true",
+        "write, /side/report, true",
+        "write, /side/report-2, false",
+        "delete, /side, true",
+        "mkdir, /side, false",
+        "mkdir, /staging, true",
+        "rename, /staging/b, true"
+    })
     void repeatedMapTaskChangesNoPathThatAReducerHasChanged(String operation, String path, boolean expectsConflict) {
         long jobId = driver.submitJob(driver.createJob("/out")).getJobReport().getId();
         for (String file : List.of("/staging/a", "/side/lines")) {
@@ -344,14 +351,19 @@ class WriterFencingTest {
             assertStatus(driver.applyChange(first), Status.OK);
         }
         assertStatus(driver.applyChange(createWrite(jobId, "reduce-0", 2, "/side/report")), Status.OK);
-        assertStatus(driver.applyChange(createWrite(jobId, "reduce-0", 2, "/").setDelete(Delete.newBuilder().setPath("/staging").setRecursive(true))), Status.OK);
+        assertStatus(
+                driver.applyChange(createWrite(jobId, "reduce-0", 2, "/")
+                        .setDelete(Delete.newBuilder().setPath("/staging").setRecursive(true))),
+                Status.OK);
 
         Change.Builder repeated = createWrite(jobId, "map/staging/a", 3, path);
         repeated.getAttemptBuilder().setStage(TaskStage.TASK_STAGE_MAP);
         switch (operation) {
-            case "delete" -> repeated.setDelete(Delete.newBuilder().setPath(path).setRecursive(true));
+            case "delete" ->
+                repeated.setDelete(Delete.newBuilder().setPath(path).setRecursive(true));
             case "mkdir" -> repeated.setMakeDirectory(MakeDirectory.newBuilder().setPath(path));
-            case "rename" -> repeated.setRename(Rename.newBuilder().setSource("/side/lines").setTarget(path));
+            case "rename" ->
+                repeated.setRename(Rename.newBuilder().setSource("/side/lines").setTarget(path));
             default -> {}
         }
 
@@ -359,14 +371,20 @@ class WriterFencingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"/current, /previous, /current/a", "/current, /previous, /other", "/current, /new, /current/a", "/current/a, /previous/a, /other"})
+    @CsvSource({
+        "/current, /previous, /current/a",
+        "/current, /previous, /other",
+        "/current, /new, /current/a",
+        "/current/a, /previous/a, /other"
+    })
     void failedRotationIsUndoneAsAWhole(String source, String target, String writtenPath) {
         for (String path : List.of("/current/a", "/current/b", "/previous/a", "/previous/c")) {
             driver.replaceFiles(driver.createFile(path, ""));
         }
         Map<String, String> submitted = listBlobIds(driver.catalog, 0, TaskStage.TASK_STAGE_REDUCE);
         long jobId = driver.submitJob(driver.createJob("/out")).getJobReport().getId();
-        driver.applyChange(createWrite(jobId, "reduce-0", 1, "/").setDelete(Delete.newBuilder().setPath(target).setRecursive(true)));
+        driver.applyChange(createWrite(jobId, "reduce-0", 1, "/")
+                .setDelete(Delete.newBuilder().setPath(target).setRecursive(true)));
         renameFile(jobId, source, target);
         assertStatus(driver.applyChange(createWrite(jobId, "reduce-0", 1, writtenPath)), Status.OK);
 

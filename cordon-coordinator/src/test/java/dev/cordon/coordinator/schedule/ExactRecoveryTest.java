@@ -177,14 +177,18 @@ class ExactRecoveryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void writeWithAnUnknownOutcomeFailsTheJob(boolean losesLeader) {
+    @CsvSource({"false, true", "true, true", "false, false", "true, false"})
+    void writeWithAnUnknownOutcomeFailsTheJob(boolean losesLeader, boolean writesAgain) {
         long jobId = startReducers();
         Call writer = findPartition(0);
         writer.requestWrite();
         cluster.runFor(1);
 
-        requestEveryWrite();
+        if (writesAgain) {
+            requestEveryWrite();
+        } else {
+            cluster.intercepts = _ -> false;
+        }
         loseNode(losesLeader, writer.worker());
 
         assertThat(cluster.permittedTaskIds).containsExactly(writer.getTaskId());

@@ -66,7 +66,9 @@ public final class JobGuard {
     /** A log may repeat lines, and a JDBC or HTTP client's writes are known by their statements and methods. */
     static boolean hasExemptCaller() {
         return JdbcDrivers.isCaller()
-                || StackWalker.getInstance().walk(frames -> frames.map(StackWalker.StackFrame::getClassName).anyMatch(EXEMPT_PACKAGE.asPredicate()));
+                || StackWalker.getInstance()
+                        .walk(frames -> frames.map(StackWalker.StackFrame::getClassName)
+                                .anyMatch(EXEMPT_PACKAGE.asPredicate()));
     }
 
     public static void addThreadLocal(ThreadLocal<?> variable) {

@@ -2,10 +2,6 @@ package dev.cordon.runtime.hadoop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.sql.CallableStatement;
-import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.MethodVisitor;
-import org.objectweb.asm.ClassWriter;
 import com.google.common.io.FileWriteMode;
 import com.google.common.reflect.Reflection;
 import dev.cordon.analysis.JobCode;
@@ -25,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.StandardOpenOption;
+import java.sql.CallableStatement;
 import java.sql.Connection;
 import java.sql.Driver;
 import java.sql.PreparedStatement;
@@ -37,6 +34,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
 
 class ExternalWriteTest {
     /** Job code. */
@@ -94,7 +94,8 @@ class ExternalWriteTest {
 
     @Test
     void queryOfACallableStatementIsAWrite() throws Exception {
-        Connection connection = Reflection.newProxy(Connection.class, (_, _, _) -> Reflection.newProxy(CallableStatement.class, (_, _, _) -> null));
+        Connection connection = Reflection.newProxy(
+                Connection.class, (_, _, _) -> Reflection.newProxy(CallableStatement.class, (_, _, _) -> null));
         assertThat(listWrites(ProcedureCalls.class, connection)).hasSize(1);
     }
 
@@ -111,7 +112,8 @@ class ExternalWriteTest {
         MethodVisitor target = writer.visitMethod(Opcodes.ACC_PRIVATE | Opcodes.ACC_STATIC, name, "()V", null, null);
         target.visitInsn(Opcodes.RETURN);
         target.visitMaxs(0, 0);
-        MethodVisitor caller = writer.visitMethod(Opcodes.ACC_PUBLIC | Opcodes.ACC_STATIC, "loadRows", "()V", null, null);
+        MethodVisitor caller =
+                writer.visitMethod(Opcodes.ACC_PUBLIC | Opcodes.ACC_STATIC, "loadRows", "()V", null, null);
         caller.visitMethodInsn(Opcodes.INVOKESTATIC, owner, name, "()V", false);
         caller.visitInsn(Opcodes.RETURN);
         caller.visitMaxs(0, 0);
@@ -141,11 +143,12 @@ class ExternalWriteTest {
         try (JobClassLoader loader = JobClassLoaders.createLoader(new JobCode(Map.of(name, bytecode), List.of()))) {
             JobExecution execution = new JobExecution(loader, OutputStream.nullOutputStream());
             execution.setExternalWriteListener(writes::add);
-            execution.call(() -> Stream.of(loader.loadClass(name.replace('/', '.')).getMethods())
-                    .filter(method -> Modifier.isStatic(method.getModifiers()))
-                    .findFirst()
-                    .orElseThrow()
-                    .invoke(null, arguments));
+            execution.call(
+                    () -> Stream.of(loader.loadClass(name.replace('/', '.')).getMethods())
+                            .filter(method -> Modifier.isStatic(method.getModifiers()))
+                            .findFirst()
+                            .orElseThrow()
+                            .invoke(null, arguments));
         }
         return writes;
     }

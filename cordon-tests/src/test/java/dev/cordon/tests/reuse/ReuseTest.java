@@ -51,7 +51,8 @@ class ReuseTest {
             "replayed",
             "whole");
     private static final List<String> UNCACHED_JOBS = List.of("clock");
-    private static final List<String> ALL_JOBS = Stream.concat(CACHED_JOBS.stream(), UNCACHED_JOBS.stream()).toList();
+    private static final List<String> ALL_JOBS =
+            Stream.concat(CACHED_JOBS.stream(), UNCACHED_JOBS.stream()).toList();
     private static final List<String> WORKER_IDS = List.of("trusted-1", "trusted-2");
     private static final String POLICY =
             "{format: csv, columns: {patient: sensitive, ward: public, amount: %s, day: public, born: sensitive}}";
@@ -262,7 +263,8 @@ class ReuseTest {
     }
 
     /** Returns the reports of the night with reuse, by job. {@code fault} runs once that night has submitted a job. */
-    private Map<String, JobReport> runNight(String placement, List<String> names, @Nullable Fault fault) throws IOException {
+    private Map<String, JobReport> runNight(String placement, List<String> names, @Nullable Fault fault)
+            throws IOException {
         String root = "/out" + ++nightNumber;
         List<Map<String, Object>> jobs = new ArrayList<>();
         for (String name : names) {

@@ -158,7 +158,9 @@ class RestoreTest {
     }
 
     private static String readJobLog(Path userDirectory, String jobId) throws IOException {
-        return cordon.run("--cluster=" + userDirectory, "job", "logs", jobId).assertSuccess().output();
+        return cordon.run("--cluster=" + userDirectory, "job", "logs", jobId)
+                .assertSuccess()
+                .output();
     }
 
     private static String readStoredJobLogs() throws IOException {

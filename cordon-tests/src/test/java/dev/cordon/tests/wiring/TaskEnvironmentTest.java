@@ -216,7 +216,8 @@ class TaskEnvironmentTest {
     void failedReducerKeepsNoRenameOfTheMappersInItsCommittersTask() throws IOException {
         cordon.run("fs", "-put", input, "/unarchived").assertSuccess();
 
-        cordon.run("jar", committerJar, JOBS, RECORDING, "archive", "/unarchived", "/archive-report").assertFailure(1, "the reducer has failed");
+        cordon.run("jar", committerJar, JOBS, RECORDING, "archive", "/unarchived", "/archive-report")
+                .assertFailure(1, "the reducer has failed");
 
         assertThat(cordon.downloadTree("/unarchived")).containsOnlyKeys("a.txt", "b.txt");
     }

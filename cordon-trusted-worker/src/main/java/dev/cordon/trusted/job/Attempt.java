@@ -113,7 +113,9 @@ public final class Attempt {
 
     /** Lets the task's renames outlast the job's failure, unless an open stream may have been about to replace a renamed file. */
     private TaskException addFailedTask(TaskException error) {
-        return error.getFailure().getKind() == FailureKind.FAILURE_KIND_JOB && !followsRenames && !pendingFiles.replacesMovedFile()
+        return error.getFailure().getKind() == FailureKind.FAILURE_KIND_JOB
+                        && !followsRenames
+                        && !pendingFiles.replacesMovedFile()
                 ? new TaskException(error.getFailure().toBuilder()
                         .setFailedTaskId(getCatalogTaskId())
                         .build())

@@ -30,7 +30,8 @@ final class ProcessGroups {
         FunctionDescriptor descriptor = FunctionDescriptor.of(
                 JAVA_INT, Collections.nCopies(arguments.length, JAVA_INT).toArray(MemoryLayout[]::new));
         try {
-            linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor).invokeWithArguments(arguments);
+            linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor)
+                    .invokeWithArguments(arguments);
         } catch (RuntimeException | Error e) {
             throw e;
         } catch (Throwable e) {
