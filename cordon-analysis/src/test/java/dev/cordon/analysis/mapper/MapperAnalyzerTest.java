@@ -154,6 +154,7 @@ class MapperAnalyzerTest {
         assertThat(analyzer.mayHaveSideEffects("M0")).isFalse();
         assertThat(analyzer.mayHaveSideEffects("M1")).isTrue();
         assertThat(analyzer.mayHaveSideEffects("M2")).isTrue();
+        assertThat(analyze(analyzer, "M2").traits().getDeterministic()).isFalse();
     }
 
     private MapperAnalyzer compile(String... mappers) throws IOException {

@@ -224,7 +224,9 @@ final class JobLifecycle {
             job.merging.rejectHeldPartials();
         }
         List<String> untrustedIds = store.getUntrustedWorkerIdsList();
-        if (JobPlans.areEquivalent(store.getPlan(), job.plan)
+        // A retry that has started since then has undone the cluster files of the store's tasks.
+        if (!job.hasMapSideEffects()
+                && JobPlans.areEquivalent(store.getPlan(), job.plan)
                 && untrustedIds.stream().noneMatch(reuse::isRevoked)
                 && job.ledger.adoptStore(session.workerId, store)) {
             untrustedIds.forEach(id -> job.untrustedWorkers.set(sampler.getWorkerIndex(id)));

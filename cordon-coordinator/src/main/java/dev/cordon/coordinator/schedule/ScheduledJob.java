@@ -174,6 +174,13 @@ final class ScheduledJob {
         return spec.getReduceCount() > 0 && !plan.getSplitsReduce();
     }
 
+    /** Whether a map task may change cluster files outside the output directory. Stable partitions imply a pure mapper. */
+    boolean hasMapSideEffects() {
+        return plan.getHasSideEffects()
+                && !scan.isOfBlocks()
+                && (!hasStablePartitions || spec.getReduceCount() == 0 || plan.getHasOwnCommitter());
+    }
+
     boolean mayOffload() {
         return untrustedCode != null
                 && !merging.isRejected()

@@ -58,8 +58,11 @@ class ExactRecoveryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"nothing", "aliases", "code", "settings"})
+    @ValueSource(strings = {"nothing", "aliases", "code", "settings", "reducer's side effects", "mapper's side effects"})
     void storeIsAdoptedOnlyUnderTheSamePlan(String change) {
+        if (change.endsWith("side effects")) {
+            cluster.plan.setHasSideEffects(true).getMapperTraitsBuilder().setDeterministic(change.startsWith("reducer"));
+        }
         cluster.intercepts = call -> call.command().hasReduce();
         cluster.submit();
         cluster.runFor(2);
@@ -87,7 +90,7 @@ class ExactRecoveryTest {
         cluster.runFor(3);
 
         assertThat(cluster.listCalls(call -> call.command().hasMap()))
-                .hasSize(change.equals("nothing") ? 0 : ScriptedCluster.SLICE_COUNT);
+                .hasSize(change.equals("nothing") || change.startsWith("reducer") ? 0 : ScriptedCluster.SLICE_COUNT);
     }
 
     @Test
