@@ -15,4 +15,4 @@ A developer (a model) who wrote none of these changes read their differences fro
 it as strict: the seed, the tokens and the expected matches are unchanged.
 
 Since then, `ReuseTest` requires the exact number of rows that a trusted night maps again, and none in the untrusted night after it.
-`RestoreTest` restarts the gateways without their `link-totals`, and requires that the job ID repeats.
+`RestoreTest` restarts the gateways without their `link-totals`, and requires a new job ID, since IDs now skip ahead after a restore.

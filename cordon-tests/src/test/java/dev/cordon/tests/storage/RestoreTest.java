@@ -89,8 +89,9 @@ class RestoreTest {
                         .containsPattern("relabel.*/relabeled"));
         Path analyst = directory.resolve("alice");
         new ClusterDirectory(cordon.getCluster().getDirectory()).provisionUser("alice", Role.ANALYST, analyst);
-        assertThat(runJob(analyst, "MRN0200200")).isEqualTo(earlierJobId);
-        assertThat(List.of(readJobLog(analyst, earlierJobId), readStoredJobLogs()))
+        String laterJobId = runJob(analyst, "MRN0200200");
+        assertThat(laterJobId).isNotEqualTo(earlierJobId);
+        assertThat(List.of(readJobLog(analyst, laterJobId), readStoredJobLogs()))
                 .allSatisfy(log -> assertThat(log).contains("MRN0200200").doesNotContain("MRN0100100"));
         protectValues();
         ingestRow("strict.yaml", "/before-opening", "Other Person,BURNS,stable", "--wait");
