@@ -58,10 +58,14 @@ class ExactRecoveryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"nothing", "aliases", "code", "settings", "reducer's side effects", "mapper's side effects"})
+    @ValueSource(
+            strings = {"nothing", "aliases", "code", "settings", "reducer's side effects", "mapper's side effects"})
     void storeIsAdoptedOnlyUnderTheSamePlan(String change) {
         if (change.endsWith("side effects")) {
-            cluster.plan.setHasSideEffects(true).getMapperTraitsBuilder().setDeterministic(change.startsWith("reducer"));
+            cluster.plan
+                    .setHasSideEffects(true)
+                    .getMapperTraitsBuilder()
+                    .setDeterministic(change.startsWith("reducer"));
         }
         cluster.intercepts = call -> call.command().hasReduce();
         cluster.submit();
