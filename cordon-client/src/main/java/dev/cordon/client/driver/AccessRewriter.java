@@ -103,7 +103,7 @@ final class AccessRewriter extends BufferedMethod {
         Type result = Type.getReturnType(call.desc);
         InsnList code = new InsnList();
         code.add(new InsnNode(result.getSize() == 2 ? DUP2 : DUP));
-        if (result.getSort() != Type.OBJECT) {
+        if (result.getSort() < Type.ARRAY) {
             String box = switch (result.getSort()) {
                 case Type.BOOLEAN -> "java/lang/Boolean";
                 case Type.LONG -> "java/lang/Long";

@@ -50,8 +50,8 @@ public final class DriverCalls {
             "java/sql/(Date|Timestamp)\\.<init>|java/text/\\w*DateFormat\\.format|"
                     + "java/time/\\w+\\.(ofEpoch.*|ofInstant|atZone|atOffset|truncatedTo)|java/time/(?!Instant)\\w+\\.now"
                     + "|java/util/((Date|GregorianCalendar)\\.<init>|\\w*Calendar\\.getInstance)|org/joda/time/\\w+\\.(now|<init>)");
-    private static final Pattern SQL_METHOD =
-            Pattern.compile("java/sql/(\\w*Statement\\.(execute\\w*|addBatch)|Connection\\.prepare\\w+)");
+    private static final Pattern SQL_METHOD = Pattern.compile(
+            "java/sql/(\\w*Statement\\.(execute\\w*|(add|clear)Batch)|Connection\\.(prepare\\w+|commit|rollback))");
     private static final Pattern LIBRARY_CLASS = Pattern.compile("org\\.(h2|hsqldb|apache\\.(derby|logging))\\..*");
     private static final Pattern COMMAND_METHOD = Pattern.compile(
             "java/lang/(ProcessBuilder\\.start\\w*|Runtime\\.exec)|org/apache/hadoop/util/Shell\\S*\\.exec\\w*"
@@ -93,7 +93,8 @@ public final class DriverCalls {
     }
 
     static boolean hasObservedResult(String owner, String name) {
-        return owner.startsWith("java/sql/") && name.matches("prepareStatement|execute((Large)?Update)?");
+        return owner.startsWith("java/sql/")
+                && name.matches("prepare(Statement|Call)|execute((Large)?(Update|Batch)|Query)?");
     }
 
     static boolean isObservedReference(String owner, String name) {
@@ -114,10 +115,12 @@ public final class DriverCalls {
     }
 
     /** {@code method} is OWNER.NAME. {@code operands} start with the receiver, and are null for primitive values. */
-    public static void beforeCall(String method, @Nullable Object[] operands) {
+    public static void beforeCall(String method, @Nullable Object[] operands) throws SQLException {
         Class<?> caller = WALKER.getCallerClass();
         findDryRunGuard(caller).ifPresent(guard -> checkCall(guard, method, Arrays.asList(operands)));
-        findAccesses(caller).ifPresent(accesses -> recordCall(accesses, method, Arrays.asList(operands)));
+        if (findAccesses(caller).orElse(null) instanceof ExternalAccesses accesses) {
+            recordCall(accesses, method, Arrays.asList(operands));
+        }
     }
 
     public static void afterConnect(@Nullable Connection connection) {
@@ -163,11 +166,13 @@ public final class DriverCalls {
                 .findFirst();
     }
 
-    /** See {@link ExternalAccesses#recordSqlResult}. */
+    /** See {@link StatementTracker#recordResult}. */
     public static void afterSqlCall(@Nullable Object result, Object receiver, @Nullable String text)
             throws SQLException {
-        if (result != null && findAccesses(WALKER.getCallerClass()).orElse(null) instanceof ExternalAccesses accesses) {
-            accesses.recordSqlResult(result, receiver, text);
+        Optional<StatementTracker> tracker =
+                findAccesses(WALKER.getCallerClass()).flatMap(ExternalAccesses::findTracker);
+        if (result != null && tracker.isPresent()) {
+            tracker.get().recordResult(result, receiver, text);
         }
     }
 
@@ -176,7 +181,8 @@ public final class DriverCalls {
                 .flatMap(loader -> loader.getEnvironment().findExternalAccesses());
     }
 
-    private static void recordCall(ExternalAccesses accesses, String method, List<@Nullable Object> operands) {
+    private static void recordCall(ExternalAccesses accesses, String method, List<@Nullable Object> operands)
+            throws SQLException {
         Optional<String> text = findText(operands);
         if (VARIABLE_METHOD.matcher(method).matches()) {
             if (method.endsWith("getenv")) {
@@ -195,6 +201,9 @@ public final class DriverCalls {
             accesses.recordDate();
         } else if (SQL_METHOD.matcher(method).matches()) {
             text.ifPresent(accesses::recordSql);
+            if (accesses.findTracker().orElse(null) instanceof StatementTracker tracker) {
+                tracker.recordCall(method.substring(method.indexOf('.') + 1), operands.getFirst(), text.orElse(null));
+            }
         } else if (COMMAND_METHOD.matcher(method).matches()) {
             if (method.matches(".*/Http(Get|Head)\\..*") || operands.stream().anyMatch(DriverCalls::isHttpQuery)) {
                 accesses.recordUnverifiableRead();

@@ -1,6 +1,5 @@
 package dev.cordon.client.driver;
 
-import com.google.common.collect.MapMaker;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Files;
@@ -9,13 +8,12 @@ import dev.cordon.jvm.SqlStatements;
 import dev.cordon.protocol.catalog.PathDepth;
 import java.io.File;
 import java.nio.charset.StandardCharsets;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,9 +29,8 @@ public final class ExternalAccesses {
     private static final String DATE = "date";
 
     private final Runnable writeCheck;
-    private final boolean isResume;
-    private final Map<Object, String> textsByStatement =
-            new MapMaker().weakKeys().makeMap();
+    private final ReloadGuard reloadGuard;
+    private final @Nullable StatementTracker tracker;
     /** By a kind, a colon and a name. The kind of a local file's content is a {@link PathDepth}. */
     private final Map<String, String> firstStatesByKey = new ConcurrentHashMap<>();
 
@@ -46,8 +43,9 @@ public final class ExternalAccesses {
     private volatile boolean hasRunCommand;
 
     /** {@code writeCheck} precedes each change of another system, and throws to prevent it. */
-    public ExternalAccesses(Runnable writeCheck, boolean isResume) {
-        this.isResume = isResume;
+    public ExternalAccesses(Runnable writeCheck, ReloadGuard reloadGuard, boolean isResume) {
+        this.reloadGuard = reloadGuard;
+        tracker = isResume ? new StatementTracker(reloadGuard) : null;
         this.writeCheck = writeCheck;
     }
 
@@ -102,6 +100,7 @@ public final class ExternalAccesses {
     /** A subprocess or a request, which may read or delete anything, or nothing. */
     void recordCommand() {
         recordWrite();
+        reloadGuard.checkCommand();
         sqlChanges.recordUnknownChange();
         hasUnverifiableRead = true;
         hasRunCommand = true;
@@ -131,25 +130,13 @@ public final class ExternalAccesses {
         }
     }
 
-    /**
-     * Follows a call of {@code receiver} that has prepared or executed a statement. {@code text} is null for the execution of a
-     * prepared one.
-     */
-    void recordSqlResult(Object result, Object receiver, @Nullable String text) throws SQLException {
-        String statement = text != null ? text : textsByStatement.get(receiver);
-        if (!isResume || statement == null) {
-            return;
-        }
-        switch (result) {
-            case Statement prepared -> textsByStatement.put(prepared, statement);
-            case Number rowCount -> sqlChanges.recordRowCount(statement, rowCount.longValue());
-            case Boolean hasResultSet
-            when !hasResultSet
-                    && receiver instanceof Statement executed
-                    && SqlChanges.findSelectiveDeletion(statement).isPresent() ->
-                sqlChanges.recordRowCount(statement, executed.getUpdateCount());
-            default -> {}
-        }
+    /** Empty unless the run is resumed. */
+    Optional<StatementTracker> findTracker() {
+        return Optional.ofNullable(tracker);
+    }
+
+    public ReloadGuard getReloadGuard() {
+        return reloadGuard;
     }
 
     public SqlChanges getSqlChanges() {

@@ -110,13 +110,18 @@ final class CallRecorder {
         }
     }
 
+    /** Precedes the deletion of database rows that the job {@code jobId} may have written. */
+    synchronized void recordRemoval(long jobId) throws IOException {
+        writePartialRecord(identity.toBuilder().putRemovalsByJobId(jobId, false));
+    }
+
     private void writePartialRecord(DriverCall.Builder record) throws IOException {
         hasPartialRecords = true;
         journal.writeRecord(record);
     }
 
     /** {@code completion} is empty if the call has failed. */
-    synchronized void recordEnd(ByteString completion) throws IOException {
+    synchronized void recordEnd(ByteString completion, Map<Long, Boolean> removalsByJobId) throws IOException {
         Map<String, Long> newStates = new HashMap<>();
         for (String tree : writtenTrees) {
             newStates.putAll(cluster.readStates(tree, PathDepth.PATH_DEPTH_TREE));
@@ -129,6 +134,7 @@ final class CallRecorder {
         DriverCall.Builder record = identity.toBuilder()
                 .setEnded(true)
                 .setCompletion(completion)
+                .putAllRemovalsByJobId(removalsByJobId)
                 .addAllWrittenPaths(writtenTrees)
                 .addAllOutputPaths(outputPaths);
         for (String path : Sets.union(oldStatesByPath.keySet(), newStates.keySet())) {

@@ -86,7 +86,7 @@ public final class ClusterRunner implements DriverRunner {
                 throw guard.refuse(
                         "its code, its arguments or something else that it used has changed since it succeeded");
             }
-            DriverSession session = new DriverSession(this, driver, guard);
+            DriverSession session = new DriverSession(this, driver, guard, history.listCalls(driver.name()));
             if (planner.hasSucceeded(driver)) {
                 session.getRecorder().orElseThrow().recordStart();
             }
@@ -103,7 +103,9 @@ public final class ClusterRunner implements DriverRunner {
                 for (JobReport job : session.getReports().values()) {
                     session.getInputs().recordTaskAccesses(job.getId());
                 }
-                recorder.recordEnd(result.isSuccess() ? DriverCompletions.encodeCompletion(session) : ByteString.EMPTY);
+                recorder.recordEnd(
+                        result.isSuccess() ? DriverCompletions.encodeCompletion(session) : ByteString.EMPTY,
+                        session.getExternalAccesses().getReloadGuard().listRemovals());
             }
             return result;
         } catch (IOException e) {

@@ -3,7 +3,6 @@ package dev.cordon.client.submit;
 import com.google.common.collect.Iterables;
 import dev.cordon.protocol.InputManifest;
 import dev.cordon.protocol.job.InputFile;
-import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.run.DriverCall;
 import java.io.IOException;
 import java.util.HashSet;
@@ -54,17 +53,21 @@ final class ConsumedInputGuard {
         }
     }
 
+    /** Precedes the deletion of rows that an earlier job may have written to a database. */
+    synchronized void checkDeletion() throws IOException {
+        if (!consumedPaths.isEmpty()) {
+            throw refuse("it would delete the rows that its earlier job wrote");
+        }
+    }
+
     /** Precedes a submission. An earlier output that a job reads is an intermediate result, which the driver may delete. */
-    synchronized void checkJob(JobSpec spec, InputManifest manifest) throws IOException {
+    synchronized void checkJob(InputManifest manifest) throws IOException {
         if (consumedPaths.isEmpty()) {
             return;
         }
         List<String> paths =
                 manifest.getFiles().stream().map(InputFile::getPath).toList();
-        if (paths.isEmpty()
-                || spec.getTableEmptied()
-                || spec.getDeletedRowCount() > 0
-                || paths.stream().anyMatch(this::isReplacement)) {
+        if (paths.isEmpty() || paths.stream().anyMatch(this::isReplacement)) {
             throw refuse("its job would not read the input that the earlier one did");
         }
         paths.forEach(path -> PathStates.listAncestors(path).forEach(protectedTrees::remove));

@@ -10,6 +10,7 @@ import dev.cordon.client.driver.DriverExit;
 import dev.cordon.client.driver.DriverResult;
 import dev.cordon.client.driver.DryRunGuard;
 import dev.cordon.client.driver.ExternalAccesses;
+import dev.cordon.client.driver.ReloadGuard;
 import dev.cordon.protocol.InputManifest;
 import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.catalog.PathStatus;
@@ -18,6 +19,7 @@ import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.job.OutputRule;
+import dev.cordon.protocol.run.DriverCall;
 import dev.cordon.protocol.run.Run;
 import dev.cordon.protocol.transport.ClusterUnavailableException;
 import dev.cordon.protocol.transport.Failures;
@@ -124,10 +126,13 @@ final class DriverSession implements DriverEnvironment, AccessListener {
 
     private record Submission(JobSpec spec, InputManifest manifest) {}
 
-    DriverSession(ClusterRunner runner, Driver driver, ConsumedInputGuard guard) throws IOException {
+    DriverSession(ClusterRunner runner, Driver driver, ConsumedInputGuard guard, List<DriverCall> ownCalls)
+            throws IOException {
         this.guard = guard;
         external = new ExternalAccesses(
-                this::checkExternalWrite, runner.getOptions().mode() == RunOptions.Mode.RESUME);
+                this::checkExternalWrite,
+                new ReloadGuard(new ReloadHistory(this, guard, ownCalls)),
+                runner.getOptions().mode() == RunOptions.Mode.RESUME);
         this.runner = runner;
         this.driver = driver;
         knowledge = new DriverKnowledge(driver.arguments());
@@ -510,7 +515,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
             runner.getListener().onExplanation(driver, spec, runner.getJobs().explainJob(spec));
             exitDriver(driverConfiguration);
         }
-        guard.checkJob(spec, manifest);
+        guard.checkJob(manifest);
         inputs.recordJobInput(jobId, manifest);
         String outputPath = spec.getOutputPath();
         if (!outputPath.isEmpty()) {
@@ -526,6 +531,9 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         try {
             checkRunning();
             JobReport report = runner.getJobs().submitJob(spec, manifest);
+            if (spec.getAllowsRepetition() && !report.getAdopted()) {
+                external.getReloadGuard().recordRepetition(spec.getOutputTable());
+            }
             if (report.getAdopted() && report.getState() == JobState.JOB_STATE_RUNNING) {
                 unverifiedSubmissions.put(jobId, new Submission(spec, manifest));
             }
@@ -605,7 +613,10 @@ final class DriverSession implements DriverEnvironment, AccessListener {
             for (DriverFileSystem fileSystem : unclosedFileSystems) {
                 fileSystem.deleteMarkedPaths();
             }
-            return guard.findRefusal().map(DriverResult::fromException).orElse(result);
+            return guard.findRefusal()
+                    .or(external.getReloadGuard()::findFailure)
+                    .map(DriverResult::fromException)
+                    .orElse(result);
         } catch (IOException e) {
             return driverResult.isSuccess() ? DriverResult.fromException(e) : driverResult;
         }

@@ -8,13 +8,15 @@ import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.cordon.client.driver.DriverCalls;
+import dev.cordon.client.driver.ExternalAccesses;
 import dev.cordon.client.driver.HadoopResources;
 import dev.cordon.client.driver.JobJar;
-import dev.cordon.client.driver.SqlChanges;
+import dev.cordon.client.driver.OutputTables;
 import dev.cordon.protocol.InputManifest;
 import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.OutputRule;
+import dev.cordon.protocol.job.OutputTable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.AccessibleObject;
@@ -179,14 +181,16 @@ final class StagedJob {
             stageKey.putBytes(spec.build().toByteArray())
                     .putUnencodedChars(session.getRunner().getPlatform());
             settings.forEach((name, value) -> stageKey.putUnencodedChars('\0' + name + '\0' + value));
-            String table = job.get(DBConfiguration.OUTPUT_TABLE_NAME_PROPERTY, "");
-            SqlChanges sqlChanges = session.getExternalAccesses().getSqlChanges();
-            SqlChanges.Effect effect = sqlChanges.getEffect(table);
+            OutputTable table = OutputTables.createTable(
+                    job.get(DBConfiguration.URL_PROPERTY, ""), job.get(DBConfiguration.OUTPUT_TABLE_NAME_PROPERTY, ""));
+            ExternalAccesses external = session.getExternalAccesses();
+            boolean requiresRepetition = external.getReloadGuard().requiresRepetition(table);
             spec.setRunId(options.runId())
                     .setClientId(session.getRunner().getClient().getClientId())
-                    .setRepeatsSideEffects(effect != SqlChanges.Effect.UNCHANGED)
-                    .setTableEmptied(effect == SqlChanges.Effect.REMOVED)
-                    .setDeletedRowCount(sqlChanges.getDeletedRowCount(table))
+                    .setRepeatsSideEffects(
+                            requiresRepetition || external.getSqlChanges().mayHaveChanged(table.getName()))
+                    .setAllowsRepetition(requiresRepetition)
+                    .setOutputTable(table)
                     .setMaySkipJobs(session.maySkipJobs())
                     .setDriverKey(session.getRunner().computeDriverKey(session.getDriver()))
                     .setStageName(session.getDriver().name() + "/" + jobId.getId())

@@ -2,10 +2,18 @@ package dev.cordon.client.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cordon.jvm.SqlStatements;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SqlChangesTest {
+    enum Effect {
+        UNCHANGED,
+        REMOVED,
+        UNKNOWN
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
             visits        | UNCHANGED | update job_log set phase = 'a; delete from visits' where name = 'load_visits'
@@ -26,21 +34,35 @@ class SqlChangesTest {
             ~~            | UNKNOWN   | update job_log set phase = 'RUNNING'
             ~~            | UNKNOWN   | truncate staging
             """)
-    void onlyAStatementThatEmptiesTheTableHasRemovedItsRows(String table, SqlChanges.Effect expected, String text) {
-        ExternalAccesses accesses = new ExternalAccesses(() -> {}, true);
+    void onlyADeletionOfAllRowsNamesTheTableThatItEmpties(String table, Effect expected, String text) {
+        SqlChanges changes = new SqlChanges();
+        List<String> statements = SqlChanges.splitStatements(text);
 
-        accesses.recordSql(text);
+        statements.stream()
+                .filter(statement -> !SqlStatements.isQuery(statement))
+                .forEach(changes::recordStatement);
 
-        assertThat(accesses.getSqlChanges().getEffect(table)).isEqualTo(expected);
+        assertThat(changes.mayHaveChanged(table)).isEqualTo(expected != Effect.UNCHANGED);
+        assertThat(statements.stream()
+                        .flatMap(statement -> SqlDeletion.parseStatement(statement).stream())
+                        .anyMatch(deletion ->
+                                deletion.isComplete() && deletion.tables().contains(table)))
+                .isEqualTo(expected == Effect.REMOVED);
     }
 
     @ParameterizedTest
-    @CsvSource({"day = ?, 3", "day >= ? and day < ?, 3", "day in (?), 3", "day < ?, 0", "day <= ?, 0", "day <> ?, 0"})
-    void rowsOfARetentionRuleAreNotCounted(String condition, long expectedCount) {
-        SqlChanges changes = new SqlChanges();
-
-        changes.recordRowCount("DELETE FROM visits WHERE " + condition, 3);
-
-        assertThat(changes.getDeletedRowCount("visits")).isEqualTo(expectedCount);
+    @CsvSource({
+        "day = ?, true",
+        "day >= ? and day < ?, true",
+        "day in (?), true",
+        "day like ?, true",
+        "day < ?, false",
+        "day <= ?, false",
+        "day <> ?, false"
+    })
+    void retentionRuleIsNoDeletionOfAJobsRows(String condition, boolean expected) {
+        assertThat(SqlDeletion.parseStatement("delete from visits where " + condition)
+                        .isPresent())
+                .isEqualTo(expected);
     }
 }

@@ -111,6 +111,9 @@ final class JobTable {
                 .addAllInputPaths(StoredJobs.listSideFilePaths(spec).stream()
                         .filter(path -> !CatalogPaths.isWithin(path, INTERNAL_DIRECTORY))
                         .toList()));
+        if (spec.hasOutputTable()) {
+            job.getReportBuilder().setOutputTable(spec.getOutputTable());
+        }
         addRunningJob(job, pins);
         new SideOutputs(namespace).removeEarlierFiles(lastJobId, job.getJobIdsByCreatedPathMap(), timeMillis);
         return job.getReport();
@@ -379,7 +382,7 @@ final class JobTable {
                 .putAllLinkBytesByIncarnation(job.getLinkBytesByIncarnationMap())
                 .setSettingsDigest(job.getSettingsDigest())
                 .setInputDigest(job.getInputDigest())
-                .setWorkDigest(ExternalJobs.hasRolledBack(job, report) ? "" : job.getWorkDigest())
+                .setWorkDigest(job.getWorkDigest())
                 .setFirstOutputVersion(job.getFirstOutputVersion())
                 .setOutputFileCount(job.getOutputFileCount())
                 .putAllJobIdsByCreatedPath(job.getJobIdsByCreatedPathMap())

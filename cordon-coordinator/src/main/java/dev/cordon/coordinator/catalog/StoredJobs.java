@@ -62,12 +62,18 @@ final class StoredJobs {
                 .clearExternalWrites()
                 .clearChangedLocalPaths()
                 .clearFailedTaskId()
+                .clearOutputTable()
+                .setHadWritePermit(submitted.getHadWritePermit()
+                        || report.getExternalWritesMap().values().stream().anyMatch(write -> !write.getFinished()))
                 .setWroteExternally(submitted.getWroteExternally() || report.getExternalWritesCount() > 0);
         if (report.getState() == JobState.JOB_STATE_RUNNING) {
             merged.putAllExternalWrites(submitted.getExternalWritesMap())
                     .putAllExternalWrites(report.getExternalWritesMap())
                     .putAllChangedLocalPaths(submitted.getChangedLocalPathsMap())
                     .putAllChangedLocalPaths(report.getChangedLocalPathsMap());
+        }
+        if (submitted.hasOutputTable()) {
+            merged.setOutputTable(submitted.getOutputTable());
         }
         return raiseLinkBytes(merged, submitted.getLinkBytesToUntrusted(), submitted.getLinkBytesToTrusted())
                 .setName(submitted.getName())

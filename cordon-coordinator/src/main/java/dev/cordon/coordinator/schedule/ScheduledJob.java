@@ -283,6 +283,7 @@ final class ScheduledJob {
         JobReport.Builder built = report.clone()
                 .setElapsedSeconds(Math.max(0, nowMillis - report.getSubmittedMillis()) / 1e3)
                 .setReducerDecomposed(plan.getReducerDecomposed())
+                .setHadWritePermit(writes.getAll().values().stream().anyMatch(write -> !write.getAssumed()))
                 .setSideEffectFree(plan.getPartitionCount() > 0 && !plan.getHasSideEffects())
                 .clearRowsMappedUntrusted()
                 .clearRowsMappedTrusted()

@@ -30,7 +30,7 @@ class ExternalJobsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"side file", "jar", "input", "subprocess", "output path", "number"})
-    void onlyAnEmptiedTableAllowsTheRepetition(String difference) {
+    void onlyADeletionAllowsTheRepetition(String difference) {
         long jobId = startWrites(1);
         if (difference.equals("side file")) {
             driver.applyChange(driver.createChange()
@@ -51,14 +51,13 @@ class ExternalJobsTest {
         }
 
         assertThat(submitJob(spec)).isEqualTo(Status.Code.ALREADY_EXISTS);
-        assertThat(submitJob(spec.setRepeatsSideEffects(true).setTableEmptied(true)))
+        assertThat(submitJob(spec.setRepeatsSideEffects(true).setAllowsRepetition(true)))
                 .isEqualTo(Status.Code.OK);
     }
 
     @ParameterizedTest
-    @CsvSource({"1, reduce-0, OK", "1, '', ALREADY_EXISTS", "2, reduce-0, ALREADY_EXISTS"})
-    void failedJobIsRepeatedOnlyIfItsOnlyTransactionHasFailed(
-            int taskCount, String failedTaskId, Status.Code expected) {
+    @CsvSource({"1, reduce-0", "1, ''", "2, reduce-0"})
+    void failedJobThatHadAWritePermitIsNotRepeated(int taskCount, String failedTaskId) {
         driver.apply(LogRecord.newBuilder()
                 .setEndJob(EndJob.newBuilder()
                         .setReport(JobReport.newBuilder()
@@ -66,7 +65,7 @@ class ExternalJobsTest {
                                 .setState(JobState.JOB_STATE_FAILED)
                                 .setFailedTaskId(failedTaskId))));
 
-        assertThat(submitJob(startCommand("second", "/monday/visits"))).isEqualTo(expected);
+        assertThat(submitJob(startCommand("second", "/monday/visits"))).isEqualTo(Status.Code.ALREADY_EXISTS);
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -283,7 +284,8 @@ public final class ResumeJobs extends Configured implements Tool {
                 runJob(job);
                 files.rename(output, target);
             }
-            case "reload", "append", "unlocked", "replaced", "retained" -> loadTable(mode, input, output);
+            case "reload", "append", "unlocked", "replaced", "retained" ->
+                loadTable(getConf().get("table", mode), input, output);
             case "queried" -> {
                 HttpURLConnection connection = (HttpURLConnection)
                         URI.create(getConf().get("factor.url")).toURL().openConnection();
@@ -410,7 +412,9 @@ public final class ResumeJobs extends Configured implements Tool {
             statement.execute("create table if not exists " + table + " (amount bigint)");
             statement.execute("create table if not exists runs (state int)");
             statement.execute(table.equals("unlocked") ? "delete from runs" : "update runs set state = 1");
-            if (table.equals("reload")) {
+            if (getConf().get("deletion") instanceof String deletion) {
+                deleteRows(connection, deletion);
+            } else if (table.equals("reload")) {
                 statement.execute("delete from " + table);
             } else if (table.equals("replaced")) {
                 try (PreparedStatement deletion =
@@ -425,12 +429,41 @@ public final class ResumeJobs extends Configured implements Tool {
                         + ") select count(*) from earlier");
             }
         }
-        Job job = createJob(input, output);
-        job.setReducerClass(InsertingReducer.class);
-        DBOutputFormat.setOutput(job, table, "amount");
-        runJob(job);
+        for (int index = 0; index < getConf().getInt("load.count", 1); index++) {
+            Job job = createJob(input, output);
+            job.setReducerClass(InsertingReducer.class);
+            DBOutputFormat.setOutput(job, table, "amount");
+            runJob(job);
+        }
         if (Files.exists(java.nio.file.Path.of("fails"))) {
             throw new IOException("The driver fails");
+        }
+    }
+
+    private void deleteRows(Connection connection, String deletion) throws SQLException, IOException {
+        try (PreparedStatement statement = connection.prepareStatement(deletion)) {
+            switch (getConf().get("execution", "update")) {
+                case "none" -> {}
+                case "batch" -> {
+                    statement.addBatch();
+                    statement.executeBatch();
+                }
+                case "rollback" -> {
+                    connection.setAutoCommit(false);
+                    statement.executeUpdate();
+                    connection.rollback();
+                }
+                case "staging" -> {
+                    try (Connection staging = DriverManager.getConnection("jdbc:h2:mem:");
+                            Statement other = staging.createStatement()) {
+                        other.execute(deletion);
+                    }
+                }
+                default -> statement.executeUpdate();
+            }
+        }
+        if (Files.exists(java.nio.file.Path.of("fails-after-deletion"))) {
+            throw new IOException("The driver fails after its deletion");
         }
     }
 

@@ -65,6 +65,51 @@ class ResumeSideEffectsTest extends ResumeFixture {
     }
 
     @Test
+    void resumeRefusesADeletionBeforeItRunsOrWritesTheRowsAgain() throws Exception {
+        record Load(String table, String options, int expectedRowCount, String expectedError) {}
+        List<Load> loads = List.of(
+                new Load("twice", "-Dload.count=2, '-Ddeletion=delete from twice t where t.amount = 10'", 2, ""),
+                new Load("qualified", "'-Ddeletion=truncate table public.qualified'", 1, ""),
+                new Load("batched", "-Dexecution=batch, '-Ddeletion=delete from batched where amount = 10'", 1, ""),
+                new Load("expired", "'-Ddeletion=delete from expired where amount < 50'", 1, "SQL was not run"),
+                new Load("prepared", "-Dexecution=none, '-Ddeletion=delete from prepared'", 1, "would repeat"),
+                new Load("undone", "-Dexecution=rollback, '-Ddeletion=delete from undone'", 1, "would repeat"),
+                new Load("other", "-Dexecution=staging, '-Ddeletion=drop table if exists other'", 1, "SQL was not run"),
+                new Load(
+                        "incomplete",
+                        "-Dload.count=2, '-Ddeletion=delete from incomplete where amount = 10 limit 1'",
+                        2,
+                        "check for repeated rows"));
+        createInput("deletions");
+        Path manifest = writeManifest(loads.stream()
+                .map(load -> describeJob(
+                        load.table,
+                        "'-Ddatabase=%s', -Dtable=%s, %s, reload, /deletions"
+                                .formatted(getDatabaseUrl(load.table), load.table, load.options)))
+                .toArray(String[]::new));
+        Path failure = Files.createFile(directory.resolve("fails"));
+        String runId = getRunId(cordon.run("batch", manifest));
+        Path laterFailure = Files.move(failure, directory.resolve("fails-after-deletion"));
+        cordon.run("batch", "--resume", runId, manifest).assertFailure(1, "fails after its deletion");
+        Files.delete(laterFailure);
+
+        CommandResult resume = cordon.run("batch", "--resume", runId, manifest);
+
+        for (Load load : loads) {
+            assertThat(countRows(load.table)).as(load.table).isEqualTo(load.expectedRowCount);
+            List<String> errors = resume.errors()
+                    .lines()
+                    .filter(line -> line.contains(load.table) && line.contains("of this run"))
+                    .toList();
+            if (load.expectedError.isEmpty()) {
+                assertThat(errors).isEmpty();
+            } else {
+                assertThat(errors).anyMatch(line -> line.contains(load.expectedError));
+            }
+        }
+    }
+
+    @Test
     void formatThatCatchesTheRefusalOfItsDirectoryAddsToIt() throws IOException {
         createInput("history");
         Path manifest = writeManifest(describeJob("job", "history, /history"));

@@ -1,0 +1,251 @@
+package dev.cordon.client.driver;
+
+import dev.cordon.protocol.job.CounterValue;
+import dev.cordon.protocol.job.JobReport;
+import dev.cordon.protocol.job.JobState;
+import dev.cordon.protocol.job.OutputTable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.apache.hadoop.mapreduce.TaskCounter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a resumed driver from removing rows that the resume would not write again. While an earlier job that has written outside
+ * the cluster is neither reused nor replaced, the first change that may affect its rows must be a deletion from such a job's
+ * table. Each job whose rows may be gone then runs again, and the driver fails unless all of them were gone. Thread-safe.
+ */
+public final class ReloadGuard {
+    /** The run's records of this driver. */
+    public interface History {
+        /** The latest job of each stage that has had a write permit, has ended, and was not submitted or reused by this call. */
+        List<JobReport> listWriters() throws IOException;
+
+        /** For each job whose rows an earlier call may have deleted, whether it has deleted all of them. */
+        Map<Long, Boolean> listRemovals();
+
+        /** Precedes a deletion of rows that the job may have written. */
+        void recordRemoval(long jobId) throws IOException;
+
+        /** Throws if the driver's jobs cannot write their rows again. */
+        void checkInput() throws IOException;
+    }
+
+    /** A deletion from the table of an earlier job. DDL may commit itself, so only a DELETE {@code isTransactional}. */
+    record Deletion(OutputTable table, Connection connection, boolean isComplete, boolean isTransactional) {}
+
+    /** {@code rowCount} is negative if it is unknown. */
+    private record Removal(Deletion deletion, long rowCount) {}
+
+    private final History history;
+    private final List<Removal> committedRemovals = new ArrayList<>();
+    private final List<Removal> openRemovals = new ArrayList<>();
+    private final Set<OutputTable> rolledBackTables = new HashSet<>();
+    private final Set<OutputTable> reloadedTables = new HashSet<>();
+    private final Set<Long> checkedJobIds = new HashSet<>();
+    private boolean mayHaveChangedAnyTable;
+    private @Nullable IOException refusal;
+
+    public ReloadGuard(History history) {
+        this.history = history;
+    }
+
+    /**
+     * Precedes {@code statement}, which is neither a query nor an addition, and throws to prevent it.
+     *
+     * @param followsDeletion whether the same JDBC call has an earlier statement for which this returned a deletion
+     */
+    synchronized List<Deletion> checkStatement(Connection connection, String statement, boolean followsDeletion)
+            throws SQLException {
+        SqlChanges changes = new SqlChanges();
+        changes.recordStatement(statement);
+        List<JobReport> writers = listWriters().stream()
+                .filter(job -> changes.mayHaveChanged(job.getOutputTable().getName()))
+                .toList();
+        if (writers.isEmpty()) {
+            return List.of();
+        }
+        List<Deletion> deletions = new ArrayList<>();
+        boolean mayChangeAnyTable = true;
+        if (SqlDeletion.parseStatement(statement).orElse(null) instanceof SqlDeletion parsed) {
+            mayChangeAnyTable = false;
+            for (String name : parsed.tables()) {
+                int earlierCount = deletions.size();
+                for (OutputTable table : writers.stream()
+                        .map(JobReport::getOutputTable)
+                        .distinct()
+                        .toList()) {
+                    if (OutputTables.isSameTable(table, connection, name)) {
+                        deletions.add(
+                                new Deletion(table, connection, parsed.isComplete(), statement.startsWith("delete")));
+                    }
+                }
+                mayChangeAnyTable |= deletions.size() == earlierCount || OutputTables.isReferenced(connection, name);
+            }
+        }
+        if (deletions.isEmpty() && !followsDeletion) {
+            checkChange(writers, "SQL");
+        }
+        mayHaveChangedAnyTable |= mayChangeAnyTable;
+        recordIntent(deletions);
+        return deletions;
+    }
+
+    /** Precedes a subprocess or a request, and throws to prevent it. */
+    synchronized void checkCommand() {
+        List<JobReport> writers = listWriters();
+        if (!writers.isEmpty()) {
+            checkChange(writers, "subprocess or request");
+            mayHaveChangedAnyTable = true;
+        }
+    }
+
+    private void checkChange(List<JobReport> writers, String changeName) {
+        if (listWriters().stream().noneMatch(this::mayBeRemoved)) {
+            refusal = new IOException(
+                    ("job %d of this run has written outside the cluster, as to a database, and the driver's %s was not run:"
+                                    + " it may undo those writes, but unless it does, the job would repeat those writes;"
+                                    + " check or remove them, and call the driver in a new run")
+                            .formatted(writers.getFirst().getId(), changeName));
+            throw new UncheckedIOException(refusal);
+        }
+    }
+
+    private void recordIntent(List<Deletion> deletions) {
+        try {
+            for (JobReport job : listWriters()) {
+                if (deletions.stream().anyMatch(deletion -> deletion.table.equals(job.getOutputTable()))
+                        && !checkedJobIds.contains(job.getId())) {
+                    history.checkInput();
+                    history.recordRemoval(job.getId());
+                    checkedJobIds.add(job.getId());
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Follows the execution of {@code deletion}. {@code rowCount} is negative if it is unknown. */
+    synchronized void recordDeletion(Deletion deletion, long rowCount) throws SQLException {
+        if (deletion.isComplete || rowCount != 0) {
+            (deletion.connection.getAutoCommit() ? committedRemovals : openRemovals)
+                    .add(new Removal(deletion, rowCount));
+        }
+    }
+
+    synchronized void recordTransactionEnd(Connection connection, boolean isCommit) {
+        Predicate<Removal> isEnded = removal -> removal.deletion.connection.equals(connection);
+        for (Removal removal : openRemovals.stream().filter(isEnded).toList()) {
+            if (isCommit) {
+                committedRemovals.add(removal);
+            } else if (!removal.deletion.isTransactional) {
+                rolledBackTables.add(removal.deletion.table);
+            }
+        }
+        openRemovals.removeIf(isEnded);
+    }
+
+    /** Whether a job that writes {@code table} must run, although it may repeat writes. Its refusal would end the driver. */
+    public synchronized boolean requiresRepetition(OutputTable table) {
+        if (checkedJobIds.isEmpty() && history.listRemovals().isEmpty()) {
+            return false;
+        }
+        return listWriters().stream()
+                .filter(this::mayBeRemoved)
+                .map(JobReport::getOutputTable)
+                .anyMatch(removed ->
+                        mayHaveChangedAnyTable || removed.equals(table) || !reloadedTables.contains(removed));
+    }
+
+    /** A job for which {@link #requiresRepetition} holds has been submitted. */
+    public synchronized void recordRepetition(OutputTable table) {
+        reloadedTables.add(table);
+    }
+
+    /** See {@link History#listRemovals}; this includes the deletions of this call. */
+    public synchronized Map<Long, Boolean> listRemovals() {
+        Map<Long, Boolean> removals = new HashMap<>();
+        if (!checkedJobIds.isEmpty()) {
+            listWriters().stream().filter(this::mayBeRemoved).forEach(job -> removals.put(job.getId(), isRemoved(job)));
+        }
+        return removals;
+    }
+
+    /** A driver that has caught a refusal fails nevertheless. */
+    public synchronized Optional<IOException> findFailure() {
+        if (refusal != null || reloadedTables.isEmpty()) {
+            return Optional.ofNullable(refusal);
+        }
+        return listWriters().stream()
+                .filter(job -> reloadedTables.contains(job.getOutputTable()) && !isRemoved(job))
+                .findFirst()
+                .map(job -> new IOException(
+                        ("the driver has deleted rows, so its jobs have run again, but nothing shows that"
+                                        + " it removed all that job %d of this run wrote outside the cluster; check for repeated rows")
+                                .formatted(job.getId())));
+    }
+
+    private boolean mayBeRemoved(JobReport job) {
+        OutputTable table = job.getOutputTable();
+        return history.listRemovals().containsKey(job.getId())
+                || rolledBackTables.contains(table)
+                || !selectRemovals(committedRemovals, table).isEmpty()
+                || !selectRemovals(openRemovals, table).isEmpty();
+    }
+
+    /** Whether the table was emptied, or has lost as many rows as the earlier jobs wrote to it. */
+    private boolean isRemoved(JobReport job) {
+        List<Removal> removals = selectRemovals(committedRemovals, job.getOutputTable());
+        if (isRemovedEarlier(job) || removals.stream().anyMatch(removal -> removal.deletion.isComplete)) {
+            return true;
+        }
+        List<JobReport> writers = listWriters().stream()
+                .filter(writer -> writer.getOutputTable().equals(job.getOutputTable()) && !isRemovedEarlier(writer))
+                .toList();
+        return !removals.isEmpty()
+                && removals.stream().allMatch(removal -> removal.rowCount > 0)
+                && writers.stream().allMatch(writer -> writer.getState() == JobState.JOB_STATE_SUCCEEDED)
+                && removals.stream().mapToLong(Removal::rowCount).sum()
+                        == writers.stream()
+                                .mapToLong(ReloadGuard::getOutputRecordCount)
+                                .sum();
+    }
+
+    private boolean isRemovedEarlier(JobReport job) {
+        return history.listRemovals().getOrDefault(job.getId(), false);
+    }
+
+    private static List<Removal> selectRemovals(List<Removal> removals, OutputTable table) {
+        return removals.stream()
+                .filter(removal -> removal.deletion.table.equals(table))
+                .toList();
+    }
+
+    private static long getOutputRecordCount(JobReport job) {
+        TaskCounter name =
+                job.getReduceTaskCount() == 0 ? TaskCounter.MAP_OUTPUT_RECORDS : TaskCounter.REDUCE_OUTPUT_RECORDS;
+        return job.getCountersList().stream()
+                .filter(counter -> counter.getGroup().equals(TaskCounter.class.getName())
+                        && counter.getName().equals(name.name()))
+                .mapToLong(CounterValue::getValue)
+                .sum();
+    }
+
+    private List<JobReport> listWriters() {
+        try {
+            return history.listWriters();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package dev.cordon.client.submit;
+
+import dev.cordon.client.driver.ReloadGuard;
+import dev.cordon.protocol.job.JobReport;
+import dev.cordon.protocol.job.JobState;
+import dev.cordon.protocol.run.DriverCall;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What the earlier calls of a resumed driver have written to and removed from other systems. */
+final class ReloadHistory implements ReloadGuard.History {
+    private final DriverSession session;
+    private final ConsumedInputGuard inputGuard;
+    private final Map<Long, Boolean> removalsByJobId = new HashMap<>();
+    private @Nullable List<JobReport> writers;
+
+    ReloadHistory(DriverSession session, ConsumedInputGuard inputGuard, List<DriverCall> ownCalls) {
+        this.session = session;
+        this.inputGuard = inputGuard;
+        ownCalls.forEach(call -> call.getRemovalsByJobIdMap()
+                .forEach((jobId, isComplete) -> removalsByJobId.merge(jobId, isComplete, Boolean::logicalOr)));
+    }
+
+    @Override
+    public List<JobReport> listWriters() throws IOException {
+        if (session.getOptions().mode() != RunOptions.Mode.RESUME) {
+            return List.of();
+        }
+        if (writers == null) {
+            writers = loadWriters();
+        }
+        Set<Long> ownIds = listOwnIds();
+        return writers.stream().filter(job -> !ownIds.contains(job.getId())).toList();
+    }
+
+    private Set<Long> listOwnIds() {
+        return session.getReports().values().stream().map(JobReport::getId).collect(Collectors.toSet());
+    }
+
+    /** Waits for a running writer, which could otherwise commit its rows after the driver's deletion. */
+    private List<JobReport> loadWriters() throws IOException {
+        Map<String, JobReport> writersByStage = new TreeMap<>();
+        Set<Long> ownIds = listOwnIds();
+        for (JobReport listed :
+                session.getRunner().getJobs().listJobs(session.getOptions().runId())) {
+            if (!listed.getStageName()
+                    .replaceFirst("/[^/]*$", "")
+                    .equals(session.getDriver().name())) {
+                continue;
+            }
+            JobReport job = listed;
+            while (job.getState() == JobState.JOB_STATE_RUNNING
+                    && !ownIds.contains(job.getId())
+                    && (job.getHadWritePermit()
+                            || !job.getOutputTable().getName().isEmpty())) {
+                job = session.getRunner().waitForJob(job.getId());
+            }
+            if (job.getHadWritePermit()) {
+                writersByStage.put(job.getStageName(), job);
+            }
+        }
+        return List.copyOf(writersByStage.values());
+    }
+
+    @Override
+    public Map<Long, Boolean> listRemovals() {
+        return removalsByJobId;
+    }
+
+    @Override
+    public void recordRemoval(long jobId) throws IOException {
+        session.getRecorder().orElseThrow().recordRemoval(jobId);
+    }
+
+    @Override
+    public void checkInput() throws IOException {
+        inputGuard.checkDeletion();
+    }
+}
