@@ -1,5 +1,6 @@
 package dev.cordon.coordinator;
 
+import java.util.Set;
 import dev.cordon.coordinator.block.CompactFile;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobReport;
@@ -18,9 +19,10 @@ public interface JobCatalog {
     /**
      * Ends a running job with {@code report}'s state. For a success, the same log entry publishes {@code outputFiles},
      * whose paths are relative to the output directory; it fails with FAILED_PRECONDITION when a block has fewer than
-     * two replicas. A job that has already ended keeps its report, which is returned.
+     * two replicas, and with DATA_LOSS when the attempt that last changed or undid a task's other paths is not among
+     * {@code acceptedAttemptNumbers}. A job that has already ended keeps its report, which is returned.
      */
-    CompletableFuture<JobReport> endJob(JobReport report, List<FileEntry> outputFiles);
+    CompletableFuture<JobReport> endJob(JobReport report, List<FileEntry> outputFiles, Set<Long> acceptedAttemptNumbers);
 
     /** Replaces a running job's stored report, so that its priority and totals survive a failover. */
     CompletableFuture<JobReport> updateJob(JobReport report);

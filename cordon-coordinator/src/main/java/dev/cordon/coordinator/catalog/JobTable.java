@@ -230,6 +230,10 @@ final class JobTable {
         accesses.admitAttempt(attempt);
     }
 
+    void validateAcceptedAttempts(long jobId, List<Long> acceptedNumbers) {
+        getPins(jobId).accesses.validateAcceptedAttempts(Set.copyOf(acceptedNumbers));
+    }
+
     /** Whether {@code read} must be applied before it is answered. */
     boolean needsRecord(JobRead read) {
         return isUnrecorded(read) || isRetry(read);
@@ -574,7 +578,7 @@ final class JobTable {
                         .clearOwnPaths()
                         .clearOpenedPaths()
                         .clearPathStates()
-                        .clearAttemptNumbersByTask(),
+                        .clearStagesByTask().clearAttemptNumbersByTask(),
                 pins);
     }
 }

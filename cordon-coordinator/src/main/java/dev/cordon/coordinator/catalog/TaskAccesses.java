@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.catalog;
 
+import java.util.Objects;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
 import com.google.common.collect.Lists;
@@ -31,6 +32,8 @@ final class TaskAccesses {
     /** A stage's name is the key of the latest attempt that encloses the stage. */
     private final Map<String, Long> attemptNumbersByTask = new HashMap<>();
 
+    private final Map<String, TaskStage> stagesByTask = new TreeMap<>();
+
     /** Whether an earlier attempt of the same task, or of one that it encloses, may have made a change that is not yet undone. */
     boolean isRetry(TaskAttempt attempt) {
         return attemptNumbersByTask.getOrDefault(attempt.getTaskId(), Long.MAX_VALUE) < attempt.getNumber()
@@ -50,6 +53,20 @@ final class TaskAccesses {
             throw reject(Status.ABORTED, "a later attempt of %s has superseded this one", attempt.getTaskId());
         }
         attempt.getEnclosedStagesList().forEach(stage -> attemptNumbersByTask.put(stage.name(), attempt.getNumber()));
+        stagesByTask.put(attempt.getTaskId(), attempt.getStage());
+    }
+
+    /** A task's paths are as its latest admitted attempt left them, so a job may succeed only with that attempt's result. */
+    void validateAcceptedAttempts(Set<Long> acceptedNumbers) {
+        stagesByTask.forEach((taskId, stage) -> {
+            long number = Objects.requireNonNull(attemptNumbersByTask.get(taskId));
+            if (number >= getEnclosingNumber(stage) && !acceptedNumbers.contains(number)) {
+                throw reject(
+                        Status.DATA_LOSS,
+                        "an unfinished attempt of %s has made or undone a change outside the output directory",
+                        taskId);
+            }
+        });
     }
 
     boolean hasOpened(String path) {
@@ -120,12 +137,13 @@ final class TaskAccesses {
     StoredJob.Builder writeSnapshot(StoredJob.Builder job) {
         depthsByPath.forEach(
                 (path, depth) -> job.addPathStatesBuilder().setPath(path).setDepth(depth));
-        return job.putAllAttemptNumbersByTask(attemptNumbersByTask).addAllOpenedPaths(openedPaths);
+        return job.putAllAttemptNumbersByTask(attemptNumbersByTask).putAllStagesByTask(stagesByTask).addAllOpenedPaths(openedPaths);
     }
 
     void restoreSnapshot(StoredJob job) {
         job.getPathStatesList().forEach(state -> depthsByPath.put(state.getPath(), state.getDepth()));
         attemptNumbersByTask.putAll(job.getAttemptNumbersByTaskMap());
+        stagesByTask.putAll(job.getStagesByTaskMap());
         openedPaths.addAll(job.getOpenedPathsList());
     }
 }

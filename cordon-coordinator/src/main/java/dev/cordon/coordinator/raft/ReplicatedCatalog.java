@@ -1,5 +1,7 @@
 package dev.cordon.coordinator.raft;
 
+import dev.cordon.protocol.job.JobState;
+import java.util.Set;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -222,14 +224,18 @@ public final class ReplicatedCatalog implements ClusterCatalog {
     }
 
     @Override
-    public CompletableFuture<JobReport> endJob(JobReport report, List<FileEntry> outputFiles) {
+    public CompletableFuture<JobReport> endJob(JobReport report, List<FileEntry> outputFiles, Set<Long> acceptedAttemptNumbers) {
+        EndJob.Builder request = EndJob.newBuilder().setReport(report);
+        if (report.getState() == JobState.JOB_STATE_SUCCEEDED) {
+            request.getAcceptedAttemptsBuilder().addAllNumbers(acceptedAttemptNumbers);
+        }
         return replicaCheck
                 .publishChecked(
                         outputFiles,
                         Map.of(),
                         this::isIndexed,
                         files -> appendRecord(LogRecord.newBuilder()
-                                .setEndJob(EndJob.newBuilder().setReport(report).addAllOutputFiles(files))))
+                                .setEndJob(request.clone().addAllOutputFiles(files))))
                 .thenApply(LogResult::getJobReport);
     }
 

@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.schedule;
 
+import java.util.Set;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.cordon.coordinator.JobCatalog;
@@ -311,7 +312,7 @@ final class JobLifecycle {
                 .setState(state)
                 .clearWaitingReason()
                 .build();
-        var unused = catalog.endJob(report, succeeded ? job.reduces.listFiles() : List.of())
+        var unused = catalog.endJob(report, succeeded ? job.reduces.listFiles() : List.of(), Set.copyOf(job.acceptedAttemptNumbers))
                 .whenCompleteAsync(
                         (_, error) -> {
                             if (error != null && job.phase == ScheduledJob.Phase.ENDING) {
@@ -353,6 +354,13 @@ final class JobLifecycle {
                 job.discardReduceResults();
             }
             job.backOff(environment.getNanos(), description);
+        } else if (status.getCode() == Status.Code.DATA_LOSS) {
+            job.enterPhase(ScheduledJob.Phase.RUNNING);
+            job.plan = job.plan.toBuilder().setHasSideEffects(true).build();
+            job.awaitsMapTasks = !job.isMapped();
+            if (!job.awaitsMapTasks) {
+                restartAsOneTask(job, description);
+            }
         } else {
             job.report.setFailure("the output could not be committed: " + description);
             end(job, JobState.JOB_STATE_FAILED);

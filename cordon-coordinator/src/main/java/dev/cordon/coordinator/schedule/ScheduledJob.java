@@ -1,5 +1,7 @@
 package dev.cordon.coordinator.schedule;
 
+import dev.cordon.protocol.job.ExternalWrite;
+import java.util.HashSet;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
@@ -62,6 +64,9 @@ final class ScheduledJob {
 
     final ReduceLedger reduces = new ReduceLedger();
     final ExternalWrites writes;
+    /** The task IDs of the accepted reduce tasks, splits and replays. The mapper of a block must change no file. */
+    final Set<Long> acceptedAttemptNumbers = new HashSet<>();
+
     final ChangedLocalPaths localPaths;
     final JobFailures failures = new JobFailures();
     /** The workers that get none of its tasks for now; set by {@link WorkerAvoidance}. */
@@ -124,6 +129,9 @@ final class ScheduledJob {
         report = job.report().toBuilder().clearExternalWrites().clearChangedLocalPaths();
         localPaths = new ChangedLocalPaths(job.report().getChangedLocalPathsMap());
         writes = new ExternalWrites(job.report().getExternalWritesMap());
+        writes.getAll().values().stream()
+                .filter(ExternalWrite::getFinished)
+                .forEach(write -> acceptedAttemptNumbers.add(write.getAttemptNumber()));
         savedLinkBytes = getLinkBytes();
     }
 

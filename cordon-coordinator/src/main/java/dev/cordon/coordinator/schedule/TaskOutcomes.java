@@ -114,7 +114,7 @@ final class TaskOutcomes {
     void onMapFinished(WorkerSession session, MapFinished finished) {
         Task answered = session.tasks.remove(finished.getTaskId());
         if (answered instanceof Task.Replay replay && replay.isCurrent()) {
-            onReplayFinished(session, replay, finished.getOutcomes(0));
+            onReplayFinished(session, replay, finished);
         }
         if (!(answered instanceof Task.Map task)) {
             return;
@@ -149,6 +149,9 @@ final class TaskOutcomes {
                     assignment.ledger().addSupersededTask(task.slice());
                 }
                 assignment.job().failures.recordSuccess(task.getKey(), session.workerId);
+                if (!assignment.job().scan.isOfBlocks()) {
+                    assignment.job().acceptedAttemptNumbers.add(finished.getTaskId());
+                }
                 acceptSlice(task, assignment, outcome);
             }
             if (kind == FailureKind.FAILURE_KIND_MISMATCH || kind == FailureKind.FAILURE_KIND_REWRITE_MISMATCH) {
@@ -227,6 +230,7 @@ final class TaskOutcomes {
         job.recordProgress();
         job.failures.recordSuccess(task.getKey(), session.workerId);
         task.attempts().recordSuccess();
+        job.acceptedAttemptNumbers.add(finished.getTaskId());
         if (!job.reduces.accept(task.unit(), finished)) {
             rejectSplit(job, "the key ranges were not adjacent");
         } else if (job.reduces.getUnfinishedCount() == 0) {
@@ -283,11 +287,13 @@ final class TaskOutcomes {
         }
     }
 
-    private void onReplayFinished(WorkerSession session, Task.Replay task, SliceOutcome outcome) {
+    private void onReplayFinished(WorkerSession session, Task.Replay task, MapFinished finished) {
+        SliceOutcome outcome = finished.getOutcomes(0);
         ScheduledJob job = task.job();
         job.addTrustedMapCpu(outcome.getStatistics().getCpuNanos());
         if (!outcome.hasFailure() && task.hasCurrentTraces()) {
             task.ledger().accept(task.storeId(), task.splitIndex(), outcome);
+            job.acceptedAttemptNumbers.add(finished.getTaskId());
             job.failures.recordSuccess(task.getKey(), session.workerId);
             job.recordProgress();
             return;

@@ -123,7 +123,12 @@ final class WritePermits {
     private void onSplitFinished(Task task, ScheduledJob job, int splitIndex, MapFinished finished) {
         int key = ExternalWrites.getSplitKey(splitIndex);
         if (finished.hasFinishedWrite()) {
-            recordEnd(job, key, finished.getFinishedWrite());
+            ExternalWrite.Builder write = finished.getFinishedWrite().toBuilder();
+            // A task that restores a recorded result returns it with the number of the attempt that wrote.
+            if (write.getAttemptNumber() == 0) {
+                write.setAttemptNumber(finished.getTaskId());
+            }
+            recordEnd(job, key, write.build());
         } else if (job.writes.getAll().get(key) instanceof ExternalWrite write
                 && !(write.getFinished() && job.spec.getReduceCount() == 0)
                 && !task.isObsolete()
@@ -157,7 +162,7 @@ final class WritePermits {
                     key,
                     ExternalWrite.newBuilder()
                             .setFinished(true)
-                            .setAssumed(!isWriting)
+                            .setAssumed(!isWriting).setAttemptNumber(finished.getTaskId())
                             .addAllCounters(finished.getCountersList())
                             .addAllFiles(finished.getFilesList())
                             .build());
@@ -192,6 +197,7 @@ final class WritePermits {
 
     /** A failed save leaves the task recorded as started, with which a later leader fails the job. */
     private void recordEnd(ScheduledJob job, int key, ExternalWrite write) {
+        job.acceptedAttemptNumbers.add(write.getAttemptNumber());
         var unused = saveWrite(job, key, write);
     }
 

@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.catalog;
 
+import dev.cordon.protocol.cataloglog.AcceptedAttempts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -60,6 +61,41 @@ class WriterFencingTest {
         assertStatus(driver.applyChange(createWrite(jobId, "reduce-0", 9, "/extract")), Status.ABORTED);
 
         assertThat(driver.getFile("/extract", 0).getVersion()).isEqualTo(version);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, DATA_LOSS", "2, OK"})
+    void refusesTheCommitOfAnUndoneAttemptAlsoAfterASnapshot(long acceptedNumber, Status.Code expectedCode) {
+        long jobId = driver.submitJob(driver.createJob("/out")).getJobReport().getId();
+        driver.applyChange(createWrite(jobId, "reduce-0", 1, "/manifest"));
+        startRetry(driver.catalog, jobId);
+        Catalog restored =
+                Catalog.restoreSnapshot(driver.catalog.createSnapshot().iterator());
+
+        assertStatus(restored.applyRecord(createCommit(jobId, acceptedNumber).build()), expectedCode.toStatus());
+        assertThat(restored.getJob(jobId).getState())
+                .isEqualTo(expectedCode == Status.Code.OK ? JobState.JOB_STATE_SUCCEEDED : JobState.JOB_STATE_RUNNING);
+    }
+
+    @Test
+    void refusesTheChangesOfAnUnacceptedAttemptUntilAnEnclosingAttemptHasUndoneThem() {
+        long jobId = driver.submitJob(driver.createJob("/out")).getJobReport().getId();
+        driver.applyChange(createWrite(jobId, "reduce-1", 1, "/partial"));
+        assertStatus(driver.apply(createCommit(jobId, 2)), Status.DATA_LOSS);
+
+        Change.Builder enclosing = createWrite(jobId, "reduce-0", 3, "/complete");
+        enclosing.getAttemptBuilder().addEnclosedStages(TaskStage.TASK_STAGE_REDUCE);
+        driver.applyChange(enclosing);
+
+        assertStatus(driver.apply(createCommit(jobId, 3)), Status.OK);
+        assertThat(driver.listFilePaths()).containsExactly("/complete");
+    }
+
+    private static LogRecord.Builder createCommit(long jobId, long acceptedNumber) {
+        return LogRecord.newBuilder()
+                .setEndJob(EndJob.newBuilder()
+                        .setReport(JobReport.newBuilder().setId(jobId).setState(JobState.JOB_STATE_SUCCEEDED))
+                        .setAcceptedAttempts(AcceptedAttempts.newBuilder().addNumbers(acceptedNumber)));
     }
 
     @Test

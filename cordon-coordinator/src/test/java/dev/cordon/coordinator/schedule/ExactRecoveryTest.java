@@ -129,6 +129,20 @@ class ExactRecoveryTest {
     }
 
     @Test
+    void commitOfAnUndoneAttemptRestartsTheJobAsOneTask() {
+        cluster.commitStatus = () -> cluster.listCalls(call -> call.isPartition(0)).size() == 1 ? Status.DATA_LOSS : Status.OK;
+        long jobId = cluster.submit();
+
+        cluster.runFor(10);
+
+        assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+        assertThat(cluster.listCalls(call -> call.isPartition(1))).hasSize(1);
+        assertThat(cluster.listCalls(call -> call.isPartition(0)))
+                .hasSize(2)
+                .allMatch(call -> cluster.committedAttemptNumbers.contains(call.getTaskId()));
+    }
+
+    @Test
     void restartedPlanIsRebuiltFromTheSummaryInAHello() {
         cluster.plan.setRedactedCode(ByteString.copyFromUtf8("code with a large table"));
         startReducers();
@@ -303,7 +317,7 @@ class ExactRecoveryTest {
                         .filter(JobSlice::hasFinishedWrite))
                 .singleElement()
                 .returns(writer.command().getMap().getJobs(0).getSliceIndex(), JobSlice::getSliceIndex)
-                .returns(write, JobSlice::getFinishedWrite);
+                .returns(write.toBuilder().setAttemptNumber(writer.getTaskId()).build(), JobSlice::getFinishedWrite);
     }
 
     @ParameterizedTest

@@ -105,6 +105,7 @@ final class ScriptedCluster implements JobCatalog, UntrustedPool {
     Predicate<Call> intercepts = _ -> false;
 
     Supplier<Status> commitStatus = () -> Status.OK;
+    Set<Long> committedAttemptNumbers = Set.of();
     Set<String> savedRevocations = Set.of();
     int recoveryCount;
     Scheduler scheduler;
@@ -273,7 +274,8 @@ final class ScriptedCluster implements JobCatalog, UntrustedPool {
     }
 
     @Override
-    public CompletableFuture<JobReport> endJob(JobReport report, List<FileEntry> outputFiles) {
+    public CompletableFuture<JobReport> endJob(JobReport report, List<FileEntry> outputFiles, Set<Long> acceptedAttemptNumbers) {
+        committedAttemptNumbers = acceptedAttemptNumbers;
         Status status = report.getState() == JobState.JOB_STATE_SUCCEEDED ? commitStatus.get() : Status.OK;
         if (!status.isOk()) {
             return CompletableFuture.failedFuture(status.asRuntimeException());

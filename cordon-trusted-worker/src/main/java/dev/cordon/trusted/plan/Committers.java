@@ -41,7 +41,7 @@ record Committers(JobCode code, JobWiring wiring) {
                 .setMapsInCommitTask(!isPlain && hasJobMethods() && hasOneJvm);
     }
 
-    private boolean isPlain() {
+    boolean isPlain() {
         JobConf configuration = wiring.configuration();
         String output = configuration.get(FileOutputFormat.OUTDIR, "");
         String scheme = ClusterFileSystem.ROOT_URI.getScheme();

@@ -14,6 +14,9 @@ import org.apache.hadoop.mapreduce.lib.input.MultipleInputs;
 record JobWiring(JobConf configuration) {
     private static final String NEW_API_SETTING = "mapred.mapper.new-api";
     private static final String OLD_MAPPER_SETTING = "mapred.mapper.class";
+    private static final String OPTIONAL_CLASS_SETTINGS =
+            "^(mapred\\.(map\\.runner|combiner)\\.class|mapreduce\\.job\\.combine\\.class"
+                    + "|(mo|mapreduce\\.multipleoutputs)\\.namedOutput\\..*\\.format)$";
     private static final String NEW_LIBRARY = "org.apache.hadoop.mapreduce.";
     private static final String OLD_LIBRARY = "org.apache.hadoop.mapred.";
 
@@ -48,6 +51,13 @@ record JobWiring(JobConf configuration) {
                 ? configuration.getTrimmed(
                         MRJobConfig.OUTPUT_FORMAT_CLASS_ATTR, NEW_LIBRARY + "lib.output.TextOutputFormat")
                 : configuration.getTrimmed("mapred.output.format.class", OLD_LIBRARY + "TextOutputFormat");
+    }
+
+    /** The map runner, the combiner and the formats of named outputs, if the job sets any. */
+    List<String> listOptionalClasses() {
+        return configuration.getValByRegex(OPTIONAL_CLASS_SETTINGS).values().stream()
+                .map(String::strip)
+                .toList();
     }
 
     boolean readsLines() {

@@ -49,7 +49,7 @@ record WiredClasses(JobCode code, JobWiring wiring, MapperAnalyzer analyzer) {
         Stream<String> reduceClasses =
                 wiring.hasReducer() ? Stream.of(wiring.getReducer(), wiring.getPartitioner()) : Stream.empty();
         Stream<String> mapperClass = traits.getDeterministic() ? Stream.empty() : Stream.of(wiring.getMapper());
-        return Stream.of(Stream.of(wiring.getInputFormat(), wiring.getOutputFormat()), reduceClasses, mapperClass)
+        return !new Committers(code, wiring).isPlain() || Stream.of(Stream.of(wiring.getInputFormat(), wiring.getOutputFormat()), wiring.listOptionalClasses().stream(), reduceClasses, mapperClass)
                 .flatMap(names -> names)
                 .anyMatch(name -> code.findClassFile(name.replace('.', '/')) != null
                         ? analyzer.mayHaveSideEffects(name)

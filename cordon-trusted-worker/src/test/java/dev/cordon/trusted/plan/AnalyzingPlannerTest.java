@@ -422,6 +422,21 @@ class AnalyzingPlannerTest {
 
     @ParameterizedTest
     @CsvSource({
+        "mapred.output.committer.class",
+        "mapreduce.outputcommitter.factory.class",
+        "mapred.map.runner.class",
+        "mapreduce.job.combine.class",
+        "mo.namedOutput.rejected.format",
+        "mapreduce.multipleoutputs.namedOutput.rejected.format"
+    })
+    void assumesSideEffectsOfAnUnknownClassThatASettingNames(String setting) throws IOException {
+        JobPlan plan = planJob(spec -> spec.putSettings(setting, "org.example.Unknown"));
+
+        assertThat(plan.getHasSideEffects()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
         "prefix, PT900042, contains a labeled value",
         "prefix, 0010, contains a labeled value",
         "column, 0, filters on the sensitive column patient",
