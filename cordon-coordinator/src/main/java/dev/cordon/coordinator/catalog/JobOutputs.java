@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.catalog;
 
+import java.util.Comparator;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
 import dev.cordon.protocol.catalog.ExistingFileRule;
@@ -115,6 +116,11 @@ record JobOutputs(Namespace namespace, Publisher publisher) {
         }
         outputFiles.forEach(
                 entry -> applyOtherChange(directory + "/" + entry.getPath(), entry.getOutputKind(), spec, timeMillis));
+        outputFiles.stream()
+                .filter(entry -> entry.getOutputKind() == OutputKind.OUTPUT_KIND_DELETION)
+                .map(entry -> directory + "/" + entry.getPath())
+                .sorted(Comparator.reverseOrder())
+                .forEach(path -> removeDirectoryIfEmpty(path, timeMillis));
         return publish.getFilesCount();
     }
 
@@ -124,6 +130,13 @@ record JobOutputs(Namespace namespace, Publisher publisher) {
             namespace.removeSubtree(path, Set.of(), timeMillis);
         } else if (kind == OutputKind.OUTPUT_KIND_DIRECTORY && namespace.findFileOnPath(path) == null) {
             namespace.createDirectories(path, timeMillis, spec.getUser());
+        }
+    }
+
+    private void removeDirectoryIfEmpty(String path, long timeMillis) {
+        if (namespace.findNode(path) instanceof PathNode.Directory
+                && namespace.listStatus(path, false, false).isEmpty()) {
+            namespace.removeSubtree(path, Set.of(), timeMillis);
         }
     }
 

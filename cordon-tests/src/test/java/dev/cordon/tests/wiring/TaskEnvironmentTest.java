@@ -81,6 +81,7 @@ class TaskEnvironmentTest {
                 .add("elsewhere", jar, JOBS, "elsewhere IN OUT")
                 .add("files", jar, JOBS, "files IN OUT")
                 .add("existing", jar, JOBS, "existing IN OUT")
+                .add("empty-directory", jar, JOBS, "empty-directory IN OUT")
                 .add("map-files", jar, JOBS, "map-files IN OUT")
                 .add("version", jar, JOBS, "version IN OUT")
                 .add("jar", jar, JOBS, "jar IN OUT")

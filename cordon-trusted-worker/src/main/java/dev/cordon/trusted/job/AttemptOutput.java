@@ -80,11 +80,11 @@ public final class AttemptOutput implements AutoCloseable {
                 .toList();
     }
 
-    /** The job's commit deletes the files at and below {@code path} that no task writes again. */
+    /** The job's commit deletes the files and directories at and below {@code path} that no task writes again. */
     void deleteExistingEntries(String path) {
         for (FileEntry entry : listExistingEntries(path)) {
             existingEntries.remove(entry.getPath());
-            if (entry.getOutputKind() == OutputKind.OUTPUT_KIND_FILE) {
+            if (!entry.getPath().equals(outputPath)) {
                 deletedPaths.add(entry.getPath());
             }
         }

@@ -132,6 +132,7 @@ public final class EnvironmentJobs {
             switch (getKind(context)) {
                 case "files" -> writeSideFiles(context);
                 case "existing" -> useExistingFiles(context);
+                case "empty-directory" -> claimDirectory(context);
                 case "link" -> context.write(new Text(Files.readString(java.nio.file.Path.of("tmp"))), null);
                 case "scratch" -> {
                     for (File file : listScratchFiles()) {
@@ -271,6 +272,13 @@ public final class EnvironmentJobs {
             }
         }
 
+        private static void claimDirectory(Context context) throws IOException, InterruptedException {
+            Path queue = new Path(FileOutputFormat.getOutputPath(context), "queue");
+            FileSystem files = queue.getFileSystem(context.getConfiguration());
+            Path claim = queue.suffix("-" + context.getTaskAttemptID().getTaskID().getId());
+            context.write(new Text("claimed: " + (files.exists(queue) && files.rename(queue, claim))), null);
+        }
+
         /** Only the job's first reducer meets the fault, and only once. */
         private static void writeToFullDiskOnce(Context context) throws IOException, InterruptedException {
             if (!new File(context.getConfiguration().get("marker")).createNewFile()) {
@@ -371,6 +379,12 @@ public final class EnvironmentJobs {
             for (String name : new String[] {"kept", "deleted", "moved"}) {
                 writeText(output.getFileSystem(configuration).create(new Path(output, "side/" + name)), name);
             }
+        } else if (arguments[0].equals("empty-directory")) {
+            job.setOutputFormatClass(AddingFormat.class);
+            FileSystem files = output.getFileSystem(configuration);
+            Path queue = new Path(output, "queue");
+            files.mkdirs(queue);
+            System.exit(job.waitForCompletion(false) && !files.exists(queue) ? 0 : 1);
         }
         System.exit(job.waitForCompletion(false) ? 0 : 1);
     }
