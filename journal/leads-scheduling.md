@@ -24,4 +24,4 @@
 | A disk stall of over 8 s ends open file tasks | Intended, by reading: the client repeats them, on another worker where it can, for at least 60 s. |
 | `WorkerDeaths` counts a pause after an old heap shortage | [Fixed](bug-old-heap-shortage-counts-as-death.md). |
 | A stale `mismatches` file may exclude a replaced untrusted worker | True by reading, and intended: a trusted worker that was down cannot know whether its finding was acted on. It drops the line after about a minute without a job, and the exclusion ends with a later leader change, as any other. |
-| A gateway without a route to the link stays `UP` | True by reading, and not fixed. Its groups move, so jobs are unaffected. Nothing probes the link from a gateway without a group, so a `RECOVERING` state could not end. |
+| A gateway without a route to the link stays `UP` | [Fixed](bug-gateway-without-route-shown-up.md). |

@@ -31,7 +31,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## From reading the availability fixes
 
-- A gateway without a route to the link stays `UP`, as do gateways that each lack equally many trusted workers, but not all.
+- Gateways that each lack equally many trusted workers, but not all, stay `UP`.
 
 ## Tests
 

@@ -1,11 +1,11 @@
 package dev.cordon.coordinator;
 
-import java.util.Set;
 import dev.cordon.coordinator.block.CompactFile;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -22,7 +22,8 @@ public interface JobCatalog {
      * two replicas, and with DATA_LOSS when the attempt that last changed or undid a task's other paths is not among
      * {@code acceptedAttemptNumbers}. A job that has already ended keeps its report, which is returned.
      */
-    CompletableFuture<JobReport> endJob(JobReport report, List<FileEntry> outputFiles, Set<Long> acceptedAttemptNumbers);
+    CompletableFuture<JobReport> endJob(
+            JobReport report, List<FileEntry> outputFiles, Set<Long> acceptedAttemptNumbers);
 
     /** Replaces a running job's stored report, so that its priority and totals survive a failover. */
     CompletableFuture<JobReport> updateJob(JobReport report);

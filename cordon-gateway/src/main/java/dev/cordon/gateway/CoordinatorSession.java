@@ -22,7 +22,9 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +41,7 @@ final class CoordinatorSession {
     private final ClientCallStreamObserver<GatewayEvent> events;
     private final Map<Long, GroupAttachment> attachmentsByEpoch = new ConcurrentHashMap<>();
     private final Map<Long, Outbound.Code> codeByJob = new HashMap<>();
+    private @Nullable LinkProbe linkProbe;
     private boolean closed;
 
     CoordinatorSession(GatewayResources resources, Map<Integer, WorkerGroup> groups, Channel channel) {
@@ -77,6 +80,7 @@ final class CoordinatorSession {
                 }
             }
         } finally {
+            closeLinkProbe();
             attachmentsByEpoch.values().forEach(attachment -> attachment.end("the coordinator session ended"));
             synchronized (this) {
                 closed = true;
@@ -101,6 +105,8 @@ final class CoordinatorSession {
             case ENDED_EPOCH -> resources.meter().addUncountedBytes(command.getEndedEpoch());
             case DEFINE_JOB -> defineJob(command.getDefineJob());
             case RELEASE_JOB_ID -> releaseJob(command.getReleaseJobId());
+            case PROBE_WORKER_ID -> startLinkProbe(command.getProbeWorkerId());
+            case CANCEL_LINK_PROBE -> closeLinkProbe();
             case ATTACH -> {
                 WorkerGroup group = groups.get(command.getAttach().getGroup());
                 if (group == null) {
@@ -122,6 +128,25 @@ final class CoordinatorSession {
                     applyToAttachment(command, attachment);
                 }
             }
+        }
+    }
+
+    private void startLinkProbe(String workerId) {
+        closeLinkProbe();
+        Consumer<Boolean> onEnd =
+                succeeded -> sendEvent(GatewayEvent.newBuilder().setLinkProbeSucceeded(succeeded));
+        groups.values().stream()
+                .flatMap(group -> group.members().stream())
+                .filter(member -> member.id().equals(workerId))
+                .findFirst()
+                .ifPresentOrElse(
+                        worker -> linkProbe = new LinkProbe(resources, worker, onEnd), () -> onEnd.accept(false));
+    }
+
+    private void closeLinkProbe() {
+        if (linkProbe != null) {
+            linkProbe.close();
+            linkProbe = null;
         }
     }
 

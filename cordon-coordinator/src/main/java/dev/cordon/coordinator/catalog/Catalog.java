@@ -296,7 +296,8 @@ public final class Catalog {
     private JobReport endJob(EndJob request, long timeMillis) {
         boolean wasRunning = jobs.isRunning(request.getReport().getId());
         if (wasRunning && request.hasAcceptedAttempts()) {
-            jobs.validateAcceptedAttempts(request.getReport().getId(), request.getAcceptedAttempts().getNumbersList());
+            jobs.validateAcceptedAttempts(
+                    request.getReport().getId(), request.getAcceptedAttempts().getNumbersList());
         }
         JobReport report = jobs.endJob(request.getReport(), request.getOutputFilesList(), timeMillis);
         if (leadership != null && wasRunning) {

@@ -1,6 +1,5 @@
 package dev.cordon.coordinator.catalog;
 
-import java.util.Comparator;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
 import dev.cordon.protocol.catalog.ExistingFileRule;
@@ -14,6 +13,7 @@ import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.OutputRule;
 import io.grpc.Status;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 

@@ -578,7 +578,8 @@ final class JobTable {
                         .clearOwnPaths()
                         .clearOpenedPaths()
                         .clearPathStates()
-                        .clearStagesByTask().clearAttemptNumbersByTask(),
+                        .clearStagesByTask()
+                        .clearAttemptNumbersByTask(),
                 pins);
     }
 }

@@ -1,6 +1,5 @@
 package dev.cordon.coordinator.catalog;
 
-import java.util.Objects;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
 import com.google.common.collect.Lists;
@@ -16,6 +15,7 @@ import io.grpc.StatusRuntimeException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -137,7 +137,9 @@ final class TaskAccesses {
     StoredJob.Builder writeSnapshot(StoredJob.Builder job) {
         depthsByPath.forEach(
                 (path, depth) -> job.addPathStatesBuilder().setPath(path).setDepth(depth));
-        return job.putAllAttemptNumbersByTask(attemptNumbersByTask).putAllStagesByTask(stagesByTask).addAllOpenedPaths(openedPaths);
+        return job.putAllAttemptNumbersByTask(attemptNumbersByTask)
+                .putAllStagesByTask(stagesByTask)
+                .addAllOpenedPaths(openedPaths);
     }
 
     void restoreSnapshot(StoredJob job) {

@@ -1,7 +1,5 @@
 package dev.cordon.coordinator.raft;
 
-import dev.cordon.protocol.job.JobState;
-import java.util.Set;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -24,6 +22,7 @@ import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
+import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.ReplicaAnswers;
 import io.grpc.Status;
@@ -33,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -224,7 +224,8 @@ public final class ReplicatedCatalog implements ClusterCatalog {
     }
 
     @Override
-    public CompletableFuture<JobReport> endJob(JobReport report, List<FileEntry> outputFiles, Set<Long> acceptedAttemptNumbers) {
+    public CompletableFuture<JobReport> endJob(
+            JobReport report, List<FileEntry> outputFiles, Set<Long> acceptedAttemptNumbers) {
         EndJob.Builder request = EndJob.newBuilder().setReport(report);
         if (report.getState() == JobState.JOB_STATE_SUCCEEDED) {
             request.getAcceptedAttemptsBuilder().addAllNumbers(acceptedAttemptNumbers);
@@ -234,8 +235,8 @@ public final class ReplicatedCatalog implements ClusterCatalog {
                         outputFiles,
                         Map.of(),
                         this::isIndexed,
-                        files -> appendRecord(LogRecord.newBuilder()
-                                .setEndJob(request.clone().addAllOutputFiles(files))))
+                        files -> appendRecord(
+                                LogRecord.newBuilder().setEndJob(request.clone().addAllOutputFiles(files))))
                 .thenApply(LogResult::getJobReport);
     }
 

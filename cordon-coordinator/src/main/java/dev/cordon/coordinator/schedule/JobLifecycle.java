@@ -1,6 +1,5 @@
 package dev.cordon.coordinator.schedule;
 
-import java.util.Set;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.cordon.coordinator.JobCatalog;
@@ -21,6 +20,7 @@ import io.grpc.Status;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Starts, restarts and ends jobs, and adopts the stores that workers kept through a lost session or leader. */
@@ -312,7 +312,8 @@ final class JobLifecycle {
                 .setState(state)
                 .clearWaitingReason()
                 .build();
-        var unused = catalog.endJob(report, succeeded ? job.reduces.listFiles() : List.of(), Set.copyOf(job.acceptedAttemptNumbers))
+        var unused = catalog.endJob(
+                        report, succeeded ? job.reduces.listFiles() : List.of(), Set.copyOf(job.acceptedAttemptNumbers))
                 .whenCompleteAsync(
                         (_, error) -> {
                             if (error != null && job.phase == ScheduledJob.Phase.ENDING) {

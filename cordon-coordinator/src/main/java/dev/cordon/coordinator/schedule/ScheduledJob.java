@@ -1,13 +1,12 @@
 package dev.cordon.coordinator.schedule;
 
-import dev.cordon.protocol.job.ExternalWrite;
-import java.util.HashSet;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.cordon.coordinator.JobCatalog.RunningJob;
 import dev.cordon.coordinator.block.CompactFile;
 import dev.cordon.protocol.JobPlans;
+import dev.cordon.protocol.job.ExternalWrite;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
@@ -17,6 +16,7 @@ import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.SealedCode;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;

@@ -162,7 +162,8 @@ final class WritePermits {
                     key,
                     ExternalWrite.newBuilder()
                             .setFinished(true)
-                            .setAssumed(!isWriting).setAttemptNumber(finished.getTaskId())
+                            .setAssumed(!isWriting)
+                            .setAttemptNumber(finished.getTaskId())
                             .addAllCounters(finished.getCountersList())
                             .addAllFiles(finished.getFilesList())
                             .build());

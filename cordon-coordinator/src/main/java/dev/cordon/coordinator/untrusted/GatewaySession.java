@@ -10,6 +10,7 @@ final class GatewaySession {
     final String gatewayId;
     final Set<Long> definedJobIds = new HashSet<>();
     final GatewayHealth health = new GatewayHealth();
+    final LinkRoute route = new LinkRoute(this);
     long lastMessageNanos;
 
     private final Consumer<GatewayCommand> commands;
@@ -23,6 +24,13 @@ final class GatewaySession {
 
     void send(GatewayCommand.Builder command) {
         commands.accept(command.build());
+    }
+
+    /** Why the gateway is not up, or an empty string. */
+    String getRecoveryReason() {
+        return route.isMissing() && health.getRecoveryReason().isEmpty()
+                ? "it cannot reach an untrusted worker that another gateway reaches"
+                : health.getRecoveryReason();
     }
 
     void close() {

@@ -332,6 +332,10 @@ final class PoolState {
             session.send(GatewayCommand.newBuilder().setHeartbeat(true));
             return;
         }
+        if (event.hasLinkProbeSucceeded()) {
+            session.route.onProbeEnded(event.getLinkProbeSucceeded());
+            return;
+        }
         GroupState group = groupsByEpoch.get(event.getEpoch());
         if (group == null || group.attachment == null) {
             return;
@@ -360,6 +364,8 @@ final class PoolState {
                     .filter(group -> group.attachment == null && nowNanos >= group.nextAttachNanos)
                     .forEach(this::attach);
         }
+        gateways.values()
+                .forEach(gateway -> gateway.route.tick(isLinkEnabled() ? groups.values() : List.of(), nowNanos));
         endedAttachments.removeExpired(nowNanos);
         codes.listOverdueJobs(nowNanos).forEach(this::revokeCode);
         groups.values().forEach(group -> group.cancelUploads(_ -> false, nowNanos));
@@ -415,9 +421,8 @@ final class PoolState {
                         .filter(attachment -> attachment.hasRevokedCode
                                 || attachment.uploads.hasUpload(id -> !residency.isExpected(id)))));
         gateways.values().stream()
-                .filter(gateway -> !gateway.health.getRecoveryReason().isEmpty())
-                .forEach(gateway ->
-                        status.putRecoveryReasonsByGateway(gateway.gatewayId, gateway.health.getRecoveryReason()));
+                .filter(gateway -> !gateway.getRecoveryReason().isEmpty())
+                .forEach(gateway -> status.putRecoveryReasonsByGateway(gateway.gatewayId, gateway.getRecoveryReason()));
         if (clock.getNanos() - startNanos < SESSION_TIMEOUT_NANOS) {
             // They may still serve the previous leader.
             gatewayIds.stream().filter(id -> !confirmations.isConfirmed(id)).forEach(status::addWithdrawingGatewayIds);
@@ -584,7 +589,7 @@ final class PoolState {
             }
             case ENDED_EPOCH -> epochReports.addReport(event.getEndedEpoch(), gateways.values());
             case INCOMPATIBLE_MEMBER_INDEX -> group.incompatibleMembers |= 1L << event.getIncompatibleMemberIndex();
-            case HEARTBEAT, DETACHED, EVENT_NOT_SET -> {}
+            case HEARTBEAT, LINK_PROBE_SUCCEEDED, DETACHED, EVENT_NOT_SET -> {}
         }
     }
 

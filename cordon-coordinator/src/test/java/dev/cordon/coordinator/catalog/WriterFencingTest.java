@@ -1,6 +1,5 @@
 package dev.cordon.coordinator.catalog;
 
-import dev.cordon.protocol.cataloglog.AcceptedAttempts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -14,6 +13,7 @@ import dev.cordon.protocol.catalog.Rename;
 import dev.cordon.protocol.catalog.RunClient;
 import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.catalog.TaskStage;
+import dev.cordon.protocol.cataloglog.AcceptedAttempts;
 import dev.cordon.protocol.cataloglog.EndJob;
 import dev.cordon.protocol.cataloglog.JobRead;
 import dev.cordon.protocol.cataloglog.LogRecord;

@@ -130,7 +130,8 @@ class ExactRecoveryTest {
 
     @Test
     void commitOfAnUndoneAttemptRestartsTheJobAsOneTask() {
-        cluster.commitStatus = () -> cluster.listCalls(call -> call.isPartition(0)).size() == 1 ? Status.DATA_LOSS : Status.OK;
+        cluster.commitStatus =
+                () -> cluster.listCalls(call -> call.isPartition(0)).size() == 1 ? Status.DATA_LOSS : Status.OK;
         long jobId = cluster.submit();
 
         cluster.runFor(10);

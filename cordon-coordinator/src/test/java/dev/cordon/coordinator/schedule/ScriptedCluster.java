@@ -274,7 +274,8 @@ final class ScriptedCluster implements JobCatalog, UntrustedPool {
     }
 
     @Override
-    public CompletableFuture<JobReport> endJob(JobReport report, List<FileEntry> outputFiles, Set<Long> acceptedAttemptNumbers) {
+    public CompletableFuture<JobReport> endJob(
+            JobReport report, List<FileEntry> outputFiles, Set<Long> acceptedAttemptNumbers) {
         committedAttemptNumbers = acceptedAttemptNumbers;
         Status status = report.getState() == JobState.JOB_STATE_SUCCEEDED ? commitStatus.get() : Status.OK;
         if (!status.isOk()) {

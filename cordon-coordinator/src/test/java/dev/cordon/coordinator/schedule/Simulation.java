@@ -199,7 +199,8 @@ final class Simulation implements JobCatalog {
     }
 
     @Override
-    public CompletableFuture<JobReport> endJob(JobReport report, List<FileEntry> outputFiles, Set<Long> acceptedAttemptNumbers) {
+    public CompletableFuture<JobReport> endJob(
+            JobReport report, List<FileEntry> outputFiles, Set<Long> acceptedAttemptNumbers) {
         if (drawTaskFault()) {
             Status status = clock.getRandom().nextBoolean() ? Status.UNAVAILABLE : Status.FAILED_PRECONDITION;
             return CompletableFuture.failedFuture(status.asRuntimeException());

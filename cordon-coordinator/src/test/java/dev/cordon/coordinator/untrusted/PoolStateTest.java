@@ -57,6 +57,7 @@ class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
     private boolean holdsImports;
     private boolean failsImports;
     private int importCount;
+    private int probeCount;
     private long nowNanos;
     private long term;
     private int uploadCount;
@@ -122,6 +123,30 @@ class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
         heartbeatsByGateway.clear();
         runFor(1);
         assertThat(state.getStatus().getRecoveryReasonsByGatewayMap()).isEmpty();
+    }
+
+    @Test
+    void gatewayWithoutARouteIsRecoveringUntilItsProbeSucceeds() {
+        gatewayIdsWithoutLink.add("gateway-1");
+        List.copyOf(attachments.keySet()).forEach(this::detach);
+        runFor(45);
+        assertAllGroupsAttachedTo("gateway-2");
+        assertThat(state.getStatus().getRecoveryReasonsByGatewayMap()).containsOnlyKeys("gateway-1");
+
+        gatewayIdsWithoutLink.clear();
+        runFor(6);
+        assertThat(state.getStatus().getRecoveryReasonsByGatewayMap()).isEmpty();
+    }
+
+    @Test
+    void gatewaysAreUpAndProbeNothingWhileThePoolIsDown() {
+        loseGroup(0);
+        loseGroup(1);
+
+        runFor(120);
+
+        assertThat(state.getStatus().getRecoveryReasonsByGatewayMap()).isEmpty();
+        assertThat(probeCount).isZero();
     }
 
     @Test
@@ -473,6 +498,14 @@ class PoolStateTest implements UntrustedPool.Listener, PoolState.Clock {
                                 .setStatus(GroupStatus.newBuilder().setLiveMembers(liveMembers[group])));
             }
             case DETACH -> detach(epoch);
+            case PROBE_WORKER_ID -> {
+                probeCount++;
+                state.onGatewayEvent(
+                        gateways.get(gatewayId),
+                        GatewayEvent.newBuilder()
+                                .setLinkProbeSucceeded(!gatewayIdsWithoutLink.contains(gatewayId))
+                                .build());
+            }
             case UPLOAD -> {
                 uploadCount++;
                 uploadedIds.add(command.getUpload().getBlock().getSanitizedId());

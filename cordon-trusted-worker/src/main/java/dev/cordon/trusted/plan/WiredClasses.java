@@ -49,10 +49,15 @@ record WiredClasses(JobCode code, JobWiring wiring, MapperAnalyzer analyzer) {
         Stream<String> reduceClasses =
                 wiring.hasReducer() ? Stream.of(wiring.getReducer(), wiring.getPartitioner()) : Stream.empty();
         Stream<String> mapperClass = traits.getDeterministic() ? Stream.empty() : Stream.of(wiring.getMapper());
-        return !new Committers(code, wiring).isPlain() || Stream.of(Stream.of(wiring.getInputFormat(), wiring.getOutputFormat()), wiring.listOptionalClasses().stream(), reduceClasses, mapperClass)
-                .flatMap(names -> names)
-                .anyMatch(name -> code.findClassFile(name.replace('.', '/')) != null
-                        ? analyzer.mayHaveSideEffects(name)
-                        : !HARMLESS_LIBRARY_CLASSES.contains(name.substring(name.lastIndexOf('.') + 1)));
+        return !new Committers(code, wiring).isPlain()
+                || Stream.of(
+                                Stream.of(wiring.getInputFormat(), wiring.getOutputFormat()),
+                                wiring.listOptionalClasses().stream(),
+                                reduceClasses,
+                                mapperClass)
+                        .flatMap(names -> names)
+                        .anyMatch(name -> code.findClassFile(name.replace('.', '/')) != null
+                                ? analyzer.mayHaveSideEffects(name)
+                                : !HARMLESS_LIBRARY_CLASSES.contains(name.substring(name.lastIndexOf('.') + 1)));
     }
 }

@@ -275,7 +275,8 @@ public final class EnvironmentJobs {
         private static void claimDirectory(Context context) throws IOException, InterruptedException {
             Path queue = new Path(FileOutputFormat.getOutputPath(context), "queue");
             FileSystem files = queue.getFileSystem(context.getConfiguration());
-            Path claim = queue.suffix("-" + context.getTaskAttemptID().getTaskID().getId());
+            Path claim =
+                    queue.suffix("-" + context.getTaskAttemptID().getTaskID().getId());
             context.write(new Text("claimed: " + (files.exists(queue) && files.rename(queue, claim))), null);
         }
 
