@@ -12,8 +12,8 @@
   acknowledges when the live ones have. Only then does the gateway report the upload as ended, which the command waits for.
   After an attachment breaks, its uploads are pending until its members follow a later epoch, or for the 20 s in which they
   time out. An upload that outlasts any change of the dictionary by 1 s is cancelled and searched again.
-- **What remains.** Bytes that had left the gateway's machine still cross; the audit log counts their block as sent. A new
-  coordinator leader does not know its predecessor's uploads, and waits only for the gateways to reset their connections.
+- **What remains.** Bytes that had left the gateway's machine still cross; the audit log counts their block as sent. A change of
+  the coordinator leader has [its own fix](bug-new-leader-forgets-uploads.md).
 - **Test.** `GroupUploadsTest.anUploadThatSharesAResetConnectionIsCancelledTooAndReportedAfterTheAcknowledgement`,
   `UploadFenceTest`, `PoolWithdrawalTest` and `InFlightLabelTest.aBlockThatIsCrossingWhenItsValueIsLabeledIsNeverStored`.
   The first and third fail without their parts of the fix. The script then passed 16 of 16 runs, four at a time, where 2 of 4 had failed.

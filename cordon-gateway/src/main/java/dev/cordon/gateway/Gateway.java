@@ -62,6 +62,7 @@ public final class Gateway implements AutoCloseable {
                 new LinkMeter(config.directory()),
                 new ResultBuffer(bufferBytes),
                 new BlockUploader(blockSource, provenance, auditLog, bufferBytes),
+                new AbandonedUploads(System.nanoTime()),
                 minSpreadBytesPerSecond);
         reachability = new WorkerReachability(transport);
         disk = new DiskMonitor(List.of(config.directory()));
@@ -120,6 +121,7 @@ public final class Gateway implements AutoCloseable {
                 .getMembers(Role.TRUSTED_WORKER)
                 .size();
         return GatewayHeartbeat.newBuilder()
+                .setHasNoAbandonedUploads(resources.abandonedUploads().haveExpired(System.nanoTime()))
                 .setUnreachableWorkerCount(unreachableCount)
                 .setReachesNoWorker(unreachableCount > 0 && unreachableCount == workerCount)
                 .setDiskFault(

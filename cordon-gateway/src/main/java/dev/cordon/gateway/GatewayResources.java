@@ -11,4 +11,5 @@ record GatewayResources(
         LinkMeter meter,
         ResultBuffer results,
         BlockUploader uploader,
+        AbandonedUploads abandonedUploads,
         long minSpreadBytesPerSecond) {}

@@ -163,6 +163,10 @@ final class GroupAttachment {
 
     /** Thread-safe and idempotent. */
     void end(String reason) {
+        // Also in a repeated call, since the first may still run on another thread when the next session starts.
+        if (uploads.hasOpenUploads()) {
+            resources.abandonedUploads().recordAbandonment(System.nanoTime());
+        }
         if (ended.compareAndSet(false, true)) {
             if (connected) {
                 LOGGER.info("Group {} is detached in epoch {}: {}", group.number(), epoch, reason);

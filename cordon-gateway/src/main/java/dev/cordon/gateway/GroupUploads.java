@@ -140,6 +140,11 @@ final class GroupUploads {
         return OptionalLong.of(lastUploadNumber);
     }
 
+    /** Whether an upload is queued, unanswered, or cancelled without the group's acknowledgement. */
+    synchronized boolean hasOpenUploads() {
+        return !uploadsById.isEmpty() || cancellations.hasUnacknowledgedUploads();
+    }
+
     void excludeMember(int memberIndex) {
         router.avoidMember(memberIndex, System.nanoTime());
     }

@@ -47,6 +47,10 @@ final class UploadCancellations {
         runReports();
     }
 
+    synchronized boolean hasUnacknowledgedUploads() {
+        return !cancellationsByUpload.isEmpty();
+    }
+
     synchronized boolean isOverdue(long nowNanos) {
         Map.Entry<Long, Cancellation> oldest = cancellationsByUpload.firstEntry();
         return oldest != null && nowNanos - oldest.getValue().startNanos() > ACKNOWLEDGEMENT_TIMEOUT.toNanos();

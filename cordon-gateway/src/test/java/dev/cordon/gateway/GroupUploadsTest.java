@@ -129,12 +129,14 @@ class GroupUploadsTest {
         assertThat(List.of(cancelledNumbers.take(), cancelledNumbers.take())).containsExactly(1L, 2L);
         cancellations.onAcknowledged(2);
         assertThat(reports).isEmpty();
+        assertThat(uploads.hasOpenUploads()).isTrue();
         long timeoutNanos = System.nanoTime() + UploadCancellations.ACKNOWLEDGEMENT_TIMEOUT.toNanos();
         assertThat(cancellations.isOverdue(timeoutNanos)).isTrue();
 
         cancellations.onAcknowledged(1);
         assertThat(List.of(reports.take(), reports.take())).containsExactlyInAnyOrder(withdrawnId, sharingId);
         assertThat(cancellations.isOverdue(timeoutNanos)).isFalse();
+        assertThat(uploads.hasOpenUploads()).isFalse();
     }
 
     private String addUpload(String text) {

@@ -112,11 +112,14 @@ public record PurgeReceipt(List<String> confirmedNodeIds, List<String> pendingNo
         return waitForRemovals(transport, System.nanoTime() + CONFIRMATION_TIMEOUT.toNanos());
     }
 
-    /** Returns when no gateway with a session still sends what the labels may not allow, or after a minute. */
+    /**
+     * Returns when no gateway with a session still sends what the labels may not allow and no worker may store an upload
+     * of an earlier leader, or after a minute. By then, each upload that preceded the call has timed out at the workers.
+     */
     public static PoolStatus waitForGateways(Transport transport) throws IOException {
         return waitForStatus(
                 transport,
-                status -> status.getWithdrawingGatewayIdsCount() == 0,
+                status -> status.getWithdrawingGatewayIdsCount() == 0 && !status.getHasPredecessorUploads(),
                 System.nanoTime() + CONFIRMATION_TIMEOUT.toNanos());
     }
 

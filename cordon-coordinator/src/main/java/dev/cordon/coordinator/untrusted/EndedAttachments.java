@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.untrusted;
 
+import dev.cordon.protocol.link.LinkLimits;
 import dev.cordon.coordinator.untrusted.GroupState.Attachment;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,9 +8,6 @@ import java.util.stream.Stream;
 
 /** The attachments that ended with open uploads, while a worker may still store what the network delivers of them. */
 final class EndedAttachments {
-    /** A leader steps down after 8 s without its gateway, and a member leaves the epoch after 10 s without its leader. */
-    static final long EPOCH_TIMEOUT_NANOS = 20_000_000_000L;
-
     private record Entry(int groupNumber, Attachment attachment, long endNanos) {}
 
     private final List<Entry> entries = new ArrayList<>();
@@ -27,7 +25,7 @@ final class EndedAttachments {
     }
 
     void removeExpired(long nowNanos) {
-        entries.removeIf(entry -> nowNanos - entry.endNanos() >= EPOCH_TIMEOUT_NANOS);
+        entries.removeIf(entry -> nowNanos - entry.endNanos() >= LinkLimits.EPOCH_TIMEOUT_NANOS);
     }
 
     Stream<Attachment> streamAttachments() {

@@ -72,6 +72,7 @@ final class PoolState {
     private final Function<String, @Nullable BlockUpload> findUpload;
     private final GatewayConfirmations confirmations = new GatewayConfirmations();
     private final EndedAttachments endedAttachments = new EndedAttachments();
+    private final PredecessorUploads predecessorUploads;
     private final Set<String> excludedWorkerIds = new HashSet<>();
     private final BlockResidency residency;
     private final UploadPlanner uploads;
@@ -102,6 +103,7 @@ final class PoolState {
         this.startNanos = clock.getNanos();
         this.lastEpoch = term << Integer.SIZE;
         workerGroups.forEach(group -> groups.put(group.number(), new GroupState(group, startNanos)));
+        this.predecessorUploads = new PredecessorUploads(term, groups.values(), gatewayIds, startNanos);
         this.residency = new BlockResidency(blocks, countReads);
         this.uploads = new UploadPlanner(residency, groups.values(), findUpload, startNanos);
         this.rebalancer = new GroupRebalancer(residency, groups.values(), this::recordBlocks);
@@ -328,6 +330,9 @@ final class PoolState {
         jobBytes.recordEvent(session.gatewayId, event);
         if (event.hasHeartbeat()) {
             usageByGateway.put(session.gatewayId, event.getHeartbeat().getUsage());
+            if (event.getHeartbeat().getHasNoAbandonedUploads()) {
+                predecessorUploads.confirmGateway(session.gatewayId);
+            }
             session.health.recordHeartbeat(event.getHeartbeat(), gateways.values(), clock.getNanos());
             session.send(GatewayCommand.newBuilder().setHeartbeat(true));
             return;
@@ -412,6 +417,7 @@ final class PoolState {
                 .setBytesPendingUpload(residency.getPendingBytes())
                 .setUploadBytesPerSecond(uploads.getBytesPerSecond(clock.getNanos()))
                 .setMode(mode)
+                .setHasPredecessorUploads(predecessorUploads.isPending(clock.getNanos()))
                 .putAllUsageByGateway(usageByGateway)
                 .addAllWithdrawingGatewayIds(listGatewayIds(Stream.concat(
                         streamAttachments().filter(this::isWithdrawing),
@@ -539,6 +545,7 @@ final class PoolState {
                 }
                 attachment.leaderIndex = status.getLeaderIndex();
                 attachment.followingMembers |= status.getLiveMembers();
+                predecessorUploads.onGroupStatus(group.getNumber(), status.getLiveMembers());
                 endedAttachments.onGroupStatus(group.getNumber(), status.getLiveMembers());
                 group.isStatusStale = false;
                 for (int index = 0; index < group.workers.getSize(); index++) {

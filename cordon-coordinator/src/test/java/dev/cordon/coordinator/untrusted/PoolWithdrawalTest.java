@@ -2,6 +2,8 @@ package dev.cordon.coordinator.untrusted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cordon.protocol.pool.GatewayHeartbeat;
+import dev.cordon.protocol.link.LinkLimits;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.coordinator.untrusted.PoolCatalog.ExpectedBlock;
 import dev.cordon.protocol.files.Block;
@@ -39,18 +41,7 @@ class PoolWithdrawalTest implements UntrustedPool.Listener, PoolState.Clock {
     private final List<Long> revokedJobIds = new ArrayList<>();
     private final GatewaySession session = new GatewaySession(GATEWAY, commands::add, () -> {});
     private long nowNanos;
-    private final PoolState state = new PoolState(
-            1,
-            List.of(PoolStateTest.createGroup(0, 1)),
-            List.of(GATEWAY),
-            List.of(new ExpectedBlock(BLOCK, 1000)),
-            id -> BlockUpload.newBuilder()
-                    .setBlock(Block.newBuilder().setSanitizedId(id))
-                    .build(),
-            _ -> 0,
-            (checkId, _) -> checkIds.add(checkId),
-            this,
-            this);
+    private PoolState state = createState(1, 1);
     private long epoch;
 
     @BeforeEach
@@ -104,9 +95,29 @@ class PoolWithdrawalTest implements UntrustedPool.Listener, PoolState.Clock {
             sendEvent(
                     GatewayEvent.newBuilder().setStatus(GroupStatus.newBuilder().setLiveMembers(1)));
         } else {
-            advanceClock(EndedAttachments.EPOCH_TIMEOUT_NANOS);
+            advanceClock(LinkLimits.EPOCH_TIMEOUT_NANOS);
         }
         assertThat(state.getStatus().getWithdrawingGatewayIdsList()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"members", "gateway", "timeout"})
+    void uploadsOfAnEarlierTermArePendingUntilNoWorkerCanStoreThem(String confirmation) {
+        state = createState(2, 2);
+        state.setMode(PoolMode.getDefaultInstance());
+        state.openSession(session);
+        state.tick();
+        epoch = commands.getLast().getEpoch();
+        sendEvent(GatewayEvent.newBuilder().setStatus(GroupStatus.newBuilder().setLiveMembers(0b01)));
+        sendEvent(GatewayEvent.newBuilder().setHeartbeat(GatewayHeartbeat.getDefaultInstance()));
+        assertThat(state.getStatus().getHasPredecessorUploads()).isTrue();
+
+        switch (confirmation) {
+            case "members" -> sendEvent(GatewayEvent.newBuilder().setStatus(GroupStatus.newBuilder().setLiveMembers(0b11)));
+            case "gateway" -> sendEvent(GatewayEvent.newBuilder().setHeartbeat(GatewayHeartbeat.newBuilder().setHasNoAbandonedUploads(true)));
+            default -> advanceClock(PredecessorUploads.TIMEOUT_NANOS);
+        }
+        assertThat(state.getStatus().getHasPredecessorUploads()).isFalse();
     }
 
     @Test
@@ -182,6 +193,21 @@ class PoolWithdrawalTest implements UntrustedPool.Listener, PoolState.Clock {
 
         sendEvent(GatewayEvent.newBuilder().setStatus(GroupStatus.newBuilder().setLiveMembers(1)));
         assertThat(state.getStatus().getWorkers(0).getRemovingBlocks()).isFalse();
+    }
+
+    private PoolState createState(long term, int workerCount) {
+        return new PoolState(
+            term,
+            List.of(PoolStateTest.createGroup(0, workerCount)),
+            List.of(GATEWAY),
+            List.of(new ExpectedBlock(BLOCK, 1000)),
+            id -> BlockUpload.newBuilder()
+                    .setBlock(Block.newBuilder().setSanitizedId(id))
+                    .build(),
+            _ -> 0,
+            (checkId, _) -> checkIds.add(checkId),
+            this,
+            this);
     }
 
     private void submitTask() {

@@ -18,5 +18,8 @@ public final class LinkLimits {
     /** The partials in one unit of a merge. */
     public static final int MAX_HELD_PARTIALS = 1 << 16;
 
+    /** A leader steps down after 8 s without its gateway, and a member leaves the epoch after 10 s without its leader. */
+    public static final long EPOCH_TIMEOUT_NANOS = 20_000_000_000L;
+
     private LinkLimits() {}
 }
