@@ -1,5 +1,7 @@
 package dev.cordon.cli;
 
+import dev.cordon.storage.StorageClient;
+import dev.cordon.storage.BlobOutputStream;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.storage.DictionaryPaths;
 import dev.cordon.storage.hadoop.CordonFileSystem;
@@ -22,6 +24,12 @@ final class ShellFileSystem extends CordonFileSystem {
 
     private final Map<String, FileEntry> temporaryFilesByPath = new ConcurrentHashMap<>();
     private final Set<String> replacedPaths = ConcurrentHashMap.newKeySet();
+
+    @Override
+    protected BlobOutputStream createBlobStream(StorageClient storage, String path) {
+        boolean isTemporary = path.endsWith(TEMPORARY_SUFFIX) && !path.endsWith("/" + TEMPORARY_SUFFIX);
+        return super.createBlobStream(storage, isTemporary ? path.substring(0, path.length() - TEMPORARY_SUFFIX.length()) : path);
+    }
 
     @Override
     protected void publishFile(FileEntry file, boolean overwrite) throws IOException {

@@ -1,12 +1,13 @@
 package dev.cordon.storage;
 
+import com.google.common.hash.Hashing;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
 
 /**
- * A blob ID is 32 hex digits: 48 bits of creation time on the catalog clock, a 32-bit writer tag and 48 random bits. The tag
- * is random too, and all blobs of one ingest share it.
+ * A blob ID is 32 hex digits: 48 bits of creation time on the catalog clock, a 32-bit writer tag and 48 random bits. All blobs
+ * of one ingest, one client's stream or one job share a tag, by which a purge finds the unpublished ones.
  */
 public final class BlobNames {
     private static final int TIME_DIGIT_COUNT = 12;
@@ -19,6 +20,10 @@ public final class BlobNames {
 
     public static String createWriterTag() {
         return HexFormat.of().toHexDigits(RANDOM.nextInt());
+    }
+
+    public static String computeJobWriterTag(long jobId) {
+        return Hashing.murmur3_32_fixed().hashLong(jobId).toString();
     }
 
     public static String getWriterTag(String blobId) {

@@ -1,5 +1,6 @@
 package dev.cordon.storage;
 
+import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import java.io.IOException;
@@ -16,12 +17,15 @@ public final class BlobOutputStream extends OutputStream {
 
     private final BlobClient blobs;
     private final Lease lease;
+    private final CallableRaisingIOE<String> writerTagSource;
     private final List<Block> blocks = new ArrayList<>();
     private byte[] buffer = new byte[4096];
     private int bufferedBytes;
     private boolean writable = true;
 
-    BlobOutputStream(BlobClient blobs, Lease lease) {
+    /** {@code writerTagSource} is called before the first blob is stored. */
+    BlobOutputStream(BlobClient blobs, Lease lease, CallableRaisingIOE<String> writerTagSource) {
+        this.writerTagSource = writerTagSource;
         this.blobs = blobs;
         this.lease = lease;
     }
@@ -79,7 +83,8 @@ public final class BlobOutputStream extends OutputStream {
     /** After a failure the stream stays unwritable, so a file with a gap is never published. */
     private void writeBuffer() throws IOException {
         writable = false;
-        blocks.add(blobs.writeBlob(ByteBuffer.wrap(buffer, 0, bufferedBytes)));
+        String writerTag = blocks.isEmpty() ? writerTagSource.apply() : BlobNames.getWriterTag(blocks.getFirst().getBlobId());
+        blocks.add(blobs.writeBlob(ByteBuffer.wrap(buffer, 0, bufferedBytes), writerTag));
         bufferedBytes = 0;
         writable = true;
     }

@@ -1,5 +1,6 @@
 package dev.cordon.storage;
 
+import java.util.List;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.transport.CoordinatorCaller;
 import dev.cordon.protocol.transport.Transport;
@@ -43,6 +44,20 @@ public record StorageClient(CatalogClient catalog, BlobClient blobs) {
 
     /** Writes raw blobs without publishing them. */
     public BlobOutputStream createBlobStream() {
-        return new BlobOutputStream(blobs, catalog.openLease());
+        return new BlobOutputStream(blobs, catalog.openLease(), BlobNames::createWriterTag);
+    }
+
+    /** Writes raw blobs that any purge after the job's end erases, unless they are published. */
+    public BlobOutputStream createJobBlobStream(long jobId) {
+        return new BlobOutputStream(blobs, catalog.openLease(), () -> BlobNames.computeJobWriterTag(jobId));
+    }
+
+    /** Writes raw blobs that a purge of {@code path} erases, also before they are published. */
+    public BlobOutputStream createDeclaredBlobStream(String path) {
+        return new BlobOutputStream(blobs, catalog.openLease(), () -> {
+            String writerTag = BlobNames.createWriterTag();
+            catalog.declareIngest(List.of(FileEntry.newBuilder().setPath(path).setWriterTag(writerTag).build()));
+            return writerTag;
+        });
     }
 }

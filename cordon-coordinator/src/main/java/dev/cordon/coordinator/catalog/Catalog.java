@@ -229,6 +229,9 @@ public final class Catalog {
         }
         ChangeResult.Builder result = namespace.purgePath(path, timeMillis);
         jobs.redactReports(readPaths, result);
+        // An attempt may write for a while after its job's end. Earlier blobs are orphans already.
+        jobs.listEndedWriterTags(blockIndex.getHorizonMillis() - Lease.GRACE_MILLIS)
+                .forEach(writerTag -> blockIndex.fenceWriter(writerTag, timeMillis));
         // An incomplete record may hold a report.
         parts.dropRecordsBefore(Long.MAX_VALUE);
         purgeCount++;

@@ -2,6 +2,8 @@ package dev.cordon.coordinator.catalog;
 
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
+import dev.cordon.storage.BlobNames;
+import java.util.TreeSet;
 import dev.cordon.coordinator.JobCatalog.RunningJob;
 import dev.cordon.protocol.InputManifest;
 import dev.cordon.protocol.catalog.ChangeResult;
@@ -383,6 +385,7 @@ final class JobTable {
         JobSpec spec = job.getSpec();
         JobReport.Builder finalReport = StoredJobs.mergeReport(job, report);
         StoredJob.Builder ended = StoredJob.newBuilder()
+                .setEndedCatalogMillis(namespace.hasLegacyRules() ? 0 : timeMillis)
                 .putAllLinkBytesByIncarnation(job.getLinkBytesByIncarnationMap())
                 .setSettingsDigest(job.getSettingsDigest())
                 .setInputDigest(job.getInputDigest())
@@ -460,6 +463,18 @@ final class JobTable {
                         jobId);
             }
         });
+    }
+
+    /** The writer tags of the jobs that ended at or after {@code cutoffMillis}. A tag that a running job shares is left out. */
+    Set<String> listEndedWriterTags(long cutoffMillis) {
+        Set<String> writerTags = new TreeSet<>();
+        jobs.forEach((jobId, job) -> {
+            if (job.getEndedCatalogMillis() != 0 && job.getEndedCatalogMillis() >= cutoffMillis) {
+                writerTags.add(BlobNames.computeJobWriterTag(jobId));
+            }
+        });
+        getRunningJobIds().forEach(jobId -> writerTags.remove(BlobNames.computeJobWriterTag(jobId)));
+        return writerTags;
     }
 
     /** Redacts the ended jobs that depend on one of {@code paths}, and adds their outputs to {@code result}. */

@@ -540,7 +540,7 @@ final class Namespace {
     }
 
     private static boolean isRenamedRawFile(FileVersion file) {
-        return file.getMetadata().getContentHash().isEmpty()
+        return file.getVersion() != 0 && file.getMetadata().getContentHash().isEmpty()
                 && file.getMetadata().getFormerPathsCount() > 0;
     }
 

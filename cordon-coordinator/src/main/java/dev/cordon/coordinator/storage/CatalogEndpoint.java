@@ -3,6 +3,7 @@ package dev.cordon.coordinator.storage;
 import static dev.cordon.coordinator.storage.Responses.sendResponse;
 import static dev.cordon.coordinator.storage.Responses.sendResponses;
 
+import dev.cordon.protocol.files.FileEntry;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -225,22 +226,23 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
     /** An analyst writes only raw files, which never leave the trusted pool. */
     private static boolean isAllowedForAnalyst(Change change) {
         return switch (change.getChangeCase()) {
-            case PUBLISH ->
-                !change.getPublish().getStages()
-                        && change.getPublish().getFilesList().stream()
-                                .noneMatch(file -> file.hasTable()
-                                        || !file.getContentHash().isEmpty()
-                                        || CatalogPaths.isOverlappingDictionary(file.getPath()));
+            case PUBLISH -> !change.getPublish().getStages() && areRawFiles(change.getPublish().getFilesList());
+            case DECLARE_INGEST -> areRawFiles(change.getDeclareIngest().getFilesList());
             case MAKE_DIRECTORY, DELETE, RENAME, START_RUN, UPDATE_RUN -> true;
             case SET_HELD,
                     PURGE,
-                    DECLARE_INGEST,
                     COMMIT_DICTIONARY_MERGE,
                     CHANGE_DICTIONARY,
                     WITHDRAW_BLOCKS,
                     PUT_SETTING,
                     CHANGE_NOT_SET -> false;
         };
+    }
+
+    private static boolean areRawFiles(List<FileEntry> files) {
+        return files.stream().noneMatch(file -> file.hasTable()
+                        || !file.getContentHash().isEmpty()
+                        || CatalogPaths.isOverlappingDictionary(file.getPath()));
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.cordon.coordinator.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cordon.storage.BlobNames;
 import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.ClusterSetting;
 import dev.cordon.protocol.catalog.Delete;
@@ -29,6 +30,29 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a purge reaches, what a replacement removes, and what a publication reports. */
 class PurgeAndReplaceTest {
     private final CatalogDriver driver = new CatalogDriver();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"JOB_STATE_FAILED", "JOB_STATE_KILLED", "JOB_STATE_SUCCEEDED"})
+    void purgeMakesOrphansOfTheUnpublishedBlobsOfEndedJobs(JobState endState) {
+        writeFiles("/cohort", "/visits");
+        long endedJobId = driver.submitJob(driver.createJob("/ended", "/cohort")).getJobReport().getId();
+        long runningJobId = driver.submitJob(driver.createJob("/running", "/visits")).getJobReport().getId();
+        String unpublishedId = createJobBlobId(endedJobId);
+        String runningId = createJobBlobId(runningJobId);
+        FileEntry.Builder output = driver.createFile("part", "").toBuilder();
+        output.getBlocksBuilder(0).setBlobId(createJobBlobId(endedJobId));
+        driver.endJob(endedJobId, endState, output.build());
+
+        purgePath("/cohort");
+
+        assertThat(driver.catalog.isOrphan(unpublishedId)).isTrue();
+        assertThat(driver.catalog.isOrphan(runningId)).isFalse();
+        assertThat(driver.catalog.isOrphan(output.getBlocks(0).getBlobId())).isEqualTo(endState != JobState.JOB_STATE_SUCCEEDED);
+    }
+
+    private String createJobBlobId(long jobId) {
+        return BlobNames.createId(driver.timeMillis, BlobNames.computeJobWriterTag(jobId));
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

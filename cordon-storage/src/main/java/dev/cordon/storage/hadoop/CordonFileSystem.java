@@ -45,6 +45,7 @@ public class CordonFileSystem extends ClusterFileSystem {
     /** Gives Hadoop's default split size. It is unrelated to the size of stored blocks. */
     public static final long BLOCK_SIZE = 128L << 20;
 
+    private static final String INTERNAL_PREFIX = "/.cordon/";
     private static final String JOB_ID_SETTING = "cordon.fs.job.id";
     private static final String DISABLE_CACHE_SETTING = "fs.cordon.impl.disable.cache";
     private static final FsPermission FILE_PERMISSION = FsPermission.createImmutable((short) 0644);
@@ -248,7 +249,7 @@ public class CordonFileSystem extends ClusterFileSystem {
                 : existing.isPresent() || pending.containsFile(catalogPath)) {
             throw new FileAlreadyExistsException(catalogPath + " already exists");
         }
-        BlobOutputStream blobs = storage.getJobView(jobId).createBlobStream();
+        BlobOutputStream blobs = createBlobStream(storage, catalogPath);
         pending.addStream(blobs, new PendingFiles.Target(catalogPath, overwrite));
         return new FSDataOutputStream(
                 new FilterOutputStream(blobs) {
@@ -276,6 +277,14 @@ public class CordonFileSystem extends ClusterFileSystem {
                     }
                 },
                 statistics);
+    }
+
+    /** {@code path} is where the stream's file will be published. The internal files of a client hold no user's records. */
+    protected BlobOutputStream createBlobStream(StorageClient storage, String path) {
+        if (jobId != 0) {
+            return storage.createJobBlobStream(jobId);
+        }
+        return path.startsWith(INTERNAL_PREFIX) ? storage.createBlobStream() : storage.createDeclaredBlobStream(path);
     }
 
     protected void publishFile(FileEntry file, boolean overwrite) throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cordon.storage.BlobOutputStream;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.loader.Ingester;
@@ -316,6 +317,20 @@ class DictionaryChangeTest {
                 .asString(UTF_8)
                 .isEqualTo(content);
         assertThat(isInDictionary("Louis Lost")).isTrue();
+    }
+
+    @Test
+    void purgeErasesTheBlobsOfAnInterruptedStream() throws Exception {
+        String blobId;
+        try (BlobOutputStream output = cluster.storage.createDeclaredBlobStream("/interrupted/file")) {
+            output.write("unpublished".getBytes(UTF_8));
+            blobId = output.finishFile("/interrupted/file").getBlocks(0).getBlobId();
+        }
+        EmbeddedCluster.waitUntil("3 replicas", () -> cluster.countReplicas(blobId) == 3);
+
+        cluster.catalog.purgePath("/interrupted");
+
+        EmbeddedCluster.waitUntil("no replica", () -> cluster.countReplicas(blobId) == 0);
     }
 
     @Test

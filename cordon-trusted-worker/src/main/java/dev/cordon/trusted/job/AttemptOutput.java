@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** The local directory that stands in for a job's output directory during one attempt, above what that held already. */
 public final class AttemptOutput implements AutoCloseable {
     private final ClusterFiles files;
+    private final long jobId;
     private final String outputPath;
     private final Path directory;
     private final SpillSpace spillSpace;
@@ -46,7 +47,8 @@ public final class AttemptOutput implements AutoCloseable {
     private volatile boolean hasLookup;
     private volatile boolean ignoresLookups;
 
-    public AttemptOutput(TaskServices services, JobSpec spec) {
+    public AttemptOutput(TaskServices services, long jobId, JobSpec spec) {
+        this.jobId = jobId;
         files = services.files();
         outputPath = spec.getOutputPath();
         spec.getExistingOutputsList().forEach(entry -> existingEntries.put(entry.getPath(), entry));
@@ -183,7 +185,7 @@ public final class AttemptOutput implements AutoCloseable {
             addEntry(entries, path.substring(outputPath.length() + 1), OutputKind.OUTPUT_KIND_DELETION);
         }
         for (Map.Entry<String, ByteLog> file : bufferedFiles.entrySet()) {
-            entries.put(file.getKey(), files.storeFile(file.getValue().getContent()::writeTo, file.getKey()));
+            entries.put(file.getKey(), files.storeFile(jobId, file.getValue().getContent()::writeTo, file.getKey()));
         }
         if (Files.isDirectory(directory)) {
             try (Stream<Path> paths = Files.walk(directory)) {
@@ -195,7 +197,7 @@ public final class AttemptOutput implements AutoCloseable {
                     if (!Files.isDirectory(file)) {
                         entries.put(
                                 relative.toString(),
-                                files.storeFile(stream -> Files.copy(file, stream), relative.toString()));
+                                files.storeFile(jobId, stream -> Files.copy(file, stream), relative.toString()));
                     } else if (MoreFiles.listFiles(file).isEmpty()) {
                         addEntry(entries, relative.toString(), OutputKind.OUTPUT_KIND_DIRECTORY);
                     }

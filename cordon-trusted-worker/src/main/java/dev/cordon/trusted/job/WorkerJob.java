@@ -36,6 +36,10 @@ public final class WorkerJob {
         log = services.logs().openLog(definition.getJobId());
     }
 
+    public long getJobId() {
+        return definition.getJobId();
+    }
+
     /** Without its files and splits, which {@link JobResources#getSpec} has. */
     public JobSpec getSpec() {
         return definition.getSpec();
