@@ -1,12 +1,11 @@
-# `FileSystem.setTimes` changes nothing (open)
+# `FileSystem.setTimes` changes nothing
 
-**Found by** a tester (a model), beside [the directories' times](bug-directory-time-ignores-new-files.md).
-
-**Shows as.** A driver's `setTimes` returns normally, and the file keeps the time of its publication. The reference sets the time.
-
-**Cause.** `CordonFileSystem` inherits Hadoop's empty method, and the catalog has no such change.
-
-**Tried.** Nothing, for lack of time. A fix needs a catalog change that running jobs' views, rollbacks, a resume's digests and `explain`
-know of. Refusing the call would fail jobs that only preserve times while they copy.
-
-**Test.** `open-bugs/set-times-changes-nothing`, which is expected to fail.
+- **Found by** a tester (a model), beside [the directories' times](bug-directory-time-ignores-new-files.md).
+- **Symptom.** A driver's `setTimes` returned normally, and the file kept the time of its publication. The reference sets the time.
+- **Cause.** The file systems inherited Hadoop's empty method, and the catalog had no such change.
+- **Fix.** The change `SetModifiedTime`, for drivers, tasks and the shell. It gives a file a new version with the same blobs, so views,
+  rollbacks and resumes treat it as a replacement. `explain` drops it.
+- **What remains.** An ingested file and a job's output keep their version, so a running job sees their new time at once. Neither
+  a rollback nor a resume notices a change of their time, or of a directory's. A task's own output gets the time of the commit.
+- **Test.** `ModifiedTimeTest`, and `fs -touch -t` in `TaskEnvironmentTest`. The script that showed the bug passes.
+- **Cost.** A new kind of catalog change.

@@ -69,8 +69,6 @@ final class FsCommand implements Callable<Integer> {
         }
         try (Transport transport = cluster.openTransport()) {
             StorageClient storage = StorageClient.create(transport);
-            // Other commands set times only to preserve them, which is an optional service of the target.
-            configuration.setBoolean(ShellFileSystem.REFUSES_TIMES_SETTING, name.equals("-touch"));
             CordonFileSystem.install(storage, new ReadSet(storage.catalog()));
             int status = new FsShell(configuration).run(arguments);
             if (status == 0) {

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathIOException;
 
@@ -18,8 +17,6 @@ import org.apache.hadoop.fs.PathIOException;
  * publishes no temporary file and skips the deletion, so the rename is the only change that others can see.
  */
 final class ShellFileSystem extends CordonFileSystem {
-    static final String REFUSES_TIMES_SETTING = "cordon.fs.refuses-times";
-    private static final long CURRENT_TIME_MILLIS = 60_000;
     private static final String TEMPORARY_SUFFIX = "._COPYING_";
 
     private final Map<String, FileEntry> temporaryFilesByPath = new ConcurrentHashMap<>();
@@ -70,21 +67,5 @@ final class ShellFileSystem extends CordonFileSystem {
         }
         super.publishFile(file.toBuilder().setPath(targetPath).build(), replacedPaths.remove(targetPath));
         return true;
-    }
-
-    @Override
-    public void setTimes(Path path, long modifiedMillis, long accessedMillis) throws IOException {
-        if (!getConf().getBoolean(REFUSES_TIMES_SETTING, false)) {
-            return;
-        }
-        FileStatus status = getFileStatus(path);
-        if (status.isDirectory()
-                || status.getLen() > 0
-                || Math.abs(System.currentTimeMillis() - modifiedMillis) > CURRENT_TIME_MILLIS) {
-            throw new PathIOException(
-                    path.toString(),
-                    "A file has the time of its publication, so only an empty one can be given the current time");
-        }
-        create(path).close();
     }
 }

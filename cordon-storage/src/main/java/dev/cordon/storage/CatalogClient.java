@@ -1,5 +1,6 @@
 package dev.cordon.storage;
 
+import dev.cordon.protocol.catalog.SetModifiedTime;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -292,6 +293,10 @@ public final class CatalogClient {
     public void makeDirectory(String path) throws IOException {
         applyChange(
                 Change.newBuilder().setMakeDirectory(MakeDirectory.newBuilder().setPath(path)));
+    }
+
+    public void setModifiedTime(String path, long modifiedMillis) throws IOException {
+        applyChange(Change.newBuilder().setSetModifiedTime(SetModifiedTime.newBuilder().setPath(path).setModifiedMillis(modifiedMillis)));
     }
 
     public void deletePath(String path, boolean recursive) throws IOException {

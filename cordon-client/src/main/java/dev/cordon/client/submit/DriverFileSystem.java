@@ -206,6 +206,20 @@ public final class DriverFileSystem extends ClusterFileSystem {
         return isExplaining() || call(() -> getCluster().mkdirs(makeQualified(path), permission));
     }
 
+    @Override
+    public void setTimes(Path path, long modifiedMillis, long accessedMillis) throws IOException {
+        if (isStaged(path)) {
+            return;
+        }
+        session.recordCreation(getAbsolutePath(path));
+        if (!isExplaining()) {
+            call(() -> {
+                getCluster().setTimes(makeQualified(path), modifiedMillis, accessedMillis);
+                return path;
+            });
+        }
+    }
+
     /** Gives Hadoop's submitter an empty directory in place of an input whose splits the {@link SplitCache} provides. */
     @Override
     public FileStatus[] globStatus(Path pattern, PathFilter filter) throws IOException {

@@ -248,7 +248,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         }
     }
 
-    /** Precedes the creation of the directory {@code path}. */
+    /** Precedes the creation of the directory {@code path}, or a change of the time of that path alone. */
     void recordCreation(String path) throws IOException {
         inputs.recordCreation(path);
         if (recorder.isPresent()) {

@@ -110,6 +110,10 @@ final class FileVersion implements PathNode {
         }
     }
 
+    void setModifiedMillis(long modifiedMillis) {
+        metadata = metadata.toBuilder().setModifiedMillis(modifiedMillis).build();
+    }
+
     void setHeld(boolean held) {
         metadata = metadata.toBuilder().setHeld(held).build();
     }

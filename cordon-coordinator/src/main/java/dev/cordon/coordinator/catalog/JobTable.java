@@ -495,6 +495,12 @@ final class JobTable {
         return job;
     }
 
+    /** Whether a resume would identify a stage's output by {@code version}. */
+    boolean isOutputVersion(long version) {
+        return jobs.values().stream().anyMatch(job -> version >= job.getFirstOutputVersion()
+                && version < job.getFirstOutputVersion() + job.getOutputFileCount());
+    }
+
     boolean isRunning(long jobId) {
         return pinsByJobId.containsKey(jobId);
     }

@@ -7,6 +7,8 @@ import static dev.cordon.coordinator.catalog.CatalogPaths.isWithin;
 import static dev.cordon.coordinator.catalog.CatalogPaths.validatePath;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
+import dev.cordon.protocol.catalog.SetModifiedTime;
+import java.util.function.LongPredicate;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
@@ -131,9 +133,13 @@ final class Namespace {
     private void updateParentTime(String path) {
         String parent = getParent(path);
         if (!hasLegacyRules && !parent.equals(ROOT) && nodes.get(parent) instanceof Directory earlier) {
-            nodes.put(parent, new Directory(wallMillis, earlier.modifiedCatalogMillis(), earlier.owner()));
-            history.recordTimeChange(parent, earlier);
+            setDirectoryTime(parent, earlier, wallMillis);
         }
+    }
+
+    private void setDirectoryTime(String path, Directory earlier, long modifiedMillis) {
+        nodes.put(path, new Directory(modifiedMillis, earlier.modifiedCatalogMillis(), earlier.owner()));
+        history.recordTimeChange(path, earlier);
     }
 
     /** Gives a current version that {@link #removeNode} has detached a free path. */
@@ -377,6 +383,35 @@ final class Namespace {
         updateParentTime(source);
         updateParentTime(target);
         return fileCount;
+    }
+
+    /**
+     * A file gets a new version, so that running jobs' views, rollbacks and resumes treat the change as a replacement. An
+     * ingested file and a job's output keep theirs, by which a withdrawal and a resume identify them.
+     */
+    void setModifiedTime(SetModifiedTime request, LongPredicate isOutputVersion, long timeMillis) {
+        String path = request.getPath();
+        PathNode node = getNode(path);
+        if (path.equals(ROOT)) {
+            throw reject(Status.INVALID_ARGUMENT, "the root directory has no modification time");
+        }
+        CatalogPaths.validateOutsideDictionary(path);
+        switch (node) {
+            case Directory earlier -> {
+                history.recordDirectoryUse(path);
+                setDirectoryTime(path, earlier, request.getModifiedMillis());
+            }
+            case FileVersion file when file.getMetadata().hasTable() || isOutputVersion.test(file.getVersion()) ->
+                file.setModifiedMillis(request.getModifiedMillis());
+            case FileVersion file -> {
+                FileVersion next = createVersion(file.getEntry().toBuilder()
+                        .setVersion(++lastVersion)
+                        .setModifiedMillis(request.getModifiedMillis())
+                        .build());
+                recordChange(path, nodes.put(path, next));
+                retireFile(file, timeMillis);
+            }
+        }
     }
 
     /** A hold also covers retired versions. A release does not: they were not rescanned. */

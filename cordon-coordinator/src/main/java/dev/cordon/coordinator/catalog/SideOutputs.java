@@ -193,6 +193,7 @@ record SideOutputs(Namespace namespace) {
                                 .build(),
                         timeMillis,
                         entry.getOwner());
+                namespace.getFile(path).setModifiedMillis(entry.getModifiedMillis());
                 copies.put(state, new State(namespace.getFile(path), false));
             }
         });

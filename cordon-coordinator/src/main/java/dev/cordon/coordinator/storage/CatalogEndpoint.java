@@ -228,7 +228,7 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
         return switch (change.getChangeCase()) {
             case PUBLISH -> !change.getPublish().getStages() && areRawFiles(change.getPublish().getFilesList());
             case DECLARE_INGEST -> areRawFiles(change.getDeclareIngest().getFilesList());
-            case MAKE_DIRECTORY, DELETE, RENAME, START_RUN, UPDATE_RUN -> true;
+            case MAKE_DIRECTORY, SET_MODIFIED_TIME, DELETE, RENAME, START_RUN, UPDATE_RUN -> true;
             case SET_HELD,
                     PURGE,
                     COMMIT_DICTIONARY_MERGE,

@@ -371,6 +371,22 @@ public class CordonFileSystem extends ClusterFileSystem {
         return true;
     }
 
+    /** No access time is kept. As on HDFS, the file of an open stream gets its time when that is closed. */
+    @Override
+    public void setTimes(Path path, long modifiedMillis, long accessedMillis) throws IOException {
+        String catalogPath = resolveCatalogPath(path);
+        createPendingDirectories(catalogPath);
+        if (pendingFiles.get().containsFile(catalogPath)) {
+            return;
+        }
+        if (modifiedMillis < 0) {
+            getCatalog().getStatus(catalogPath, false);
+        } else {
+            getCatalog().setModifiedTime(catalogPath, modifiedMillis);
+            getInstallation().listener.onPathChanged(catalogPath);
+        }
+    }
+
     /** Counts every replica, as HDFS does. The capacity is what is stored plus what the live workers can still store. */
     @Override
     public FsStatus getStatus(Path path) throws IOException {

@@ -291,7 +291,8 @@ class TaskEnvironmentTest {
     void shellTakesGenericOptionsAndSetsNoTimeSilently() throws IOException {
         cordon.run("fs", "-D", "io.file.buffer.size=65536", "-touch", "/marker").assertSuccess();
         cordon.run("fs", "-touch", "/marker").assertSuccess();
-        cordon.run("fs", "-touch", "-t", "20200615:120000", "/marker").assertFailure(1, "time of its publication");
+        cordon.run("fs", "-touch", "-t", "20200615:120000", "/marker").assertSuccess();
+        assertThat(cordon.run("fs", "-stat", "%y", "/marker").output()).startsWith("2020-06-1");
         cordon.run("fs", "-truncate", "1", "/input/a.txt").assertFailure(1, "immutable");
     }
 }

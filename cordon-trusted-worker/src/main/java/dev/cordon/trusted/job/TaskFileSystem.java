@@ -1,5 +1,6 @@
 package dev.cordon.trusted.job;
 
+import java.nio.file.attribute.FileTime;
 import dev.cordon.api.RowLayout;
 import dev.cordon.jvm.OpenFiles;
 import dev.cordon.protocol.files.FileEntry;
@@ -220,6 +221,20 @@ public final class TaskFileSystem extends ClusterFileSystem {
         }
         createDirectories(local, path);
         return true;
+    }
+
+    /** The time of an entry in the output directory lasts until the commit, which sets it anew. */
+    @Override
+    public void setTimes(Path path, long modifiedMillis, long accessedMillis) throws IOException {
+        java.nio.file.Path local = findLocalPath(path);
+        if (local == null) {
+            barrier.call(() -> {
+                cluster.setTimes(makeQualified(path), modifiedMillis, accessedMillis);
+                return path;
+            });
+        } else if (modifiedMillis >= 0 && Files.exists(local)) {
+            barrier.call(() -> Files.setLastModifiedTime(local, FileTime.fromMillis(modifiedMillis)));
+        }
     }
 
     @Override

@@ -1,0 +1,69 @@
+package dev.cordon.coordinator.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cordon.protocol.catalog.SetModifiedTime;
+import dev.cordon.protocol.catalog.TaskAttempt;
+import dev.cordon.protocol.catalog.Change;
+import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.job.JobState;
+import io.grpc.Status;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ModifiedTimeTest {
+    private static final long MODIFIED_MILLIS = 1234;
+
+    private final CatalogDriver driver = new CatalogDriver();
+
+    @BeforeEach
+    void createFiles() {
+        driver.replaceFiles(driver.createFile("/data/marker", ""), driver.createFile("/data/table", "aa", "block"));
+        driver.endJob(submitJob("/out"), JobState.JOB_STATE_SUCCEEDED, driver.createFile("part", ""));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/data/marker, false", "/data/table, true", "/out/part, true", "/data, true"})
+    void timeIsSetAndTheBlobsStay(String path, boolean keepsVersion) {
+        FileEntry earlier = driver.getFile(path, 0);
+
+        driver.applyChange(createTimeChange(path));
+        driver.advanceHorizonToNow();
+
+        FileEntry current = driver.getFile(path, 0);
+        assertThat(current.getModifiedMillis()).isEqualTo(MODIFIED_MILLIS);
+        assertThat(current.getVersion() == earlier.getVersion()).isEqualTo(keepsVersion);
+        assertThat(current.getBlocksList()).isEqualTo(earlier.getBlocksList()).noneMatch(block -> driver.catalog.isOrphan(block.getBlobId()));
+        assertThat(Catalog.restoreSnapshot(driver.catalog.createSnapshot().iterator()).createSnapshot())
+                .isEqualTo(driver.catalog.createSnapshot());
+    }
+
+    @Test
+    void timeThatATaskSetsIsHiddenFromAnEarlierJobAndUndoneByAFailure() {
+        long earlierMillis = driver.getFile("/data/marker", 0).getModifiedMillis();
+        long readerJobId = submitJob("/reader");
+        long writerJobId = submitJob("/writer");
+
+        driver.applyChange(createTimeChange("/data/marker").setJobId(writerJobId).setAttempt(TaskAttempt.newBuilder().setTaskId("task")));
+        assertThat(driver.getFile("/data/marker", 0).getModifiedMillis()).isEqualTo(MODIFIED_MILLIS);
+        assertThat(driver.getFile("/data/marker", readerJobId).getModifiedMillis()).isEqualTo(earlierMillis);
+
+        driver.endJob(writerJobId, JobState.JOB_STATE_KILLED);
+        assertThat(driver.getFile("/data/marker", 0).getModifiedMillis()).isEqualTo(earlierMillis);
+    }
+
+    @Test
+    void missingPathIsRefused() {
+        assertThat(driver.applyChange(createTimeChange("/missing")).getStatusCode()).isEqualTo(Status.Code.NOT_FOUND.value());
+    }
+
+    private long submitJob(String outputPath) {
+        return driver.submitJob(driver.createJob(outputPath, "/data/table")).getJobReport().getId();
+    }
+
+    private Change.Builder createTimeChange(String path) {
+        return driver.createChange().setSetModifiedTime(SetModifiedTime.newBuilder().setPath(path).setModifiedMillis(MODIFIED_MILLIS));
+    }
+}
