@@ -1,9 +1,9 @@
 package dev.cordon.cli;
 
-import dev.cordon.storage.StorageClient;
-import dev.cordon.storage.BlobOutputStream;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.storage.BlobOutputStream;
 import dev.cordon.storage.DictionaryPaths;
+import dev.cordon.storage.StorageClient;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import java.io.IOException;
 import java.util.Map;
@@ -25,7 +25,8 @@ final class ShellFileSystem extends CordonFileSystem {
     @Override
     protected BlobOutputStream createBlobStream(StorageClient storage, String path) {
         boolean isTemporary = path.endsWith(TEMPORARY_SUFFIX) && !path.endsWith("/" + TEMPORARY_SUFFIX);
-        return super.createBlobStream(storage, isTemporary ? path.substring(0, path.length() - TEMPORARY_SUFFIX.length()) : path);
+        return super.createBlobStream(
+                storage, isTemporary ? path.substring(0, path.length() - TEMPORARY_SUFFIX.length()) : path);
     }
 
     @Override

@@ -13,12 +13,12 @@ import dev.cordon.ingest.label.WithholdingReason;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
 import dev.cordon.protocol.catalog.ChangeDictionary;
-import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.catalog.WithdrawnBlock;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.ingest.RecordLabels;
+import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.BlobNames;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.DictionaryPaths;
@@ -51,6 +51,7 @@ final class DictionaryUpgrade {
     private static final int FILES_PER_STEP = 200;
     private static final int PATHS_PER_CHANGE = 10_000;
 
+    private final Transport transport;
     private final StorageClient storage;
     private final CatalogClient catalog;
     private final IngestWorkers workers;
@@ -61,7 +62,9 @@ final class DictionaryUpgrade {
         void acceptFiles(List<FileEntry> files) throws IOException;
     }
 
-    DictionaryUpgrade(StorageClient storage, IngestWorkers workers, TaskPool pool, Progress progress) {
+    DictionaryUpgrade(
+            Transport transport, StorageClient storage, IngestWorkers workers, TaskPool pool, Progress progress) {
+        this.transport = transport;
         this.storage = storage;
         this.workers = workers;
         this.pool = pool;
@@ -169,8 +172,9 @@ final class DictionaryUpgrade {
             } catch (InvalidInputException e) {
                 problem = e.getMessage();
             }
-        } else if (catalog.listWorkers().stream().anyMatch(worker -> worker.getState() == NodeState.NODE_STATE_DOWN)) {
-            throw new IOException(problem + " on the running trusted workers; start the others, or delete the file");
+        } else if (!LostBlobs.isLossConfirmed(transport, catalog, file)) {
+            throw new IOException(
+                    problem + " on the running trusted workers; repeat this when all are UP, or delete the file");
         }
         progress.reportWarning(problem + ". " + consequence);
         return false;

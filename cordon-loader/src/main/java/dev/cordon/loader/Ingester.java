@@ -242,7 +242,7 @@ public final class Ingester implements AutoCloseable {
     public void upgradeDictionary() throws IOException {
         if (!catalog.listFilePaths(DictionaryPaths.STATE).contains(DictionaryPaths.COMPLETE)) {
             try (TaskPool files = new TaskPool(parallelism)) {
-                new DictionaryUpgrade(storage, workers, files, progress)
+                new DictionaryUpgrade(transport, storage, workers, files, progress)
                         .upgradeFiles(listIngestedFiles("/"), this::rebuildSegments);
             }
         }

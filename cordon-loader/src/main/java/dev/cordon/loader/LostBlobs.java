@@ -1,9 +1,15 @@
 package dev.cordon.loader;
 
+import dev.cordon.protocol.catalog.NodeState;
+import dev.cordon.protocol.catalog.WorkerStatus;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.BlobClient;
+import dev.cordon.storage.CatalogClient;
+import dev.cordon.storage.ReplicaAnswers;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Finds the files that cannot be read, so that an ingest of the same content stores them again. */
 final class LostBlobs {
     private static final int CONCURRENT_CALL_COUNT = 16;
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
 
     private LostBlobs() {}
 
@@ -26,5 +33,26 @@ final class LostBlobs {
             calls.mapItems(blocks, block -> !blobs.hasIntactReplica(block.getValue()) && paths.add(block.getKey()));
         }
         return paths;
+    }
+
+    /** Whether every trusted worker is UP, and has answered that it lacks one and the same block of {@code file}. */
+    static boolean isLossConfirmed(Transport transport, CatalogClient catalog, FileEntry file) throws IOException {
+        List<WorkerStatus> workers = catalog.listWorkers();
+        if (workers.stream().anyMatch(worker -> worker.getState() != NodeState.NODE_STATE_UP)) {
+            return false;
+        }
+        // After a restore, the catalog may not list the worker to which a repair has moved a replica.
+        List<String> workerIds = workers.stream().map(WorkerStatus::getWorkerId).toList();
+        List<Block> blocks = file.getBlocksList().stream()
+                .map(block -> block.toBuilder()
+                        .clearReplicas()
+                        .addAllReplicas(workerIds)
+                        .build())
+                .toList();
+        ReplicaAnswers answers = ReplicaAnswers.askWorkers(transport, blocks, CONFIRMATION_TIMEOUT)
+                .join();
+        return !answers.hasSilentWorker()
+                && blocks.stream()
+                        .anyMatch(block -> answers.listConfirmingWorkers(block).isEmpty());
     }
 }

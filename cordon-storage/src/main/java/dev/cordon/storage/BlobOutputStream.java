@@ -1,6 +1,5 @@
 package dev.cordon.storage;
 
-import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.apache.hadoop.util.functional.CallableRaisingIOE;
 
 /** Cuts a stream into replicated raw blobs. Closing it without {@link #finishFile} discards them. */
 public final class BlobOutputStream extends OutputStream {
@@ -83,7 +83,9 @@ public final class BlobOutputStream extends OutputStream {
     /** After a failure the stream stays unwritable, so a file with a gap is never published. */
     private void writeBuffer() throws IOException {
         writable = false;
-        String writerTag = blocks.isEmpty() ? writerTagSource.apply() : BlobNames.getWriterTag(blocks.getFirst().getBlobId());
+        String writerTag = blocks.isEmpty()
+                ? writerTagSource.apply()
+                : BlobNames.getWriterTag(blocks.getFirst().getBlobId());
         blocks.add(blobs.writeBlob(ByteBuffer.wrap(buffer, 0, bufferedBytes), writerTag));
         bufferedBytes = 0;
         writable = true;

@@ -1,6 +1,5 @@
 package dev.cordon.storage;
 
-import dev.cordon.protocol.catalog.SetModifiedTime;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -45,6 +44,7 @@ import dev.cordon.protocol.catalog.ReplicaServiceGrpc;
 import dev.cordon.protocol.catalog.ResolvedManifest;
 import dev.cordon.protocol.catalog.RunClient;
 import dev.cordon.protocol.catalog.SetHeld;
+import dev.cordon.protocol.catalog.SetModifiedTime;
 import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.catalog.TaskStage;
 import dev.cordon.protocol.catalog.Voters;
@@ -296,7 +296,8 @@ public final class CatalogClient {
     }
 
     public void setModifiedTime(String path, long modifiedMillis) throws IOException {
-        applyChange(Change.newBuilder().setSetModifiedTime(SetModifiedTime.newBuilder().setPath(path).setModifiedMillis(modifiedMillis)));
+        applyChange(Change.newBuilder()
+                .setSetModifiedTime(SetModifiedTime.newBuilder().setPath(path).setModifiedMillis(modifiedMillis)));
     }
 
     public void deletePath(String path, boolean recursive) throws IOException {

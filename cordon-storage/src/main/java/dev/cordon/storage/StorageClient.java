@@ -1,10 +1,10 @@
 package dev.cordon.storage;
 
-import java.util.List;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.transport.CoordinatorCaller;
 import dev.cordon.protocol.transport.Transport;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A process's clients of the catalog and of the blobs, and file streams over them. */
@@ -56,7 +56,8 @@ public record StorageClient(CatalogClient catalog, BlobClient blobs) {
     public BlobOutputStream createDeclaredBlobStream(String path) {
         return new BlobOutputStream(blobs, catalog.openLease(), () -> {
             String writerTag = BlobNames.createWriterTag();
-            catalog.declareIngest(List.of(FileEntry.newBuilder().setPath(path).setWriterTag(writerTag).build()));
+            catalog.declareIngest(List.of(
+                    FileEntry.newBuilder().setPath(path).setWriterTag(writerTag).build()));
             return writerTag;
         });
     }

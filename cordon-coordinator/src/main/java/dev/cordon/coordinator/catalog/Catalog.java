@@ -192,7 +192,8 @@ public final class Catalog {
                 namespace.validateDirectoryPath(change.getMakeDirectory().getPath());
                 namespace.createDirectories(change.getMakeDirectory().getPath(), timeMillis, user);
             }
-            case SET_MODIFIED_TIME -> namespace.setModifiedTime(change.getSetModifiedTime(), jobs::isOutputVersion, timeMillis);
+            case SET_MODIFIED_TIME ->
+                namespace.setModifiedTime(change.getSetModifiedTime(), jobs::isOutputVersion, timeMillis);
             case DELETE -> result.setFileCount(namespace.deletePath(change.getDelete(), timeMillis));
             case RENAME -> result.setFileCount(namespace.renamePath(change.getRename(), timeMillis));
             case SET_HELD -> result.setFileCount(namespace.setHeld(change.getSetHeld()));

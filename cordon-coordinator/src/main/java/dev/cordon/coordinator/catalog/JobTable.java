@@ -2,8 +2,6 @@ package dev.cordon.coordinator.catalog;
 
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
-import dev.cordon.storage.BlobNames;
-import java.util.TreeSet;
 import dev.cordon.coordinator.JobCatalog.RunningJob;
 import dev.cordon.protocol.InputManifest;
 import dev.cordon.protocol.catalog.ChangeResult;
@@ -18,6 +16,7 @@ import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.job.OutputRule;
+import dev.cordon.storage.BlobNames;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.Collection;
@@ -29,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -497,8 +497,9 @@ final class JobTable {
 
     /** Whether a resume would identify a stage's output by {@code version}. */
     boolean isOutputVersion(long version) {
-        return jobs.values().stream().anyMatch(job -> version >= job.getFirstOutputVersion()
-                && version < job.getFirstOutputVersion() + job.getOutputFileCount());
+        return jobs.values().stream()
+                .anyMatch(job -> version >= job.getFirstOutputVersion()
+                        && version < job.getFirstOutputVersion() + job.getOutputFileCount());
     }
 
     boolean isRunning(long jobId) {

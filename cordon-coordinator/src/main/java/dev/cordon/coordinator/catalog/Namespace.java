@@ -7,8 +7,6 @@ import static dev.cordon.coordinator.catalog.CatalogPaths.isWithin;
 import static dev.cordon.coordinator.catalog.CatalogPaths.validatePath;
 import static dev.cordon.coordinator.catalog.Rejections.reject;
 
-import dev.cordon.protocol.catalog.SetModifiedTime;
-import java.util.function.LongPredicate;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
@@ -18,6 +16,7 @@ import dev.cordon.protocol.catalog.Delete;
 import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.catalog.Rename;
 import dev.cordon.protocol.catalog.SetHeld;
+import dev.cordon.protocol.catalog.SetModifiedTime;
 import dev.cordon.protocol.catalog.TaskStage;
 import dev.cordon.protocol.catalog.WithdrawBlocks;
 import dev.cordon.protocol.catalog.WithdrawnBlock;
@@ -35,6 +34,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -401,7 +401,8 @@ final class Namespace {
                 history.recordDirectoryUse(path);
                 setDirectoryTime(path, earlier, request.getModifiedMillis());
             }
-            case FileVersion file when file.getMetadata().hasTable() || isOutputVersion.test(file.getVersion()) ->
+            case FileVersion file
+            when file.getMetadata().hasTable() || isOutputVersion.test(file.getVersion()) ->
                 file.setModifiedMillis(request.getModifiedMillis());
             case FileVersion file -> {
                 FileVersion next = createVersion(file.getEntry().toBuilder()
@@ -575,7 +576,8 @@ final class Namespace {
     }
 
     private static boolean isRenamedRawFile(FileVersion file) {
-        return file.getVersion() != 0 && file.getMetadata().getContentHash().isEmpty()
+        return file.getVersion() != 0
+                && file.getMetadata().getContentHash().isEmpty()
                 && file.getMetadata().getFormerPathsCount() > 0;
     }
 

@@ -3,7 +3,6 @@ package dev.cordon.coordinator.storage;
 import static dev.cordon.coordinator.storage.Responses.sendResponse;
 import static dev.cordon.coordinator.storage.Responses.sendResponses;
 
-import dev.cordon.protocol.files.FileEntry;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -48,6 +47,7 @@ import dev.cordon.protocol.catalog.WorkerStatuses;
 import dev.cordon.protocol.cataloglog.JobRead;
 import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.run.Runs;
 import dev.cordon.protocol.transport.GuardedService;
@@ -226,7 +226,9 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
     /** An analyst writes only raw files, which never leave the trusted pool. */
     private static boolean isAllowedForAnalyst(Change change) {
         return switch (change.getChangeCase()) {
-            case PUBLISH -> !change.getPublish().getStages() && areRawFiles(change.getPublish().getFilesList());
+            case PUBLISH ->
+                !change.getPublish().getStages()
+                        && areRawFiles(change.getPublish().getFilesList());
             case DECLARE_INGEST -> areRawFiles(change.getDeclareIngest().getFilesList());
             case MAKE_DIRECTORY, SET_MODIFIED_TIME, DELETE, RENAME, START_RUN, UPDATE_RUN -> true;
             case SET_HELD,
@@ -240,7 +242,8 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
     }
 
     private static boolean areRawFiles(List<FileEntry> files) {
-        return files.stream().noneMatch(file -> file.hasTable()
+        return files.stream()
+                .noneMatch(file -> file.hasTable()
                         || !file.getContentHash().isEmpty()
                         || CatalogPaths.isOverlappingDictionary(file.getPath()));
     }

@@ -1,7 +1,7 @@
 package dev.cordon.coordinator.untrusted;
 
-import dev.cordon.protocol.link.LinkLimits;
 import dev.cordon.coordinator.untrusted.GroupState.Attachment;
+import dev.cordon.protocol.link.LinkLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -2,9 +2,9 @@ package dev.cordon.coordinator.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cordon.protocol.catalog.Change;
 import dev.cordon.protocol.catalog.SetModifiedTime;
 import dev.cordon.protocol.catalog.TaskAttempt;
-import dev.cordon.protocol.catalog.Change;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobState;
 import io.grpc.Status;
@@ -35,8 +35,11 @@ class ModifiedTimeTest {
         FileEntry current = driver.getFile(path, 0);
         assertThat(current.getModifiedMillis()).isEqualTo(MODIFIED_MILLIS);
         assertThat(current.getVersion() == earlier.getVersion()).isEqualTo(keepsVersion);
-        assertThat(current.getBlocksList()).isEqualTo(earlier.getBlocksList()).noneMatch(block -> driver.catalog.isOrphan(block.getBlobId()));
-        assertThat(Catalog.restoreSnapshot(driver.catalog.createSnapshot().iterator()).createSnapshot())
+        assertThat(current.getBlocksList())
+                .isEqualTo(earlier.getBlocksList())
+                .noneMatch(block -> driver.catalog.isOrphan(block.getBlobId()));
+        assertThat(Catalog.restoreSnapshot(driver.catalog.createSnapshot().iterator())
+                        .createSnapshot())
                 .isEqualTo(driver.catalog.createSnapshot());
     }
 
@@ -46,9 +49,12 @@ class ModifiedTimeTest {
         long readerJobId = submitJob("/reader");
         long writerJobId = submitJob("/writer");
 
-        driver.applyChange(createTimeChange("/data/marker").setJobId(writerJobId).setAttempt(TaskAttempt.newBuilder().setTaskId("task")));
+        driver.applyChange(createTimeChange("/data/marker")
+                .setJobId(writerJobId)
+                .setAttempt(TaskAttempt.newBuilder().setTaskId("task")));
         assertThat(driver.getFile("/data/marker", 0).getModifiedMillis()).isEqualTo(MODIFIED_MILLIS);
-        assertThat(driver.getFile("/data/marker", readerJobId).getModifiedMillis()).isEqualTo(earlierMillis);
+        assertThat(driver.getFile("/data/marker", readerJobId).getModifiedMillis())
+                .isEqualTo(earlierMillis);
 
         driver.endJob(writerJobId, JobState.JOB_STATE_KILLED);
         assertThat(driver.getFile("/data/marker", 0).getModifiedMillis()).isEqualTo(earlierMillis);
@@ -56,14 +62,18 @@ class ModifiedTimeTest {
 
     @Test
     void missingPathIsRefused() {
-        assertThat(driver.applyChange(createTimeChange("/missing")).getStatusCode()).isEqualTo(Status.Code.NOT_FOUND.value());
+        assertThat(driver.applyChange(createTimeChange("/missing")).getStatusCode())
+                .isEqualTo(Status.Code.NOT_FOUND.value());
     }
 
     private long submitJob(String outputPath) {
-        return driver.submitJob(driver.createJob(outputPath, "/data/table")).getJobReport().getId();
+        return driver.submitJob(driver.createJob(outputPath, "/data/table"))
+                .getJobReport()
+                .getId();
     }
 
     private Change.Builder createTimeChange(String path) {
-        return driver.createChange().setSetModifiedTime(SetModifiedTime.newBuilder().setPath(path).setModifiedMillis(MODIFIED_MILLIS));
+        return driver.createChange()
+                .setSetModifiedTime(SetModifiedTime.newBuilder().setPath(path).setModifiedMillis(MODIFIED_MILLIS));
     }
 }

@@ -2,7 +2,6 @@ package dev.cordon.coordinator.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cordon.storage.BlobNames;
 import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.ClusterSetting;
 import dev.cordon.protocol.catalog.Delete;
@@ -20,6 +19,7 @@ import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.run.DriverState;
 import dev.cordon.protocol.run.DriverStatus;
 import dev.cordon.protocol.run.Run;
+import dev.cordon.storage.BlobNames;
 import io.grpc.Status;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -35,8 +35,12 @@ class PurgeAndReplaceTest {
     @ValueSource(strings = {"JOB_STATE_FAILED", "JOB_STATE_KILLED", "JOB_STATE_SUCCEEDED"})
     void purgeMakesOrphansOfTheUnpublishedBlobsOfEndedJobs(JobState endState) {
         writeFiles("/cohort", "/visits");
-        long endedJobId = driver.submitJob(driver.createJob("/ended", "/cohort")).getJobReport().getId();
-        long runningJobId = driver.submitJob(driver.createJob("/running", "/visits")).getJobReport().getId();
+        long endedJobId = driver.submitJob(driver.createJob("/ended", "/cohort"))
+                .getJobReport()
+                .getId();
+        long runningJobId = driver.submitJob(driver.createJob("/running", "/visits"))
+                .getJobReport()
+                .getId();
         String unpublishedId = createJobBlobId(endedJobId);
         String runningId = createJobBlobId(runningJobId);
         FileEntry.Builder output = driver.createFile("part", "").toBuilder();
@@ -47,7 +51,8 @@ class PurgeAndReplaceTest {
 
         assertThat(driver.catalog.isOrphan(unpublishedId)).isTrue();
         assertThat(driver.catalog.isOrphan(runningId)).isFalse();
-        assertThat(driver.catalog.isOrphan(output.getBlocks(0).getBlobId())).isEqualTo(endState != JobState.JOB_STATE_SUCCEEDED);
+        assertThat(driver.catalog.isOrphan(output.getBlocks(0).getBlobId()))
+                .isEqualTo(endState != JobState.JOB_STATE_SUCCEEDED);
     }
 
     private String createJobBlobId(long jobId) {

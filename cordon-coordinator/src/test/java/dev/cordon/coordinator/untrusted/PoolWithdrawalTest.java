@@ -2,16 +2,16 @@ package dev.cordon.coordinator.untrusted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cordon.protocol.pool.GatewayHeartbeat;
-import dev.cordon.protocol.link.LinkLimits;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.coordinator.untrusted.PoolCatalog.ExpectedBlock;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.link.BlockIds;
+import dev.cordon.protocol.link.LinkLimits;
 import dev.cordon.protocol.pool.BlockUpload;
 import dev.cordon.protocol.pool.GatewayCommand;
 import dev.cordon.protocol.pool.GatewayCommand.CommandCase;
 import dev.cordon.protocol.pool.GatewayEvent;
+import dev.cordon.protocol.pool.GatewayHeartbeat;
 import dev.cordon.protocol.pool.GroupStatus;
 import dev.cordon.protocol.pool.PoolMode;
 import dev.cordon.protocol.pool.UploadFinished;
@@ -113,8 +113,12 @@ class PoolWithdrawalTest implements UntrustedPool.Listener, PoolState.Clock {
         assertThat(state.getStatus().getHasPredecessorUploads()).isTrue();
 
         switch (confirmation) {
-            case "members" -> sendEvent(GatewayEvent.newBuilder().setStatus(GroupStatus.newBuilder().setLiveMembers(0b11)));
-            case "gateway" -> sendEvent(GatewayEvent.newBuilder().setHeartbeat(GatewayHeartbeat.newBuilder().setHasNoAbandonedUploads(true)));
+            case "members" ->
+                sendEvent(GatewayEvent.newBuilder()
+                        .setStatus(GroupStatus.newBuilder().setLiveMembers(0b11)));
+            case "gateway" ->
+                sendEvent(GatewayEvent.newBuilder()
+                        .setHeartbeat(GatewayHeartbeat.newBuilder().setHasNoAbandonedUploads(true)));
             default -> advanceClock(PredecessorUploads.TIMEOUT_NANOS);
         }
         assertThat(state.getStatus().getHasPredecessorUploads()).isFalse();
@@ -197,17 +201,17 @@ class PoolWithdrawalTest implements UntrustedPool.Listener, PoolState.Clock {
 
     private PoolState createState(long term, int workerCount) {
         return new PoolState(
-            term,
-            List.of(PoolStateTest.createGroup(0, workerCount)),
-            List.of(GATEWAY),
-            List.of(new ExpectedBlock(BLOCK, 1000)),
-            id -> BlockUpload.newBuilder()
-                    .setBlock(Block.newBuilder().setSanitizedId(id))
-                    .build(),
-            _ -> 0,
-            (checkId, _) -> checkIds.add(checkId),
-            this,
-            this);
+                term,
+                List.of(PoolStateTest.createGroup(0, workerCount)),
+                List.of(GATEWAY),
+                List.of(new ExpectedBlock(BLOCK, 1000)),
+                id -> BlockUpload.newBuilder()
+                        .setBlock(Block.newBuilder().setSanitizedId(id))
+                        .build(),
+                _ -> 0,
+                (checkId, _) -> checkIds.add(checkId),
+                this,
+                this);
     }
 
     private void submitTask() {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.cordon.storage.BlobOutputStream;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.loader.Ingester;
@@ -15,6 +14,7 @@ import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.node.Role;
+import dev.cordon.storage.BlobOutputStream;
 import dev.cordon.storage.DictionaryPaths;
 import dev.cordon.storage.VersionConflictException;
 import java.io.ByteArrayInputStream;
@@ -331,6 +331,34 @@ class DictionaryChangeTest {
         cluster.catalog.purgePath("/interrupted");
 
         EmbeddedCluster.waitUntil("no replica", () -> cluster.countReplicas(blobId) == 0);
+    }
+
+    @Test
+    void anUpgradeWaitsForAWorkerThatIsSilentButNotDownYet(@TempDir Path directory) throws Exception {
+        FileEntry.Builder file = ingest("/silent", NOTES, "visit,note\n2,fine\n").ingested().getFirst().toBuilder();
+        ByteBuffer original = cluster.storage.blobs().readBlob(file.getBlocks(0));
+        try (EmbeddedCluster earlier = new EmbeddedCluster(directory, 1, 3);
+                Ingester ingester = createIngester(earlier, "", () -> {})) {
+            String blobId = earlier.storage.blobs().writeBlob(original).getBlobId();
+            EmbeddedCluster.waitUntil("3 replicas", () -> earlier.countReplicas(blobId) == 3);
+            file.getBlocksBuilder(0)
+                    .setBlobId(blobId)
+                    .clearReplicas()
+                    .addAllReplicas(earlier.listIds(Role.TRUSTED_WORKER));
+            earlier.catalog.publishFiles(List.of(file.build()), ExistingFileRule.EXISTING_FILE_RULE_FAIL);
+            earlier.stopNode("trusted-3");
+            for (String workerId : List.of("trusted-1", "trusted-2")) {
+                earlier.stopNode(workerId);
+                Files.delete(earlier.getReplicaPath(workerId, blobId));
+            }
+            earlier.startNode("trusted-1");
+            earlier.startNode("trusted-2");
+
+            assertThatThrownBy(ingester::upgradeDictionary).hasMessageContaining("repeat this when all are UP");
+
+            assertThat(earlier.catalog.listFilePaths(DictionaryPaths.STATE)).doesNotContain(DictionaryPaths.COMPLETE);
+            assertThat(earlier.catalog.getFile("/silent").getWithdrawnIdsList()).isEmpty();
+        }
     }
 
     @Test

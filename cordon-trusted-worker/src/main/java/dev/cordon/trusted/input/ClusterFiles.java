@@ -41,5 +41,6 @@ public interface ClusterFiles {
     InputStream openStoredFile(FileEntry file) throws IOException;
 
     /** Stores a file as blobs that are durable on at least two workers, and returns its unpublished entry. */
-    FileEntry storeFile(long jobId, ConsumerRaisingIOE<OutputStream> writeContent, String outputPath) throws IOException;
+    FileEntry storeFile(long jobId, ConsumerRaisingIOE<OutputStream> writeContent, String outputPath)
+            throws IOException;
 }

@@ -109,7 +109,8 @@ public final class StoredClusterFiles implements ClusterFiles {
     }
 
     @Override
-    public FileEntry storeFile(long jobId, ConsumerRaisingIOE<OutputStream> writeContent, String outputPath) throws IOException {
+    public FileEntry storeFile(long jobId, ConsumerRaisingIOE<OutputStream> writeContent, String outputPath)
+            throws IOException {
         try (BlobOutputStream blobs = storage.createJobBlobStream(jobId)) {
             writeContent.accept(blobs);
             return blobs.finishFile(outputPath);

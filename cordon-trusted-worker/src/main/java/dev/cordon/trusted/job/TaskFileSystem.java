@@ -1,6 +1,5 @@
 package dev.cordon.trusted.job;
 
-import java.nio.file.attribute.FileTime;
 import dev.cordon.api.RowLayout;
 import dev.cordon.jvm.OpenFiles;
 import dev.cordon.protocol.files.FileEntry;
@@ -18,6 +17,7 @@ import java.io.OutputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -76,7 +76,8 @@ public final class SplitMapping extends Task {
                     .build();
             traces.fetchStores(message.getTraces(), query, this);
         }
-        output = new AttemptOutput(services, writer.getJob().getJobId(), writer.getJob().getSpec());
+        output = new AttemptOutput(
+                services, writer.getJob().getJobId(), writer.getJob().getSpec());
     }
 
     @Override

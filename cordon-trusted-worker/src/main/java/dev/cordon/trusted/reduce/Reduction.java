@@ -85,7 +85,9 @@ public final class Reduction extends Task {
         query = (message.hasRange() ? selected.setRange(message.getRange()) : selected).build();
         job = jobs.findJob(message.getJobId());
         fetched = new FetchedPartition(services, localStores);
-        output = job == null ? new AttemptOutput(services, 0, JobSpec.getDefaultInstance()) : new AttemptOutput(services, job.getJobId(), job.getSpec());
+        output = job == null
+                ? new AttemptOutput(services, 0, JobSpec.getDefaultInstance())
+                : new AttemptOutput(services, job.getJobId(), job.getSpec());
     }
 
     @Override

@@ -119,7 +119,8 @@ final class LocalClusterFiles implements ClusterFiles {
     }
 
     @Override
-    public FileEntry storeFile(long jobId, ConsumerRaisingIOE<OutputStream> writeContent, String outputPath) throws IOException {
+    public FileEntry storeFile(long jobId, ConsumerRaisingIOE<OutputStream> writeContent, String outputPath)
+            throws IOException {
         ByteArrayOutputStream content = new ByteArrayOutputStream();
         writeContent.accept(content);
         return FileEntry.newBuilder()
