@@ -12,7 +12,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 - `intern()` among one job's tasks on a worker; `leads-library-rules.md` says why it has no single right result.
 - A disk error that a shared library swallows other than in a quiet `close` is not seen.
-- `setTimes` is [not isolated or undone](bug-set-times-changes-nothing.md) on ingested files and job outputs, and a commit drops the times of a task's output.
+- `setTimes` is [not isolated or undone](bug-set-times-changes-nothing.md) in a task, or on ingested files and job outputs; a commit drops the times of a task's output.
 - A resume does not see what tasks read outside the cluster, or what `-libjars` classes do in a driver.
 
 ## Seen once by testers

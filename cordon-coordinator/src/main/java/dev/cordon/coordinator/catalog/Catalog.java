@@ -193,7 +193,10 @@ public final class Catalog {
                 namespace.createDirectories(change.getMakeDirectory().getPath(), timeMillis, user);
             }
             case SET_MODIFIED_TIME ->
-                namespace.setModifiedTime(change.getSetModifiedTime(), jobs::isOutputVersion, timeMillis);
+                namespace.setModifiedTime(
+                        change.getSetModifiedTime(),
+                        version -> change.hasAttempt() || jobs.isOutputVersion(version),
+                        timeMillis);
             case DELETE -> result.setFileCount(namespace.deletePath(change.getDelete(), timeMillis));
             case RENAME -> result.setFileCount(namespace.renamePath(change.getRename(), timeMillis));
             case SET_HELD -> result.setFileCount(namespace.setHeld(change.getSetHeld()));

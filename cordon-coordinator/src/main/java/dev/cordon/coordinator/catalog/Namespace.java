@@ -386,10 +386,12 @@ final class Namespace {
     }
 
     /**
-     * A file gets a new version, so that running jobs' views, rollbacks and resumes treat the change as a replacement. An
-     * ingested file and a job's output keep theirs, by which a withdrawal and a resume identify them.
+     * A file gets a new version, so that running jobs' views and resumes treat the change as a replacement. An ingested file
+     * keeps its version, by which a withdrawal identifies it.
+     *
+     * @param keepsVersion selects the other versions that a resume or a rollback must still identify
      */
-    void setModifiedTime(SetModifiedTime request, LongPredicate isOutputVersion, long timeMillis) {
+    void setModifiedTime(SetModifiedTime request, LongPredicate keepsVersion, long timeMillis) {
         String path = request.getPath();
         PathNode node = getNode(path);
         if (path.equals(ROOT)) {
@@ -402,7 +404,7 @@ final class Namespace {
                 setDirectoryTime(path, earlier, request.getModifiedMillis());
             }
             case FileVersion file
-            when file.getMetadata().hasTable() || isOutputVersion.test(file.getVersion()) ->
+            when file.getMetadata().hasTable() || keepsVersion.test(file.getVersion()) ->
                 file.setModifiedMillis(request.getModifiedMillis());
             case FileVersion file -> {
                 FileVersion next = createVersion(file.getEntry().toBuilder()

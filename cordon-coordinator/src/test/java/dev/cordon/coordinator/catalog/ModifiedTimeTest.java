@@ -3,6 +3,8 @@ package dev.cordon.coordinator.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cordon.protocol.catalog.Change;
+import dev.cordon.protocol.catalog.Delete;
+import dev.cordon.protocol.catalog.Rename;
 import dev.cordon.protocol.catalog.SetModifiedTime;
 import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.files.FileEntry;
@@ -44,26 +46,51 @@ class ModifiedTimeTest {
     }
 
     @Test
-    void timeThatATaskSetsIsHiddenFromAnEarlierJobAndUndoneByAFailure() {
+    void runningJobSeesTheEarlierTime() {
         long earlierMillis = driver.getFile("/data/marker", 0).getModifiedMillis();
-        long readerJobId = submitJob("/reader");
-        long writerJobId = submitJob("/writer");
+        long jobId = submitJob("/reader");
 
-        driver.applyChange(createTimeChange("/data/marker")
-                .setJobId(writerJobId)
-                .setAttempt(TaskAttempt.newBuilder().setTaskId("task")));
+        driver.applyChange(createTimeChange("/data/marker"));
+
+        assertThat(driver.getFile("/data/marker", jobId).getModifiedMillis()).isEqualTo(earlierMillis);
+    }
+
+    @Test
+    void rollbackReturnsAFileThatATaskMovedAndTouched() {
+        long jobId = submitJob("/writer");
+        applyTaskChange(
+                jobId,
+                driver.createChange()
+                        .setRename(Rename.newBuilder().setSource("/data/marker").setTarget("/moved")));
+        applyTaskChange(jobId, createTimeChange("/moved"));
+        assertThat(driver.getFile("/moved", 0).getModifiedMillis()).isEqualTo(MODIFIED_MILLIS);
+
+        driver.endJob(jobId, JobState.JOB_STATE_KILLED);
+
+        assertThat(driver.listFilePaths()).contains("/data/marker").doesNotContain("/moved");
+    }
+
+    @Test
+    void rollbackOfADeletionRestoresTheTime() {
+        driver.applyChange(createTimeChange("/data/marker"));
+        long jobId = submitJob("/writer");
+        applyTaskChange(
+                jobId, driver.createChange().setDelete(Delete.newBuilder().setPath("/data/marker")));
+
+        driver.endJob(jobId, JobState.JOB_STATE_KILLED);
+
         assertThat(driver.getFile("/data/marker", 0).getModifiedMillis()).isEqualTo(MODIFIED_MILLIS);
-        assertThat(driver.getFile("/data/marker", readerJobId).getModifiedMillis())
-                .isEqualTo(earlierMillis);
-
-        driver.endJob(writerJobId, JobState.JOB_STATE_KILLED);
-        assertThat(driver.getFile("/data/marker", 0).getModifiedMillis()).isEqualTo(earlierMillis);
     }
 
     @Test
     void missingPathIsRefused() {
         assertThat(driver.applyChange(createTimeChange("/missing")).getStatusCode())
                 .isEqualTo(Status.Code.NOT_FOUND.value());
+    }
+
+    private void applyTaskChange(long jobId, Change.Builder change) {
+        change.setJobId(jobId).setAttempt(TaskAttempt.newBuilder().setTaskId("task"));
+        assertThat(driver.applyChange(change).getStatusCode()).isZero();
     }
 
     private long submitJob(String outputPath) {
