@@ -1,5 +1,6 @@
 package dev.cordon.loader;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.catalog.WorkerStatus;
 import dev.cordon.protocol.files.Block;
@@ -19,7 +20,9 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Finds the files that cannot be read, so that an ingest of the same content stores them again. */
 final class LostBlobs {
     private static final int CONCURRENT_CALL_COUNT = 16;
-    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     private LostBlobs() {}
 
@@ -37,7 +40,7 @@ final class LostBlobs {
 
     /** Whether every trusted worker is UP, and has answered that it lacks one and the same block of {@code file}. */
     static boolean isLossConfirmed(Transport transport, CatalogClient catalog, FileEntry file) throws IOException {
-        List<WorkerStatus> workers = catalog.listWorkers();
+        List<WorkerStatus> workers = waitForRecoveries(catalog);
         if (workers.stream().anyMatch(worker -> worker.getState() != NodeState.NODE_STATE_UP)) {
             return false;
         }
@@ -54,5 +57,18 @@ final class LostBlobs {
         return !answers.hasSilentWorker()
                 && blocks.stream()
                         .anyMatch(block -> answers.listConfirmingWorkers(block).isEmpty());
+    }
+
+    /** The leader shows a worker that has just started as RECOVERING until a later heartbeat. */
+    private static List<WorkerStatus> waitForRecoveries(CatalogClient catalog) throws IOException {
+        long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+        while (true) {
+            List<WorkerStatus> workers = catalog.listWorkers();
+            if (workers.stream().noneMatch(worker -> worker.getState() == NodeState.NODE_STATE_RECOVERING)
+                    || System.nanoTime() - deadlineNanos > 0) {
+                return workers;
+            }
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
     }
 }
