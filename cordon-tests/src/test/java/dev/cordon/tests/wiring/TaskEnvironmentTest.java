@@ -288,7 +288,7 @@ class TaskEnvironmentTest {
     }
 
     @Test
-    void shellTakesGenericOptionsAndSetsNoTimeSilently() throws IOException {
+    void shellTakesGenericOptionsAndSetsTimes() throws IOException {
         cordon.run("fs", "-D", "io.file.buffer.size=65536", "-touch", "/marker").assertSuccess();
         cordon.run("fs", "-touch", "/marker").assertSuccess();
         cordon.run("fs", "-touch", "-t", "20200615:120000", "/marker").assertSuccess();
