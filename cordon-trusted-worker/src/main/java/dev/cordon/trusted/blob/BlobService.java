@@ -59,7 +59,11 @@ public final class BlobService extends BlobServiceGrpc.BlobServiceImplBase {
                         Role.ADMINISTRATOR,
                         Role.ANALYST)
                 .withMethodRoles(BlobServiceGrpc.getCollectOrphansMethod(), Role.ADMINISTRATOR)
-                .withMethodRoles(BlobServiceGrpc.getFindMissingReplicasMethod(), Role.COORDINATOR, Role.TRUSTED_WORKER)
+                .withMethodRoles(
+                        BlobServiceGrpc.getFindMissingReplicasMethod(),
+                        Role.COORDINATOR,
+                        Role.TRUSTED_WORKER,
+                        Role.ADMINISTRATOR)
                 .withMethodRoles(
                         BlobServiceGrpc.getGetWorkerStatusMethod(),
                         Role.COORDINATOR,
