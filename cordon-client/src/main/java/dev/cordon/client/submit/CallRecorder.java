@@ -46,7 +46,7 @@ final class CallRecorder {
                 .build();
     }
 
-    /** Supersedes an earlier call's completion, which must not count again while a job of this call may still commit. */
+    /** Supersedes an earlier call's end, which must not count again while a job of this call may still commit. */
     synchronized void recordStart() throws IOException {
         writePartialRecord(identity.toBuilder());
     }
@@ -122,6 +122,11 @@ final class CallRecorder {
 
     /** {@code completion} is empty if the call has failed. */
     synchronized void recordEnd(ByteString completion, Map<Long, Boolean> removalsByJobId) throws IOException {
+        inputs.getOldStatesByTaskPath().forEach((path, state) -> {
+            if (!isWithin(path, writtenTrees)) {
+                oldStatesByPath.putIfAbsent(path, state);
+            }
+        });
         Map<String, Long> newStates = new HashMap<>();
         for (String tree : writtenTrees) {
             newStates.putAll(cluster.readStates(tree, PathDepth.PATH_DEPTH_TREE));
@@ -147,7 +152,7 @@ final class CallRecorder {
         List<InputFile> inputFiles = inputs.streamOriginalInputs().toList();
         for (InputFile file : inputFiles) {
             long newState = newStates.getOrDefault(file.getPath(), ABSENT);
-            if (newState != file.getVersion() && isWithin(file.getPath(), writtenTrees)) {
+            if (newState != file.getVersion() && (isWithin(file.getPath(), writtenTrees) || oldStatesByPath.containsKey(file.getPath()))) {
                 record.addReplacedInputs(createChange(file.getPath(), file.getVersion(), newState));
             }
         }
@@ -169,7 +174,7 @@ final class CallRecorder {
         });
     }
 
-    private static PathChange createChange(String path, long oldState, long newState) {
+    static PathChange createChange(String path, long oldState, long newState) {
         return PathChange.newBuilder()
                 .setPath(path)
                 .setOldState(oldState)

@@ -16,7 +16,9 @@ import dev.cordon.storage.hadoop.AccessListener;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import dev.cordon.protocol.run.DriverCall;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.UUID;
@@ -44,6 +46,7 @@ public final class ClusterRunner implements DriverRunner {
     private final AtomicInteger activePollCount = new AtomicInteger();
     private final CallJournal journal;
     private final PathStates pathStates;
+    private boolean hasRecordedInterruptedCalls;
     private volatile Map<String, Driver> driversByName = Map.of();
 
     public ClusterRunner(Transport transport, RunOptions options, JobListener listener) throws IOException {
@@ -71,7 +74,7 @@ public final class ClusterRunner implements DriverRunner {
     @Override
     public DriverResult run(Driver driver) throws InterruptedException {
         try {
-            CallHistory history = new CallHistory(journal.listCalls(), pathStates);
+            CallHistory history = new CallHistory(listCalls(), pathStates);
             ResumePlanner planner = new ResumePlanner(history, driversByName, this::computeDriverKey);
             if (planner.canSkip(driver)) {
                 return DriverResult.SUCCESS;
@@ -87,7 +90,7 @@ public final class ClusterRunner implements DriverRunner {
                         "its code, its arguments or something else that it used has changed since it succeeded");
             }
             DriverSession session = new DriverSession(this, driver, guard, history.listCalls(driver.name()));
-            if (planner.hasSucceeded(driver)) {
+            if (history.findLastCall(driver.name()).isPresent()) {
                 session.getRecorder().orElseThrow().recordStart();
             }
             DriverResult result = session.finish(driver.run(session));
@@ -97,11 +100,21 @@ public final class ClusterRunner implements DriverRunner {
         }
     }
 
+    private List<DriverCall> listCalls() throws IOException {
+        synchronized (journal) {
+            if (options.mode() == RunOptions.Mode.RESUME && !hasRecordedInterruptedCalls) {
+                InterruptedCalls.recordTaskChanges(journal, jobs.listJobs(options.runId()), storage.catalog());
+                hasRecordedInterruptedCalls = true;
+            }
+            return journal.listCalls();
+        }
+    }
+
     private static DriverResult recordEnd(DriverSession session, DriverResult result) {
         try {
             if (session.getRecorder().orElse(null) instanceof CallRecorder recorder) {
                 for (JobReport job : session.getReports().values()) {
-                    session.getInputs().recordTaskAccesses(job.getId());
+                    session.getInputs().recordTaskAccesses(job);
                 }
                 recorder.recordEnd(
                         result.isSuccess() ? DriverCompletions.encodeCompletion(session) : ByteString.EMPTY,

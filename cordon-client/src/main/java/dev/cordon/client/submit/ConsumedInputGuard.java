@@ -33,6 +33,10 @@ final class ConsumedInputGuard {
         this.cluster = cluster;
         if (!consumedPaths.isEmpty()) {
             ownCalls.forEach(call -> protectedTrees.addAll(call.getOutputPathsList()));
+            if (protectedTrees.isEmpty()) {
+                // The results of a driver without a job's output are its own files.
+                ownCalls.forEach(call -> protectedTrees.addAll(call.getWrittenPathsList()));
+            }
             Iterables.concat(ownCalls, laterCalls).forEach(call -> writtenTrees.addAll(call.getWrittenPathsList()));
             consumedPaths.forEach(path -> consumedAncestors.addAll(PathStates.listAncestors(path)));
         }

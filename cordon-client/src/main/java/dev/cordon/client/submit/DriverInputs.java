@@ -9,6 +9,8 @@ import dev.cordon.protocol.catalog.PathState;
 import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.InputFile;
+import dev.cordon.protocol.job.JobReport;
+import dev.cordon.protocol.job.JobState;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.PathDigests;
 import java.io.FileNotFoundException;
@@ -44,6 +46,7 @@ final class DriverInputs {
     private final Set<String> writtenTrees = ConcurrentHashMap.newKeySet();
     private final Set<String> createdPaths = ConcurrentHashMap.newKeySet();
     private final Set<String> taskOutputPaths = ConcurrentHashMap.newKeySet();
+    private final Map<String, Long> oldStatesByTaskPath = new ConcurrentHashMap<>();
 
     /** The entries of each listed directory just before the driver's first change below it. */
     private final Map<String, List<PathStatus>> unchangedListingsByKey = new ConcurrentHashMap<>();
@@ -107,8 +110,12 @@ final class DriverInputs {
         return state;
     }
 
-    void recordTaskAccesses(long jobId) throws IOException {
-        for (PathState state : catalog.listJobPathStates(jobId)) {
+    /** Call for the jobs in the order of their submission. The changes of a job that has failed are undone. */
+    void recordTaskAccesses(JobReport job) throws IOException {
+        for (PathState state : catalog.listJobPathStates(job.getId())) {
+            if (state.hasOldState() && job.getState() != JobState.JOB_STATE_FAILED && job.getState() != JobState.JOB_STATE_KILLED) {
+                oldStatesByTaskPath.putIfAbsent(state.getPath(), state.getOldState());
+            }
             if (state.getWritten()) {
                 recordCreation(state.getPath());
                 taskOutputPaths.add(state.getPath());
@@ -116,6 +123,11 @@ final class DriverInputs {
                 recordState(createKey(state.getPath(), state.getDepth()), state.getDigest());
             }
         }
+    }
+
+    /** For each path that tasks have changed outside their output directories, the state before the first change. */
+    Map<String, Long> getOldStatesByTaskPath() {
+        return oldStatesByTaskPath;
     }
 
     void addSharedStates(Map<String, String> states) {
@@ -174,14 +186,19 @@ final class DriverInputs {
         inputsByJob.remove(jobId);
     }
 
-    /** The files that the driver's jobs depend on, apart from those that the driver or its jobs have written. */
+    /**
+     * The files that the driver or its jobs have read, apart from those that they had written, and those that the driver has
+     * rewritten and no job depends on, such as a log.
+     */
     Stream<InputFile> streamOriginalInputs() {
         return Stream.concat(
-                        inputsByJob.isEmpty() ? Stream.empty() : openedInputFiles.stream(),
+                        openedFiles.stream()
+  .filter(file -> (!inputsByJob.isEmpty() && openedInputFiles.contains(file)) || !isWithin(file.getPath(), producedTrees)),
                         inputsByJob.values().stream()
                                 .flatMap(input -> input.manifest.getFiles().stream()
                                         .filter(file -> !isWithin(file.getPath(), input.producedTrees))))
-                .filter(file -> !taskOutputPaths.contains(file.getPath()));
+                .filter(file -> !taskOutputPaths.contains(file.getPath())
+ || oldStatesByTaskPath.getOrDefault(file.getPath(), PathStates.ABSENT) == file.getVersion());
     }
 
     /** Whether the driver has moved, deleted or replaced a file that it or its jobs read, so that a second call would not repeat the first. */

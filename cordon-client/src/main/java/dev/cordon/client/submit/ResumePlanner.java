@@ -107,6 +107,10 @@ final class ResumePlanner {
                     }
                 }
             }
+            if (!isRepeatable) {
+                // The completion has the listings as they were before the call's own tasks changed them.
+                call.getChangesList().forEach(change -> addChange(call.getCallId(), change));
+            }
         }
 
         private void addChange(long callId, PathChange change) {

@@ -104,7 +104,9 @@ final class TaskAccesses {
         Map<String, PathDepth> depths = new TreeMap<>(depthsByPath);
         ownPaths.forEach(path -> depths.putIfAbsent(path, PathDepth.PATH_DEPTH_STATUS));
         return depths.entrySet().stream()
-                .map(entry -> PathState.newBuilder()
+                .map(entry -> (ownPaths.contains(entry.getKey())
+                                ? describeChange(namespace, entry.getKey(), jobId)
+                                : PathState.newBuilder())
                         .setPath(entry.getKey())
                         .setDepth(entry.getValue())
                         .setDigest(computeDigest(namespace, entry.getKey(), entry.getValue(), jobId))
@@ -112,6 +114,22 @@ final class TaskAccesses {
                                 && !(namespace.findNode(entry.getKey()) instanceof PathNode.Directory))
                         .build())
                 .toList();
+    }
+
+    private static PathState.Builder describeChange(Namespace namespace, String path, long jobId) {
+        PathState.Builder state = PathState.newBuilder();
+        if (namespace.getHistory().findState(path, jobId, TaskStage.TASK_STAGE_SETUP) instanceof PathHistory.State old) {
+            switch (old.node()) {
+                case null -> state.setOldState(0);
+                case FileVersion file -> state.setOldState(file.getVersion());
+                case PathNode.Directory _ -> {
+                    if (!(namespace.findNode(path) instanceof PathNode.Directory)) {
+                        state.setOldState(-1);
+                    }
+                }
+            }
+        }
+        return state;
     }
 
     static boolean areCurrent(Namespace namespace, List<PathState> states) {

@@ -7,6 +7,8 @@ import java.io.FileReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import org.apache.hadoop.mapreduce.lib.input.FileSplit;
+import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
@@ -71,6 +73,17 @@ public final class ResumeJobs extends Configured implements Tool {
         protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
             String[] fields = line.toString().split("\t");
             context.write(new Text(fields[0]), new LongWritable(factor * Long.parseLong(fields[1])));
+        }
+    }
+
+    /** Copies its input file, and moves it beside its directory. */
+    public static final class MovingMapper extends Mapper<LongWritable, Text, LongWritable, Text> {
+        @Override
+        protected void cleanup(Context context) throws IOException {
+            Path source = ((FileSplit) context.getInputSplit()).getPath();
+            if (!FileSystem.get(context.getConfiguration()).rename(source, source.getParent().suffix("-archived"))) {
+                throw new IOException("Cannot rename " + source);
+            }
         }
     }
 
@@ -190,6 +203,21 @@ public final class ResumeJobs extends Configured implements Tool {
                 runJob(job);
             }
             case "move" -> files.rename(input, new Path(root, "archived"));
+            case "task-move" -> {
+                Job job = createJob(input, output);
+                job.setMapperClass(MovingMapper.class);
+                job.setNumReduceTasks(0);
+                runJob(job);
+            }
+            case "merge" -> {
+                try (OutputStream merged = files.create(new Path(output, "part-merged"))) {
+                    for (FileStatus file : files.listStatus(input)) {
+                        try (InputStream content = files.open(file.getPath())) {
+                            content.transferTo(merged);
+                        }
+                    }
+                }
+            }
             case "delete" -> files.delete(input, true);
             case "lookup" -> {
                 getConf().set("rate.path", root + "/rates/rate");

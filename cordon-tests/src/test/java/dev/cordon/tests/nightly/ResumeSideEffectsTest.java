@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Resumes runs whose drivers and jobs move files or write to databases. */
 class ResumeSideEffectsTest extends ResumeFixture {
@@ -237,6 +239,42 @@ class ResumeSideEffectsTest extends ResumeFixture {
                 .isEqualTo(expected)
                 .containsEntry("totals/part-r-00000", "ICU\t27\n")
                 .containsEntry("out/plain/part-r-00000", "ICU\t7\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void inputThatTasksHaveArchivedRecallsNoDriverWithOrWithoutAJob(boolean isInterrupted) throws Exception {
+        String root = "archived-" + isInterrupted;
+        createInput(root);
+        Path manifest = writeManifest(
+                describeJob("report", "-Dinput=days/2, plain, /" + root),
+                describeJob("merge", "-Dinput=days/2, '-Dfactor=${FACTOR}', merge, /" + root),
+                describeJob(
+                        "archive",
+                        "'-Dend.gate=%s', -Dinput=days/2, task-move, /%s".formatted(directory.resolve(root + "-gate"), root),
+                        "report",
+                        "merge"));
+        String runId;
+        if (isInterrupted) {
+            Gate gate = closeGate(root);
+            RunningCommand first = cordon.startCommand("batch", "--set=FACTOR=1", manifest);
+            gate.waitUntilReached(first);
+            first.process().destroyForcibly();
+            runId = getRunId(first.result().join());
+            gate.open();
+        } else {
+            runId = getRunId(cordon.run("batch", "--set=FACTOR=1", manifest).assertSuccess());
+        }
+        Map<String, String> expected = cordon.downloadTree("/" + root);
+
+        CommandResult resume = cordon.run("batch", "--resume", runId, "--set=FACTOR=1", manifest);
+        cordon.run("batch", "--resume", runId, "--set=FACTOR=2", manifest).assertFailure(1, "restore that input");
+
+        assertThat(resume.exitStatus()).as(resume.errors()).isEqualTo(isInterrupted ? 1 : 0);
+        assertThat(cordon.downloadTree("/" + root))
+                .isEqualTo(expected)
+                .containsEntry("out/plain/part-r-00000", "ICU\t10\n")
+                .containsEntry("out/merge/part-merged", "ICU\t10\n");
     }
 
     @Test
