@@ -31,6 +31,8 @@ manual allows a rerun of a job whose output is gone, but here the resume's own c
 | A driver that skips jobs gives the next ones their IDs | Fixed: in a run, the ID also depends on the job's settings. |
 | A method near 64 KB no longer fits after `AccessRewriter` | Fixed: the large methods of such a class are not observed, and count as a subprocess. |
 | A driver that deletes its output first runs its job in each resume | Kept, unless new versions would recall a driver whose input the run has consumed. To skip it would trade a needless job for a stale result after a read that is not observed. |
+| A driver that only lists files, as for an index, is called again after a later driver has archived them | **Not fixed**, and not reproduced. Only opened files and the input of jobs count as input. |
+| A failed driver without a job exports archived input to a local file or a database again | **Not fixed**, and not reproduced. Only its cluster files and its jobs' tables are protected. |
 | Tasks' reads outside the cluster, and the calls of `-libjars` classes in a driver | **Not fixed.** A resume cannot tell whether a table has changed without running the job, and Hadoop's own loader defines those classes. |
 
 The tests of the fixes are `ResumeTest.skippedDriverSeesWhatOnlyHadoopReadsAndSkippedJobKeepsItsId` and `ExitRewriterTest`.

@@ -149,12 +149,12 @@ public final class DriverCalls {
                 .flatMap(loader -> loader.getEnvironment().findDryRunGuard());
     }
 
-    private static void checkCall(DryRunGuard guard, String method, List<@Nullable Object> operands) {
+    static void checkCall(DryRunGuard guard, String method, List<@Nullable Object> operands) {
         if (SQL_METHOD.matcher(method).matches()) {
             findText(operands).ifPresent(guard::checkSql);
         } else if (REMOVING_NAME.matcher(method).matches()) {
             listLocalPaths(method, operands).stream().limit(1).forEach(guard::checkRemoval);
-        } else if (WRITING_NAME.matcher(method).matches()) {
+        } else if (WRITING_NAME.matcher(method).matches() || method.contains(".copy")) {
             listLocalPaths(method, operands).forEach(guard::recordWrite);
         }
     }

@@ -1,5 +1,7 @@
 package dev.cordon.client.driver;
 
+import com.google.common.collect.Streams;
+import com.google.common.io.Files;
 import dev.cordon.jvm.SqlStatements;
 import java.io.File;
 import java.util.Set;
@@ -28,11 +30,16 @@ public final class DryRunGuard {
     /** Precedes the deletion or the move of the local file or directory {@code path}. */
     void checkRemoval(String path) {
         File file = new File(path).getAbsoluteFile();
-        if (hasDroppedWrite && file.exists() && !createdFiles.contains(file)) {
+        if (hasDroppedWrite
+                && Streams.stream(Files.fileTraverser().breadthFirst(file)).anyMatch(this::isEarlierFile)) {
             throw new IllegalStateException(
                     "explain has dropped the driver's writes to the cluster, so it refuses to remove the local path "
                             + path);
         }
+    }
+
+    private boolean isEarlierFile(File file) {
+        return file.exists() && !file.isDirectory() && !createdFiles.contains(file);
     }
 
     /** Precedes the preparation or execution of {@code text}. */

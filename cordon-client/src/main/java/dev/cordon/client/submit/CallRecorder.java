@@ -152,7 +152,8 @@ final class CallRecorder {
         List<InputFile> inputFiles = inputs.streamOriginalInputs().toList();
         for (InputFile file : inputFiles) {
             long newState = newStates.getOrDefault(file.getPath(), ABSENT);
-            if (newState != file.getVersion() && (isWithin(file.getPath(), writtenTrees) || oldStatesByPath.containsKey(file.getPath()))) {
+            if (newState != file.getVersion()
+                    && (isWithin(file.getPath(), writtenTrees) || oldStatesByPath.containsKey(file.getPath()))) {
                 record.addReplacedInputs(createChange(file.getPath(), file.getVersion(), newState));
             }
         }

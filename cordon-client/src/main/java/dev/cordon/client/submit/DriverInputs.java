@@ -113,7 +113,9 @@ final class DriverInputs {
     /** Call for the jobs in the order of their submission. The changes of a job that has failed are undone. */
     void recordTaskAccesses(JobReport job) throws IOException {
         for (PathState state : catalog.listJobPathStates(job.getId())) {
-            if (state.hasOldState() && job.getState() != JobState.JOB_STATE_FAILED && job.getState() != JobState.JOB_STATE_KILLED) {
+            if (state.hasOldState()
+                    && job.getState() != JobState.JOB_STATE_FAILED
+                    && job.getState() != JobState.JOB_STATE_KILLED) {
                 oldStatesByTaskPath.putIfAbsent(state.getPath(), state.getOldState());
             }
             if (state.getWritten()) {
@@ -193,12 +195,13 @@ final class DriverInputs {
     Stream<InputFile> streamOriginalInputs() {
         return Stream.concat(
                         openedFiles.stream()
-  .filter(file -> (!inputsByJob.isEmpty() && openedInputFiles.contains(file)) || !isWithin(file.getPath(), producedTrees)),
+                                .filter(file -> (!inputsByJob.isEmpty() && openedInputFiles.contains(file))
+                                        || !isWithin(file.getPath(), producedTrees)),
                         inputsByJob.values().stream()
                                 .flatMap(input -> input.manifest.getFiles().stream()
                                         .filter(file -> !isWithin(file.getPath(), input.producedTrees))))
                 .filter(file -> !taskOutputPaths.contains(file.getPath())
- || oldStatesByTaskPath.getOrDefault(file.getPath(), PathStates.ABSENT) == file.getVersion());
+                        || oldStatesByTaskPath.getOrDefault(file.getPath(), PathStates.ABSENT) == file.getVersion());
     }
 
     /** Whether the driver has moved, deleted or replaced a file that it or its jobs read, so that a second call would not repeat the first. */

@@ -31,7 +31,8 @@ final class InterruptedCalls {
             Set<String> inputTrees = Set.copyOf(job.getInputPathsList());
             for (PathState state : catalog.listJobPathStates(job.getId())) {
                 if (state.hasOldState()) {
-                    PathChange change = CallRecorder.createChange(state.getPath(), state.getOldState(), PathStates.UNKNOWN);
+                    PathChange change =
+                            CallRecorder.createChange(state.getPath(), state.getOldState(), PathStates.UNKNOWN);
                     record.addChanges(change);
                     if (hasSucceeded && state.getOldState() > 0 && PathStates.isWithin(state.getPath(), inputTrees)) {
                         record.addReplacedInputs(change);
@@ -42,7 +43,8 @@ final class InterruptedCalls {
                 if (record.getReplacedInputsCount() > 0 && !job.getOutputPath().isEmpty()) {
                     record.addOutputPaths(job.getOutputPath());
                 }
-                journal.writeRecord(record.setCallId(call.getCallId() != 0 ? call.getCallId() : journal.createSequence()));
+                journal.writeRecord(
+                        record.setCallId(call.getCallId() != 0 ? call.getCallId() : journal.createSequence()));
                 lastCallsByDriver.put(driverName, record.build());
             }
         }

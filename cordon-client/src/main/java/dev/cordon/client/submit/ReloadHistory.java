@@ -49,7 +49,8 @@ final class ReloadHistory implements ReloadGuard.History {
         Set<Long> ownIds = listOwnIds();
         for (JobReport listed :
                 session.getRunner().getJobs().listJobs(session.getOptions().runId())) {
-            if (!InterruptedCalls.getDriverName(listed).equals(session.getDriver().name())) {
+            if (!InterruptedCalls.getDriverName(listed)
+                    .equals(session.getDriver().name())) {
                 continue;
             }
             JobReport job = listed;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,5 +30,20 @@ class DryRunGuardTest {
 
         guard.checkRemoval(own);
         assertThatThrownBy(() -> guard.checkRemoval(earlier)).hasMessageContaining(earlier);
+    }
+
+    @Test
+    void directoryIsRemovableWhileItHoldsOnlyTheDriversOwnCopy(@TempDir Path directory) throws IOException {
+        Path earlier = Files.writeString(directory.resolve("earlier"), "a");
+        Path temporary = Files.createTempDirectory(directory, "lookup");
+        Path copy = temporary.resolve("copy");
+        DriverCalls.checkCall(guard, "java/nio/file/Files.copy", List.of(earlier, copy));
+        Files.copy(earlier, copy);
+        guard.recordDroppedWrite();
+
+        guard.checkRemoval(copy.toString());
+        guard.checkRemoval(temporary.toString());
+        assertThatThrownBy(() -> guard.checkRemoval(earlier.toString())).hasMessageContaining("refuses");
+        assertThatThrownBy(() -> guard.checkRemoval(directory.toString())).hasMessageContaining("refuses");
     }
 }

@@ -118,7 +118,8 @@ final class TaskAccesses {
 
     private static PathState.Builder describeChange(Namespace namespace, String path, long jobId) {
         PathState.Builder state = PathState.newBuilder();
-        if (namespace.getHistory().findState(path, jobId, TaskStage.TASK_STAGE_SETUP) instanceof PathHistory.State old) {
+        if (namespace.getHistory().findState(path, jobId, TaskStage.TASK_STAGE_SETUP)
+                instanceof PathHistory.State old) {
             switch (old.node()) {
                 case null -> state.setOldState(0);
                 case FileVersion file -> state.setOldState(file.getVersion());

@@ -7,8 +7,6 @@ import java.io.FileReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import org.apache.hadoop.mapreduce.lib.input.FileSplit;
-import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
@@ -40,6 +38,7 @@ import org.apache.hadoop.mapreduce.lib.db.DBConfiguration;
 import org.apache.hadoop.mapreduce.lib.db.DBOutputFormat;
 import org.apache.hadoop.mapreduce.lib.db.DBWritable;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
+import org.apache.hadoop.mapreduce.lib.input.FileSplit;
 import org.apache.hadoop.mapreduce.lib.jobcontrol.ControlledJob;
 import org.apache.hadoop.mapreduce.lib.jobcontrol.JobControl;
 import org.apache.hadoop.mapreduce.lib.map.TokenCounterMapper;
@@ -81,7 +80,8 @@ public final class ResumeJobs extends Configured implements Tool {
         @Override
         protected void cleanup(Context context) throws IOException {
             Path source = ((FileSplit) context.getInputSplit()).getPath();
-            if (!FileSystem.get(context.getConfiguration()).rename(source, source.getParent().suffix("-archived"))) {
+            if (!FileSystem.get(context.getConfiguration())
+                    .rename(source, source.getParent().suffix("-archived"))) {
                 throw new IOException("Cannot rename " + source);
             }
         }

@@ -251,7 +251,8 @@ class ResumeSideEffectsTest extends ResumeFixture {
                 describeJob("merge", "-Dinput=days/2, '-Dfactor=${FACTOR}', merge, /" + root),
                 describeJob(
                         "archive",
-                        "'-Dend.gate=%s', -Dinput=days/2, task-move, /%s".formatted(directory.resolve(root + "-gate"), root),
+                        "'-Dend.gate=%s', -Dinput=days/2, task-move, /%s"
+                                .formatted(directory.resolve(root + "-gate"), root),
                         "report",
                         "merge"));
         String runId;
