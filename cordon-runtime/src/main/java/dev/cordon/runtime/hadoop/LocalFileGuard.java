@@ -45,9 +45,7 @@ public final class LocalFileGuard {
             .map(name -> normalizePath(System.getProperty(name)))
             .toList();
 
-    /** What a subprocess writes is unknown. */
-    private static final Pattern UNCONDITIONAL_METHOD =
-            Pattern.compile("(ProcessBuilder|Runtime|Shell).*\\.(start|exec).*|.*\\.createTemp.*");
+    private static final Pattern SUBPROCESS_METHOD = Pattern.compile("(ProcessBuilder|Runtime|Shell).*\\.(start|exec).*");
 
     /** The boolean parameter of these selects appending. */
     private static final Pattern APPEND_FLAG_METHOD =
@@ -72,7 +70,7 @@ public final class LocalFileGuard {
         if (isExternal && (isAppend(method, operands) || method.contains(".createTemp"))) {
             JobGuard.beforeRawWrite(method);
         }
-        if (UNCONDITIONAL_METHOD.matcher(method).matches() || paths.stream().anyMatch(LocalFileGuard::isPrivate)) {
+        if (SUBPROCESS_METHOD.matcher(method).matches() || method.contains(".createTemp") || paths.stream().anyMatch(LocalFileGuard::isPrivate)) {
             requireOwnDirectory(method);
         }
         if (isExternal && !JobGuard.hasExemptCaller()) {
@@ -107,13 +105,16 @@ public final class LocalFileGuard {
                 && PROCESS_ID.matcher(String.valueOf(path.getFileName())).find();
     }
 
-    private static boolean isExternal(String path) {
+    static boolean isExternal(String path) {
         return !isPrivate(path) && (!path.startsWith("/dev/") || path.startsWith("/dev/shm/"));
     }
 
     public static void requireOwnDirectory(String method) {
         JobExecution.beforeOperationOfCurrent(
                 method + ", which needs a working directory of its own", ProcessStateGuard.Effect.REPLACES_STATE);
+        if (SUBPROCESS_METHOD.matcher(method).matches()) {
+            JobExecution.beforeSubprocess();
+        }
     }
 
     private static boolean isPrivate(String path) {
@@ -172,7 +173,7 @@ public final class LocalFileGuard {
                 });
     }
 
-    private static String normalizePath(String path) {
+    static String normalizePath(String path) {
         return Files.simplifyPath(new File(path).getAbsolutePath()) + "/";
     }
 

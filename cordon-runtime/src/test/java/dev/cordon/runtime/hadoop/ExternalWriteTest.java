@@ -80,6 +80,7 @@ class ExternalWriteTest {
     @CsvSource({"stream, 1", "writer, 1", "option, 1", "library, 1", "random-access, 1", "overwrite, 0", "read, 0"})
     void appendIsAWriteOutsideThePrivateDirectories(String kind, int expectedWriteCount) throws Exception {
         assertThat(listWrites(FileWrites.class, kind, new File("/absent/file"))).hasSize(expectedWriteCount);
+        assertThat(listWrites(FileWrites.class, kind, new File("/dev/shm/absent/file"))).hasSize(expectedWriteCount);
         assertThat(listWrites(FileWrites.class, kind, new File("absent/file"))).isEmpty();
     }
 
