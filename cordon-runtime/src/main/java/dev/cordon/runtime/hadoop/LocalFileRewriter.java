@@ -68,6 +68,7 @@ final class LocalFileRewriter implements Opcodes {
         }
         ClassNode node = new ClassNode();
         new ClassReader(bytecode).accept(node, 0);
+        MethodReferences.addBridges(node, LocalFileRewriter::mayChangeFile);
         for (MethodNode method : node.methods) {
             int firstLocal = method.maxLocals;
             for (AbstractInsnNode instruction : method.instructions.toArray()) {
@@ -104,7 +105,7 @@ final class LocalFileRewriter implements Opcodes {
         }
     }
 
-    /** The operands of a method reference are unknown where it is created. */
+    /** For a method reference without a bridge, whose operands are unknown. */
     private static void guardReferences(MethodNode method, InvokeDynamicInsnNode site) {
         for (Object argument : site.bsmArgs) {
             if (argument instanceof Handle handle) {

@@ -1,5 +1,9 @@
 package dev.cordon.runtime.hadoop;
 
+import org.apache.commons.io.function.IOBiFunction;
+import java.util.function.BooleanSupplier;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.FileWriteMode;
@@ -77,7 +81,7 @@ class ExternalWriteTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"stream, 1", "writer, 1", "option, 1", "library, 1", "random-access, 1", "overwrite, 0", "read, 0"})
+    @CsvSource({"stream, 1", "writer, 1", "option, 1", "library, 1", "random-access, 1", "constructor-reference, 1", "static-reference, 1", "instance-reference, 0", "overwrite, 0", "read, 0"})
     void appendIsAWriteOutsideThePrivateDirectories(String kind, int expectedWriteCount) throws Exception {
         assertThat(listWrites(FileWrites.class, kind, new File("/absent/file"))).hasSize(expectedWriteCount);
         assertThat(listWrites(FileWrites.class, kind, new File("/dev/shm/absent/file"))).hasSize(expectedWriteCount);
@@ -169,6 +173,18 @@ class ExternalWriteTest {
                         com.google.common.io.Files.asByteSink(file, FileWriteMode.APPEND)
                                 .write(new byte[1]);
                     case "random-access" -> new RandomAccessFile(file, "rw").close();
+                    case "constructor-reference" -> {
+                        IOBiFunction<File, Boolean, FileOutputStream> opener = FileOutputStream::new;
+                        opener.apply(file, true).close();
+                    }
+                    case "static-reference" -> {
+                        IOBiFunction<Path, OpenOption[], OutputStream> opener = Files::newOutputStream;
+                        opener.apply(file.toPath(), new OpenOption[] {StandardOpenOption.APPEND}).close();
+                    }
+                    case "instance-reference" -> {
+                        BooleanSupplier deletion = file::delete;
+                        return deletion.getAsBoolean() || Stream.of(file).anyMatch(File::delete);
+                    }
                     case "overwrite" -> new FileOutputStream(file, false).close();
                     default -> new RandomAccessFile(file, "r").close();
                 }
