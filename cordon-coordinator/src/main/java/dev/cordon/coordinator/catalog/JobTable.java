@@ -12,6 +12,7 @@ import dev.cordon.protocol.cataloglog.JobRead;
 import dev.cordon.protocol.cataloglog.StoredJob;
 import dev.cordon.protocol.cataloglog.StoredJobOrBuilder;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.job.ExternalWrite;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
@@ -29,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -227,9 +229,20 @@ final class JobTable {
         }
         TaskAccesses accesses = getPins(jobId).accesses;
         if (accesses.isRetry(attempt)) {
-            new SideOutputs(namespace).rollBackAttempts(jobId, attempt, accesses::hasOpened, timeMillis);
+            new SideOutputs(namespace)
+                    .rollBackAttempts(jobId, attempt, accesses::hasOpened, listWritingTaskIds(jobId), timeMillis);
         }
         accesses.admitAttempt(attempt);
+    }
+
+    /** The tasks that were permitted to write outside the cluster, and may have removed the source of their files there. */
+    private Set<String> listWritingTaskIds(long jobId) {
+        return getPins(jobId)
+                .accesses
+                .listTaskIds(getJob(jobId).getReport().getExternalWritesMap().values().stream()
+                        .filter(write -> !write.getAssumed() && write.getAttemptNumber() != 0)
+                        .map(ExternalWrite::getAttemptNumber)
+                        .collect(Collectors.toSet()));
     }
 
     void validateAcceptedAttempts(long jobId, List<Long> acceptedNumbers) {
@@ -419,6 +432,7 @@ final class JobTable {
         }
         ended.addAllPathStates(listPathStates(job));
         if (finalReport.getState() != JobState.JOB_STATE_SUCCEEDED) {
+            new SideOutputs(namespace).keepWrittenFiles(jobId, listWritingTaskIds(jobId));
             new SideOutputs(namespace).rollBackJob(jobId, report.getFailedTaskId(), timeMillis);
         } else if (!spec.getClientId().isEmpty()) {
             ended.clearJobIdsByCreatedPath()

@@ -31,7 +31,8 @@ record SideOutputs(Namespace namespace) {
     }
 
     /** Undoes the changes that {@code attempt} is about to repeat, or else rejects it. */
-    void rollBackAttempts(long jobId, TaskAttempt attempt, Predicate<String> isOpened, long timeMillis) {
+    void rollBackAttempts(
+            long jobId, TaskAttempt attempt, Predicate<String> isOpened, Set<String> writingTaskIds, long timeMillis) {
         Predicate<UndoLog.Writer> isRepeated = writer -> writer.jobId() == jobId
                 && (writer.taskId().equals(attempt.getTaskId())
                         || (attempt.getEnclosedStagesList().contains(writer.stage())
@@ -42,7 +43,24 @@ record SideOutputs(Namespace namespace) {
                     "a task has to run again, but another writer's later change prevents the undo of its change of %s",
                     path);
         }
+        List<String> onlyCopies =
+                listWrittenFiles(jobId, isRepeated.and(writer -> writingTaskIds.contains(writer.taskId())));
+        if (!onlyCopies.isEmpty()) {
+            throw reject(Status.DATA_LOSS, "the task that wrote %s would have to run again", onlyCopies.getFirst());
+        }
         rollBackFiles(jobId, isRepeated, timeMillis);
+    }
+
+    /** Exempts the files that the tasks {@code taskIds} have written from {@link #rollBackJob}. */
+    void keepWrittenFiles(long jobId, Set<String> taskIds) {
+        listWrittenFiles(jobId, writer -> writer.jobId() == jobId && taskIds.contains(writer.taskId()))
+                .forEach(namespace.getHistory().getUndoLog()::keepPath);
+    }
+
+    private List<String> listWrittenFiles(long jobId, Predicate<UndoLog.Writer> isSelected) {
+        return namespace.getHistory().getUndoLog().listLastChanges(isSelected).stream()
+                .filter(path -> hasCreator(path, jobId))
+                .toList();
     }
 
     /** Rejects a repeated map task's change of paths that a reduce task has changed, since it would act on that later state. */

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** What one running job's tasks have done with cluster paths other than its input files and its output directory. */
 final class TaskAccesses {
@@ -67,6 +68,13 @@ final class TaskAccesses {
                         taskId);
             }
         });
+    }
+
+    /** The IDs of the tasks whose latest admitted attempt has one of {@code numbers}. */
+    Set<String> listTaskIds(Set<Long> numbers) {
+        return stagesByTask.keySet().stream()
+                .filter(taskId -> numbers.contains(attemptNumbersByTask.get(taskId)))
+                .collect(Collectors.toSet());
     }
 
     boolean hasOpened(String path) {

@@ -126,6 +126,13 @@ final class UndoLog {
                 .anyMatch(isSelected);
     }
 
+    /** The paths that a selected writer has changed last. */
+    List<String> listLastChanges(Predicate<Writer> isSelected) {
+        return entriesByPath.keySet().stream()
+                .filter(path -> isLastWriter(path, isSelected))
+                .toList();
+    }
+
     private boolean isLastWriter(String path, Predicate<Writer> isSelected) {
         return entriesByPath.get(path) instanceof List<Entry> entries && isSelected.test(entries.getLast().writer);
     }

@@ -27,17 +27,27 @@ final class ChangedLocalPaths {
     }
 
     /**
-     * Returns the entry of {@code key} with the requested path. Empty if that path is new, and the attempt has not
+     * Returns the entry of {@code key} with the requested path and without the deleted ones. Empty if that path is new, and the attempt has not
      * changed every path of the earlier attempts.
      */
     Optional<PathHashes> tryAddPath(JobPlan plan, int key, FileChangeRequest request) {
-        long hash = Hashing.sha256().hashUnencodedChars(request.getPath()).asLong();
+        Set<Long> deletedHashes = request.getDeletedPathsList().stream()
+                .map(ChangedLocalPaths::hashPath)
+                .collect(Collectors.toSet());
+        hashesByKey.computeIfPresent(
+                key,
+                (_, earlier) -> PathHashes.newBuilder()
+                        .addAllHashes(earlier.getHashesList().stream()
+                                .filter(hash -> !deletedHashes.contains(hash))
+                                .toList())
+                        .build());
+        long hash = hashPath(request.getPath());
         Set<Long> earlierHashes = hashesByKey.entrySet().stream()
                 .filter(entry -> entry.getKey() == key || enclosesTask(plan, key, entry.getKey()))
                 .flatMap(entry -> entry.getValue().getHashesList().stream())
                 .collect(Collectors.toSet());
         PathHashes hashes = hashesByKey.getOrDefault(key, PathHashes.getDefaultInstance());
-        if (earlierHashes.contains(hash)) {
+        if (request.getPath().isEmpty() || earlierHashes.contains(hash)) {
             return Optional.of(hashes);
         }
         if (request.getIndex() < earlierHashes.size()) {
@@ -46,6 +56,10 @@ final class ChangedLocalPaths {
         PathHashes extended = hashes.toBuilder().addHashes(hash).build();
         hashesByKey.put(key, extended);
         return Optional.of(extended);
+    }
+
+    private static long hashPath(String path) {
+        return Hashing.sha256().hashUnencodedChars(path).asLong();
     }
 
     /** After a restart, the committer's task may run what were separate tasks. */

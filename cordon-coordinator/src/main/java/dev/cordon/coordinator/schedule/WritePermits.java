@@ -180,7 +180,10 @@ final class WritePermits {
         if (job.phase != ScheduledJob.Phase.RUNNING) {
             return false;
         }
-        var unused = saveWrite(job, key, ExternalWrite.getDefaultInstance())
+        var unused = saveWrite(
+                        job,
+                        key,
+                        ExternalWrite.newBuilder().setAttemptNumber(taskId).build())
                 .whenCompleteAsync(
                         (report, error) -> {
                             boolean isPermitted = error == null && mayProceed(session, taskId, job, report);

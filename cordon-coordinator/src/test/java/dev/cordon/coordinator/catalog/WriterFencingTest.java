@@ -19,6 +19,7 @@ import dev.cordon.protocol.cataloglog.JobRead;
 import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.cataloglog.LogResult;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.job.ExternalWrite;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
@@ -89,6 +90,24 @@ class WriterFencingTest {
 
         assertStatus(driver.apply(createCommit(jobId, 3)), Status.OK);
         assertThat(driver.listFilePaths()).containsExactly("/complete");
+    }
+
+    @Test
+    void filesOfATaskThatWroteOutsideTheClusterOutliveItsRetryAndItsJob() {
+        long jobId = driver.submitJob(driver.createJob("/out")).getJobReport().getId();
+        driver.apply(LogRecord.newBuilder()
+                .setUpdateJob(JobReport.newBuilder()
+                        .setId(jobId)
+                        .putExternalWrites(
+                                0,
+                                ExternalWrite.newBuilder().setAttemptNumber(1).build())));
+        driver.applyChange(createWrite(jobId, "reduce-0", 1, "/landed/moved"));
+        driver.applyChange(createWrite(jobId, "reduce-1", 2, "/landed/computed"));
+
+        assertStatus(driver.applyChange(createWrite(jobId, "reduce-0", 3, "/landed/next")), Status.DATA_LOSS);
+        driver.endJob(jobId, JobState.JOB_STATE_FAILED);
+
+        assertThat(driver.listFilePaths()).containsExactly("/landed/moved");
     }
 
     private static LogRecord.Builder createCommit(long jobId, long acceptedNumber) {

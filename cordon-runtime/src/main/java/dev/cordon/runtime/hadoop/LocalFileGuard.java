@@ -18,7 +18,6 @@ import java.io.PrintStream;
 import java.io.Reader;
 import java.io.UnsupportedEncodingException;
 import java.io.Writer;
-import java.net.URI;
 import java.nio.charset.Charset;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -32,7 +31,6 @@ import java.util.Scanner;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.util.functional.InvocationRaisingIOE;
 import org.jspecify.annotations.Nullable;
 
@@ -45,15 +43,13 @@ public final class LocalFileGuard {
             .map(name -> normalizePath(System.getProperty(name)))
             .toList();
 
-    private static final Pattern SUBPROCESS_METHOD = Pattern.compile("(ProcessBuilder|Runtime|Shell).*\\.(start|exec).*");
+    private static final Pattern SUBPROCESS_METHOD =
+            Pattern.compile("(ProcessBuilder|Runtime|Shell).*\\.(start|exec).*");
 
     /** The boolean parameter of these selects appending. */
     private static final Pattern APPEND_FLAG_METHOD =
             Pattern.compile("new \\w*File(OutputStream|Writer\\w*)|(File|Path)Utils\\.(write\\w*|\\w+OutputStream)");
 
-    private static final Pattern DIRECTORY_METHOD = Pattern.compile("(?i).*\\.\\w*(mkdir|create(Parent)?Dir).*");
-    private static final Pattern REMOVING_METHOD =
-            Pattern.compile("(?i).*\\.\\w*(delete|rename|move|cleanDirectory).*");
     private static final Pattern PROCESS_ID =
             Pattern.compile("(?<!\\p{Alnum})" + ProcessHandle.current().pid() + "(?!\\p{Alnum})");
 
@@ -61,26 +57,27 @@ public final class LocalFileGuard {
 
     /** {@code operands} are the receiver, if any, and the arguments; null for a primitive other than a boolean. */
     public static void beforeChange(String method, @Nullable Object[] operands) {
-        List<String> paths = opensForReading(method, operands)
-                ? List.of()
-                : listLocalPaths(method, operands)
-                        .map(LocalFileGuard::normalizePath)
-                        .toList();
+        List<LocalOperands.Change> changes =
+                opensForReading(method, operands) ? List.of() : LocalOperands.listChanges(method, operands);
+        List<String> paths =
+                changes.stream().map(change -> normalizePath(change.path())).toList();
         boolean isExternal = paths.stream().anyMatch(LocalFileGuard::isExternal);
         if (isExternal && (isAppend(method, operands) || method.contains(".createTemp"))) {
             JobGuard.beforeRawWrite(method);
         }
-        if (SUBPROCESS_METHOD.matcher(method).matches() || method.contains(".createTemp") || paths.stream().anyMatch(LocalFileGuard::isPrivate)) {
+        if (SUBPROCESS_METHOD.matcher(method).matches()
+                || method.contains(".createTemp")
+                || paths.stream().anyMatch(LocalFileGuard::isPrivate)) {
             requireOwnDirectory(method);
         }
         if (isExternal && !JobGuard.hasExemptCaller()) {
             for (int index = 0; index < paths.size(); index++) {
-                reportChange(method, paths.get(index), index == 0);
+                reportChange(method, paths.get(index), changes.get(index).kind());
             }
         }
     }
 
-    private static void reportChange(String method, String name, boolean isFirstOperand) {
+    private static void reportChange(String method, String name, LocalFileChange.Kind kind) {
         Path path;
         try {
             path = Path.of(name);
@@ -91,11 +88,6 @@ public final class LocalFileGuard {
         if (!isExternal(name) || isProcessMarker(method, path)) {
             return;
         }
-        LocalFileChange.Kind kind = DIRECTORY_METHOD.matcher(method).matches()
-                ? LocalFileChange.Kind.CREATE_DIRECTORY
-                : isFirstOperand && REMOVING_METHOD.matcher(method).matches()
-                        ? LocalFileChange.Kind.REMOVE
-                        : LocalFileChange.Kind.WRITE;
         JobExecution.beforeFileChange(new LocalFileChange(method, path, kind));
     }
 
@@ -145,32 +137,6 @@ public final class LocalFileGuard {
                 && (operands[1] instanceof Object[] options ? Arrays.asList(options) : operands[1])
                         instanceof Collection<?> all
                 && all.stream().allMatch(option -> option == StandardOpenOption.READ);
-    }
-
-    private static Stream<String> listLocalPaths(String method, @Nullable Object[] operands) {
-        if (method.startsWith("new ") && operands.length > 0 && operands[0] instanceof String name) {
-            return Stream.of(name.replaceFirst("^file:", "").replace("%t", System.getProperty("java.io.tmpdir")));
-        }
-        boolean namesLocalFiles = Arrays.stream(operands)
-                .anyMatch(operand -> operand instanceof FileSystem files
-                        && "file".equals(files.getUri().getScheme()));
-        List<Object> objects = Arrays.stream(operands)
-                .filter(Objects::nonNull)
-                .filter(operand -> !(operand instanceof Boolean))
-                .toList();
-        return (method.contains("ToLocal") ? objects.stream().skip(2) : objects.stream())
-                .flatMap(operand -> switch (operand) {
-                    case File file -> Stream.of(file.getPath());
-                    case String name when namesLocalFiles -> Stream.of(name);
-                    case Path path -> Stream.of(path.toString());
-                    case org.apache.hadoop.fs.Path path -> {
-                        URI uri = path.toUri();
-                        yield namesLocalFiles || method.contains("ToLocal") || "file".equals(uri.getScheme())
-                                ? Stream.ofNullable(uri.getPath())
-                                : Stream.empty();
-                    }
-                    default -> Stream.empty();
-                });
     }
 
     static String normalizePath(String path) {

@@ -52,7 +52,11 @@ final class MethodReferences implements Opcodes {
         System.arraycopy(captured, 0, parameters, 0, captured.length);
         Type result = isConstructor ? Type.getObjectType(target.getOwner()) : Type.getReturnType(target.getDesc());
         MethodNode bridge = new MethodNode(
-                ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC, name, Type.getMethodDescriptor(result, parameters), null, null);
+                ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC,
+                name,
+                Type.getMethodDescriptor(result, parameters),
+                null,
+                null);
         if (isConstructor) {
             bridge.visitTypeInsn(NEW, target.getOwner());
             bridge.visitInsn(DUP);

@@ -25,7 +25,8 @@ final class SubprocessGuard {
     private static final int MAX_ADDRESS_BYTES = 110;
 
     /** The C library connects to these to look up users and hosts, and to log. */
-    private static final Pattern SYSTEM_SOCKET = Pattern.compile("(/var)?/run/(nscd|systemd)/.*|/var/lib/sss/.*|/dev/log");
+    private static final Pattern SYSTEM_SOCKET =
+            Pattern.compile("(/var)?/run/(nscd|systemd)/.*|/var/lib/sss/.*|/dev/log");
 
     private static final ThreadLocal<@Nullable Boolean> HAS_FILTER = new InheritableThreadLocal<>();
 

@@ -155,7 +155,9 @@ final class SystemCallFilter {
         SystemCall call = new SystemCall(
                 threadId,
                 SystemCall.Type.fromNumber(notification.get(JAVA_INT, DATA_OFFSET + NUMBER_OFFSET)),
-                LongStream.of(notification.asSlice(DATA_OFFSET + ARGUMENTS_OFFSET).toArray(JAVA_LONG))
+                LongStream.of(notification
+                                .asSlice(DATA_OFFSET + ARGUMENTS_OFFSET)
+                                .toArray(JAVA_LONG))
                         .boxed()
                         .toList());
         THREADS.execute(() -> sendResponse(listener, id, isPermitted.test(call)));

@@ -1,9 +1,5 @@
 package dev.cordon.runtime.hadoop;
 
-import org.apache.commons.io.function.IOBiFunction;
-import java.util.function.BooleanSupplier;
-import java.nio.file.OpenOption;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.FileWriteMode;
@@ -24,6 +20,8 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.CallableStatement;
 import java.sql.Connection;
@@ -34,7 +32,9 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOBiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,10 +81,22 @@ class ExternalWriteTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"stream, 1", "writer, 1", "option, 1", "library, 1", "random-access, 1", "constructor-reference, 1", "static-reference, 1", "instance-reference, 0", "overwrite, 0", "read, 0"})
+    @CsvSource({
+        "stream, 1",
+        "writer, 1",
+        "option, 1",
+        "library, 1",
+        "random-access, 1",
+        "constructor-reference, 1",
+        "static-reference, 1",
+        "instance-reference, 0",
+        "overwrite, 0",
+        "read, 0"
+    })
     void appendIsAWriteOutsideThePrivateDirectories(String kind, int expectedWriteCount) throws Exception {
         assertThat(listWrites(FileWrites.class, kind, new File("/absent/file"))).hasSize(expectedWriteCount);
-        assertThat(listWrites(FileWrites.class, kind, new File("/dev/shm/absent/file"))).hasSize(expectedWriteCount);
+        assertThat(listWrites(FileWrites.class, kind, new File("/dev/shm/absent/file")))
+                .hasSize(expectedWriteCount);
         assertThat(listWrites(FileWrites.class, kind, new File("absent/file"))).isEmpty();
     }
 
@@ -179,7 +191,8 @@ class ExternalWriteTest {
                     }
                     case "static-reference" -> {
                         IOBiFunction<Path, OpenOption[], OutputStream> opener = Files::newOutputStream;
-                        opener.apply(file.toPath(), new OpenOption[] {StandardOpenOption.APPEND}).close();
+                        opener.apply(file.toPath(), new OpenOption[] {StandardOpenOption.APPEND})
+                                .close();
                     }
                     case "instance-reference" -> {
                         BooleanSupplier deletion = file::delete;

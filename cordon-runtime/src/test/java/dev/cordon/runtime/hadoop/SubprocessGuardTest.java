@@ -3,9 +3,11 @@ package dev.cordon.runtime.hadoop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -14,19 +16,18 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
-import java.io.IOException;
-import java.nio.file.Files;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class SubprocessGuardTest {
     private final List<String> events = new CopyOnWriteArrayList<>();
-    private final JobExecution execution = new JobExecution(getClass().getClassLoader(), OutputStream.nullOutputStream());
+    private final JobExecution execution =
+            new JobExecution(getClass().getClassLoader(), OutputStream.nullOutputStream());
 
     @TempDir(factory = ExternalDirectoryFactory.class)
     Path directory;
@@ -34,7 +35,8 @@ class SubprocessGuardTest {
     /** This JVM's working and temporary directories count as the task's own. */
     static final class ExternalDirectoryFactory implements TempDirFactory {
         @Override
-        public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension) throws IOException {
+        public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
+                throws IOException {
             return Files.createTempDirectory(Path.of("/dev/shm"), "cordon");
         }
     }
@@ -42,7 +44,8 @@ class SubprocessGuardTest {
     @BeforeEach
     void recordEvents() {
         execution.setExternalWriteListener(_ -> events.add("PERMIT"));
-        execution.setFileChangeListener(change -> events.add(change.kind() + " " + directory.relativize(change.path())));
+        execution.setFileChangeListener(
+                change -> events.add(change.kind() + " " + directory.relativize(change.path())));
     }
 
     @ParameterizedTest
@@ -62,7 +65,8 @@ class SubprocessGuardTest {
     @Test
     void reportsAConnection() throws Exception {
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
-            assertThat(runScript("echo row > /dev/tcp/127.0.0.1/" + server.getLocalPort())).isZero();
+            assertThat(runScript("echo row > /dev/tcp/127.0.0.1/" + server.getLocalPort()))
+                    .isZero();
         }
 
         assertThat(events).containsExactly("PERMIT");

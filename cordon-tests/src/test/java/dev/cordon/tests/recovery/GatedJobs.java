@@ -50,6 +50,16 @@ public final class GatedJobs {
         }
     }
 
+    public static class ScratchMapper extends LineMapper {
+        @Override
+        protected void setup(Context context) throws IOException {
+            File file = new File(
+                    context.getConfiguration().get("side"), UUID.randomUUID().toString());
+            Files.writeString(file.toPath(), "intermediate");
+            Files.delete(file.toPath());
+        }
+    }
+
     public static class RandomPartitioner extends Partitioner<Text, NullWritable> {
         private final Random random = new Random();
 
@@ -166,7 +176,8 @@ public final class GatedJobs {
     public static class PipingReducer extends Reducer<Text, NullWritable, Text, NullWritable> {
         @Override
         public void run(Context context) throws IOException, InterruptedException {
-            Process process = new ProcessBuilder("sh", "-c", context.getConfiguration().get("side")).start();
+            Process process =
+                    new ProcessBuilder("sh", "-c", context.getConfiguration().get("side")).start();
             try (Writer writer = process.outputWriter()) {
                 while (context.nextKey()) {
                     writer.write(context.getCurrentKey() + "\n");
@@ -254,6 +265,11 @@ public final class GatedJobs {
                 job.setReducerClass(PipingReducer.class);
                 job.getConfiguration().set("side", arguments[2]);
                 FileOutputFormat.setOutputPath(job, new Path("/", arguments[0]));
+            }
+            case "scratch-file" -> {
+                job.setMapperClass(ScratchMapper.class);
+                job.getConfiguration().set("side", arguments[2]);
+                FileOutputFormat.setOutputPath(job, new Path("/scratch-file"));
             }
             case "fixed-name", "random-name", "renamed-file" -> {
                 job.setReducerClass(SpoolingReducer.class);

@@ -137,6 +137,15 @@ class RepeatedTaskTest {
     }
 
     @Test
+    void taskThatHasDeletedItsScratchFileRunsAgain() throws Exception {
+        runJob("scratch-file", Files.createTempDirectory(directory, "scratch").toString(), Fault.KILL_LEADER)
+                .assertSuccess();
+
+        assertThat(cordon.run("fs", "-cat", "/scratch-file/part-*").output().lines())
+                .containsExactlyInAnyOrderElementsOf(LINES);
+    }
+
+    @Test
     void jobFailsRatherThanRepeatTheAppendOfASubprocess() throws Exception {
         Path file = directory.resolve("piped");
 
@@ -151,7 +160,9 @@ class RepeatedTaskTest {
         runJob("filtering-subprocess", "file=$(mktemp); cat >> $file; sort $file", Fault.KILL_WORKER)
                 .assertSuccess();
 
-        assertThat(cordon.run("fs", "-cat", "/filtering-subprocess/part-*").output().lines())
+        assertThat(cordon.run("fs", "-cat", "/filtering-subprocess/part-*")
+                        .output()
+                        .lines())
                 .containsExactlyInAnyOrderElementsOf(LINES);
     }
 

@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 /** One job's part of a task. Everything that may call the job's code runs in {@link #call}. */
 public final class Attempt {
     private static final TaskLocal<Attempt> CURRENT = new TaskLocal<>();
-    /** A random number, a UUID or a timestamp. */
-    private static final Pattern GENERATED_NAME = Pattern.compile("\\p{XDigit}{8}");
+    /** A random number, a process ID, a UUID or a timestamp. */
+    private static final Pattern GENERATED_NAME = Pattern.compile("\\p{XDigit}{8}|[1-9]\\d{3}");
 
     private final WorkerJob job;
     private final JobResources resources;
@@ -151,6 +151,7 @@ public final class Attempt {
             TaskException reason = abortReason.get();
             throw reason != null ? reason : addFailedTask(classifyFailure(e));
         } finally {
+            fileChanges.releaseDeletedPaths();
             CURRENT.set(null);
             job.removeAttempt(this);
         }
@@ -227,6 +228,7 @@ public final class Attempt {
                 if (exists && !fileChanges.isOwnPath(path)) {
                     beforeExternalWrite(change.operation());
                 }
+                fileChanges.addRemovedPath(path);
             }
             case WRITE -> {
                 acquireFilePermit(change);
@@ -238,6 +240,7 @@ public final class Attempt {
     }
 
     private void acquireFilePermit(LocalFileChange change) {
+        fileChanges.releaseDeletedPaths();
         if (fileChanges.exceedsPermitLimit(change.path())) {
             beforeExternalWrite(change.operation());
             return;

@@ -1,8 +1,12 @@
 package dev.cordon.trusted.job;
 
+import com.google.common.collect.Lists;
 import dev.cordon.protocol.task.FileChangeRequest;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,6 +19,7 @@ public final class LocalFileChanges {
 
     private final Set<Path> ownPaths = ConcurrentHashMap.newKeySet();
     private final Set<Path> permittedPaths = new HashSet<>();
+    private final Set<Path> removedPaths = ConcurrentHashMap.newKeySet();
     private volatile CompletableFuture<Boolean> decision = new CompletableFuture<>();
     private volatile boolean isCancelled;
     private volatile Consumer<FileChangeRequest.Builder> requestSender = _ -> grantRequest();
@@ -40,7 +45,11 @@ public final class LocalFileChanges {
 
     /** Whether {@code path} is at or below a path of {@link #addOwnPath}. */
     boolean isOwnPath(Path path) {
-        return ownPaths.contains(path) || (path.getParent() instanceof Path parent && isOwnPath(parent));
+        return isWithin(path, ownPaths);
+    }
+
+    private static boolean isWithin(Path path, Set<Path> roots) {
+        return roots.contains(path) || (path.getParent() instanceof Path parent && isWithin(parent, roots));
     }
 
     synchronized boolean exceedsPermitLimit(Path path) {
@@ -52,12 +61,40 @@ public final class LocalFileChanges {
         if (permittedPaths.contains(path)) {
             return true;
         }
+        return sendRequest(
+                        FileChangeRequest.newBuilder().setPath(path.toString()).setIndex(permittedPaths.size()))
+                && permittedPaths.add(path);
+    }
+
+    /** The attempt is about to delete or rename {@code path}. */
+    void addRemovedPath(Path path) {
+        removedPaths.add(path);
+    }
+
+    /** Has the leader forget the files that the attempt has written and deleted, since no retry can duplicate them. */
+    void releaseDeletedPaths() {
+        if (removedPaths.isEmpty()) {
+            return;
+        }
+        synchronized (this) {
+            List<Path> deletedPaths = permittedPaths.stream()
+                    .filter(path -> isWithin(path, removedPaths) && Files.notExists(path, LinkOption.NOFOLLOW_LINKS))
+                    .toList();
+            if (!deletedPaths.isEmpty()
+                    && sendRequest(FileChangeRequest.newBuilder()
+                            .addAllDeletedPaths(Lists.transform(deletedPaths, Path::toString)))) {
+                deletedPaths.forEach(permittedPaths::remove);
+                deletedPaths.forEach(removedPaths::remove);
+            }
+        }
+    }
+
+    private boolean sendRequest(FileChangeRequest.Builder request) {
         decision = new CompletableFuture<>();
         if (isCancelled) {
             return false;
         }
-        requestSender.accept(
-                FileChangeRequest.newBuilder().setPath(path.toString()).setIndex(permittedPaths.size()));
-        return decision.join() && permittedPaths.add(path);
+        requestSender.accept(request);
+        return decision.join();
     }
 }

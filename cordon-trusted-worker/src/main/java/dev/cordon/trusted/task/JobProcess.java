@@ -162,7 +162,8 @@ final class JobProcess {
             Process started = options.withDefaultProperty(
                             "java.io.tmpdir",
                             temporaryDirectory.toAbsolutePath().toString())
-                    .withDefaultVariable("TMPDIR", temporaryDirectory.toAbsolutePath().toString())
+                    .withDefaultVariable(
+                            "TMPDIR", temporaryDirectory.toAbsolutePath().toString())
                     .createProcess(
                             heapBytes,
                             JobProcessMain.class,
