@@ -143,6 +143,10 @@ class ExcludedValueTest {
             jsonl | "{\\"id\\":50,\\"name\\":\\"Quillfeather, Tobiah\\",\\"mrn\\":83719230,\\"ward\\":\\"North\\"}"
             jsonl | {'id': 50, 'name': 'Quillfeather, Tobiah', 'mrn': 83719230, 'ward': 'North', 'alias': None}
             jsonl | {u'id': 50, u'name': u'Quillfeather, Tobiah', u'mrn': 83719230L, u'ward': u'North', u'alias': None}
+            jsonl | {\\"id\\":50,\\"name\\":\\"Quillfeather, Tobiah\\",\\"mrn\\":83719230,\\"ward\\":\\"North\\"}
+            jsonl | {\\\\\\"id\\\\\\":50,\\\\\\"name\\\\\\":\\\\\\"Quillfeather, Tobiah\\\\\\",\\\\\\"mrn\\\\\\":83719230}
+            jsonl | {""id"":50,""name"":""Quillfeather, Tobiah"",""mrn"":83719230,""ward"":""North""}
+            jsonl | "{""id"":50,""name"":""Quillfeather, Tobiah"",""mrn"":83719230,""ward"":""North""}"
             jsonl | { id: 50, name: 'Quillfeather, Tobiah', mrn: 83719230, ward: 'North' }
             jsonl | {"id"=>50, "name"=>"Quillfeather, Tobiah", "mrn"=>83719230, "ward"=>"North"}
             """)

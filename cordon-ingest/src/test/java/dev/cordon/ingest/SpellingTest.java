@@ -381,6 +381,24 @@ class SpellingTest {
             {"codes": "Q87.41,Z21.77"} ! for Z21.77 ! true ! true
             3/14/2026 10:22:33 ! in 2026 ! false ! false
             1,234,567.50 ! bed 234 ! false ! false
+            {"first": "Ольга", "last": "Жукова"} ! called Жукова ! true ! true
+            ["王小明", "李秀英"] ! called 王小明 ! true ! false
+            Παπαδόπουλος;Γεωργίου ! called Γεωργίου ! true ! true
+            ['محمد حسن', 'فاطمة علي'] ! called محمد حسن ! true ! false
+            김민준|이서연 ! called 이서연 ! true ! false
+            {имя=Жукова, mrn=483920} ! called Жукова ! true ! true
+            {"first": "Nan", "last": "Pellinore"} ! Nan called ! true ! true
+            Nan;Tavrenok ! Nan called ! true ! true
+            {"last": "True"} ! Ms True called ! true ! false
+            True;Tavrenok ! Ms True called ! true ! false
+            [Drevany [wife], Pell] ! met Drevany ! true ! true
+            {"Drevany"=>"wife"} ! met Drevany ! true ! true
+            (Al) Ng; Quill, Zelda; Pell (son) ! met Quill, Zelda ! true ! true
+            1-2-3-A,1-2-3-4 ! code 1-2-3-A ! true ! true
+            {"Drevany": "wife", "Pell": "son"} ! met Drevany ! true ! false
+            {"王小明": "son"} ! called 王小明 ! true ! false
+            {"van der Drevany": "son"} ! met van der Drevany ! true ! false
+            {Zelda Quill: 'wife'} ! met Zelda Quill ! true ! true
             """)
     void labelsTheItemsOfAList(String value, String note, boolean expectedInSubject, boolean expectedElsewhere)
             throws IOException {
@@ -397,6 +415,8 @@ class SpellingTest {
             2026-03-14 10:22:33 ! 2026-03-14 ! false
             SW1A 1AA ! SW1A ! false
             Ng;Wu ! Wu ! true
+            Kin: wife; Drevany ! Drevany ! true
+            {"Drevany": "wife"} ! Drevany ! true
             250.13,401.97 ! 401.97 ! true
             """)
     void aPublicFieldMayHoldAPartOfAValueButNoItem(String value, String reference, boolean expectedWithheld)

@@ -24,6 +24,10 @@ final class Fragments {
     /** A string, which may lack its closing quote, or a bare word. */
     private static final Pattern JSON_VALUE = Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\\\\?(\")?|[^\"{}\\[\\],]++");
 
+    /** The start of an object whose first name has its quotes escaped by backslashes, or by doubling as in CSV. */
+    private static final Pattern ESCAPED_OBJECT =
+            Pattern.compile("[^{]*+\\{\\s*+(?:(?<backslash>\\\\++\"[^\"]*+(?<=\\\\)\")|\"{2,}+[^\":]++\"\")");
+
     /** The start of an object whose first name is not spelled as in JSON. */
     private static final Pattern PRINTED_OBJECT = Pattern.compile("[^{\"]*+\\{\\s*+(?:[^\"\\s]|\"[^\"]*+\"\\s*+=)");
 
@@ -108,11 +112,20 @@ final class Fragments {
                         .collect(Collectors.joining(",")));
     }
 
-    /** Gives the syntax of JSON to an object that was encoded twice, or that a program printed in its own notation. */
+    /** Gives the syntax of JSON to an object that was escaped, or that a program printed in its own notation. */
     private static String restoreObject(String line) {
         String content = line.strip();
-        if (content.startsWith("\"{") && content.endsWith("}\"")) {
-            return content.substring(1, content.length() - 1).replaceAll("\\\\([\"\\\\])", "$1");
+        Matcher escaped = ESCAPED_OBJECT.matcher(content);
+        boolean isEscaped = escaped.lookingAt();
+        boolean isQuoted =
+                (isEscaped || content.startsWith("\"{")) && content.startsWith("\"") && content.endsWith("\"");
+        if (isEscaped || isQuoted) {
+            String inner = isQuoted ? content.substring(1, content.length() - 1) : content;
+            // Each pass halves the escapes of the first name, which bounds the recursion.
+            String decoded = isEscaped && escaped.group("backslash") == null
+                    ? inner.replace("\"\"", "\"")
+                    : inner.replaceAll("\\\\([\"\\\\])", "$1");
+            return restoreObject(decoded);
         }
         return PRINTED_OBJECT.matcher(content).lookingAt()
                 ? PRINTED_TOKEN.matcher(content).replaceAll(token -> Matcher.quoteReplacement(formatJsonToken(token)))

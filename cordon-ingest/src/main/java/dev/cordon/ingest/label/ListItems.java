@@ -6,7 +6,9 @@ import dev.cordon.ingest.label.Reading.Origin;
 import dev.cordon.ingest.table.FieldKinds;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -31,12 +33,12 @@ final class ListItems {
                     + "(?:\"(?<double>(?:[^\"\\\\]++|\\\\.)*+)\"|'(?<single>(?:[^'\\\\]++|\\\\.|(?<=\\w)''(?=\\w))*+)')(?!\\w)"
                     + "(?<colon>\\s*+(?::(?!:)|=>))?|(?<bare>[^,{}\\[\\]\\s:](?:[^,{}\\[\\]:]++|:(?!\\s*+[\"']))*+)(?<opening>[\\[{:])?)");
 
-    private static final Pattern MEMBER = Pattern.compile("(?s)\\W*+\\p{L}[\\w ]{0,40}+(?::|=>?)\\s*+(?<value>.+)");
-    private static final Pattern KEYWORD = Pattern.compile("(?i)\\W*+(?:true|false|null|none|nan)?\\W*+");
+    private static final Pattern MEMBER = Pattern.compile("(?sU)\\W*+\\p{L}[\\w ]{0,40}+(?::|=>?)\\s*+(?<value>.+)");
+    private static final Set<String> KEYWORDS = Set.of("true", "false", "null", "none");
     private static final Pattern AMOUNT = Pattern.compile("[^\\d,]{0,4}\\d{1,2}(?:,\\d{3})++(?:\\.\\d++)?");
     private static final Pattern NAME = Pattern.compile("\\p{Lu}\\S*+(?:\\s++\\p{Lu}\\S*+){0,8}");
     private static final Pattern CODE =
-            Pattern.compile("(?=.*\\d)(?=.*[A-Za-z])[\\w.-]{3,}+|(?=(?:\\D*+\\d){5})[\\w.-]++"
+            Pattern.compile("(?=.*\\d)(?:(?=.*[A-Za-z])[\\w.-]{3,}+|[\\w.-]{7,}+)|(?=(?:\\D*+\\d){5})[\\w.-]++"
                     + "|(?=(?:\\D*+\\d){9})[\\d ().-]++|[^\\s@]++@\\S++");
 
     private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
@@ -115,31 +117,64 @@ final class ListItems {
 
     /** An item may be a list itself. */
     static Stream<Reading> listItems(String value) {
-        Stream<Reading> items = CharMatcher.anyOf("]})").matchesAnyOf(value)
-                        && COLLECTION.matcher(value).matches()
-                ? ELEMENT.matcher(value).results().flatMap(element -> readElement(element, value))
-                : splitText(value);
-        return items.filter(item -> !KEYWORD.matcher(item.text()).matches());
+        if (!CharMatcher.anyOf("]})").matchesAnyOf(value)
+                || !COLLECTION.matcher(value).matches()) {
+            return splitText(value).flatMap(ListItems::demoteKeyword);
+        }
+        Stream<Reading> elements = ELEMENT.matcher(value).results().flatMap(element -> readElement(element, value));
+        // A list such as "Ng(mother), Al;Wu(father)" also matches COLLECTION.
+        return LIST_SEPARATOR.matchesAnyOf(value) && !value.startsWith("[") && !value.startsWith("{")
+                ? Stream.concat(elements, splitText(value).flatMap(ListItems::demoteKeyword))
+                : elements;
+    }
+
+    private static boolean isKeyword(String text) {
+        return KEYWORDS.contains(text.toLowerCase(Locale.ROOT));
+    }
+
+    /** Drops an unquoted keyword in lower case. In another case it may be a surname, such as True or Null. */
+    private static Stream<Reading> demoteKeyword(Reading item) {
+        if (KEYWORDS.contains(item.text())) {
+            return Stream.of();
+        }
+        return Stream.of(isKeyword(item.text()) ? new Reading(item.text(), Origin.PART) : item);
     }
 
     private static Stream<Reading> readElement(MatchResult element, String collection) {
         if (element.group("bare") instanceof String bare) {
-            if (bare.equals(collection)) {
-                return splitText(bare);
-            }
-            if (element.group("opening") != null) {
-                return Stream.of(new Reading(bare, Origin.PART));
-            }
-            List<String> words = SPACE.splitToList(bare);
-            return Stream.concat(
-                            Stream.of(bare.strip()),
-                            words.stream().allMatch(DIGIT::matchesAnyOf) ? words.stream() : Stream.of())
-                    .flatMap(text -> readMember(text, Origin.ELEMENT));
+            return readBareElement(bare.strip(), element, collection).flatMap(ListItems::demoteKeyword);
         }
         String text = Objects.requireNonNullElse(element.group("double"), element.group("single"))
                 .strip();
-        return element.group("colon") == null || (isCodeOrName(text) && !FieldKinds.isPropertyName(text))
-                ? Stream.of(new Reading(text, Origin.ELEMENT))
+        if (element.group("colon") instanceof String colon && colon.endsWith(":")) {
+            return readKey(text);
+        }
+        return Stream.of(new Reading(text, isKeyword(text) ? Origin.GUESS : Origin.ELEMENT));
+    }
+
+    private static Stream<Reading> readBareElement(String text, MatchResult element, String collection) {
+        if (text.equals(collection)) {
+            return splitText(text);
+        }
+        if (element.group("opening") != null && element.start() == 0) {
+            return Stream.of(new Reading(text, Origin.PART));
+        }
+        if (":".equals(element.group("opening"))) {
+            return Stream.concat(readKey(text), Stream.of(new Reading(text, Origin.PART)));
+        }
+        List<String> words = SPACE.splitToList(text);
+        return Stream.concat(
+                        Stream.of(text), words.stream().allMatch(DIGIT::matchesAnyOf) ? words.stream() : Stream.of())
+                .flatMap(item -> readMember(item, Origin.ELEMENT));
+    }
+
+    /** A key such as {@code City} cannot be distinguished from a surname, so it is an own value. */
+    private static Stream<Reading> readKey(String key) {
+        if (!FieldKinds.isPropertyName(key)) {
+            return Stream.of(new Reading(key, isCodeOrName(key) ? Origin.ELEMENT : Origin.GUESS));
+        }
+        return NAME.matcher(key).matches() && DIGIT.matchesNoneOf(key)
+                ? Stream.of(new Reading(key, Origin.GUESS))
                 : Stream.of();
     }
 
@@ -188,7 +223,7 @@ final class ListItems {
                                 && item.text()
                                         .chars()
                                         .allMatch(character -> Character.isLetter(character) || character == '.')
-                        ? new Reading(item.text(), Origin.PART)
+                        ? new Reading(item.text(), Origin.GUESS)
                         : item);
     }
 
