@@ -3,6 +3,9 @@ package dev.cordon.analysis.filter;
 import dev.cordon.bytecode.LibraryRules;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 
 /** What a library call does with its operands, as far as filters are concerned. Any unlisted call may compare them. */
 enum CallKind {
@@ -70,6 +73,19 @@ enum CallKind {
                 || (operandCount > 1
                         && owner.matches("java/util/.*|com/google/common/collect/.*")
                         && (STORE_NAMES.contains(name) || name.matches("of|concat|addElement|setProperty")));
+    }
+
+    /** Whether the code uses a result of {@code method} that tells whether a set or a map already had the key. */
+    static boolean testsMembership(Operation operation, Handle method) {
+        return method.getOwner().matches("java/util/.*(Set|Map|Collection|Hashtable)")
+                && method.getName().matches("add|addAll|put|putIfAbsent|merge")
+                && operation.instruction().getNext().getOpcode() != Opcodes.POP;
+    }
+
+    static boolean returnsObject(Handle method) {
+        Type type = Type.getReturnType(method.getDesc());
+        return type.getSort() >= Type.ARRAY
+                && !type.getInternalName().matches("java/(lang/(String|Integer|Long|Double)|math/.*|time/.*)");
     }
 
     static CallKind classify(String owner, String name, String descriptor) {

@@ -29,6 +29,15 @@ record ColumnSelection(InputFlow.Schema schema) {
         return element;
     }
 
+    /** Whether the row decides at which index the result of a call has an element of its first operand. */
+    static boolean shiftsElements(String owner, String name, List<Set<Origin>> arguments) {
+        if (name.matches("copyOfRange|subList|skip")) {
+            return !arguments.isEmpty() && arguments.getFirst().contains(Marker.ROW_DEPENDENT);
+        }
+        return (owner.equals("java/util/stream/Stream") && name.matches("filter|sorted|distinct|dropWhile|flatMap"))
+                || (owner.endsWith("Set") && name.matches("toArray|stream"));
+    }
+
     Set<Origin> selectColumn(Set<Origin> selectors) {
         Set<Origin> column = new HashSet<>(Set.of(Marker.COMPUTED, Marker.ROW_DEPENDENT));
         for (Origin selector : selectors) {
@@ -51,12 +60,22 @@ record ColumnSelection(InputFlow.Schema schema) {
                 && (owner.equals("dev/cordon/api/Row") || (owner.endsWith("/CSVRecord") && name.equals("get")));
     }
 
+    /** Whether generated code reads a bean's property from the line. The operands at 2 and 3 spell its name. */
+    static boolean readsBoundMember(String owner, String name, List<Set<Origin>> values) {
+        return owner.equals("dev/cordon/runtime/symbolic/BindingModels")
+                && name.equals("readMember")
+                && isLine(values.get(1));
+    }
+
+    private static boolean isLine(Set<Origin> value) {
+        return value.contains(Marker.LINE) && !value.contains(Marker.UNRESOLVED);
+    }
+
     /** With a positive limit, the last piece would hold several fields. */
     boolean splitsLine(String owner, String name, List<Set<Origin>> values) {
         boolean isOpenCsv = owner.equals(LibraryRules.OPENCSV_MODELS) && name.equals("splitRecord");
         return (isOpenCsv || (owner.equals("java/lang/String") && name.equals("split")))
-                && values.getFirst().contains(Marker.LINE)
-                && !values.getFirst().contains(Marker.UNRESOLVED)
+                && isLine(values.getFirst())
                 && values.get(1).stream()
                         .filter(origin -> !Origins.isDependence(origin))
                         .allMatch(origin -> unwrap(origin) instanceof Constant(Object separator)

@@ -1,5 +1,7 @@
 package dev.cordon.analysis.filter;
 
+import static dev.cordon.analysis.filter.CallKind.returnsObject;
+import static dev.cordon.analysis.filter.CallKind.testsMembership;
 import static dev.cordon.analysis.filter.Origins.derive;
 import static dev.cordon.analysis.filter.Origins.hasInput;
 import static dev.cordon.analysis.filter.Origins.inheritMark;
@@ -109,6 +111,7 @@ public final class InputFlow implements Opcodes {
     /** A switch hashes its string before it reaches any case, which a withheld field does not allow. */
     private final Set<Set<AbstractInsnNode>> hashedValues = new HashSet<>();
 
+    private final Set<AbstractInsnNode> stringElementReads = new HashSet<>();
     private final Map<List<Object>, Operand> operands = new LinkedHashMap<>();
     private final Set<Origin> testedOrigins = new HashSet<>();
     private final Map<Operation, Set<Origin>> emittedValues = new HashMap<>();
@@ -173,6 +176,7 @@ public final class InputFlow implements Opcodes {
                 && Type.getArgumentCount(method.node().desc) >= 3) {
             graph.addOrigins(new Slot(method, 2), Set.of(Marker.LINE, Marker.ROW_DEPENDENT));
         }
+        stringElementReads.addAll(StringArrays.findElementReads(method));
         boolean hasRun = Arrays.stream(method.node().instructions.toArray())
                 .anyMatch(instruction -> instruction.getOpcode() >= 0 && isProbed.test(instruction));
         for (Operation operation : Operation.listOperations(method, load -> hasRun && !isProbed.test(load))) {
@@ -311,6 +315,11 @@ public final class InputFlow implements Opcodes {
                 elements.add(origin);
             }
         }
+        if (stringElementReads.contains(operation.instruction())) {
+            // A copy of a container refers to its source, whose other elements a string does not hold.
+            elements.remove(Marker.ELEMENT);
+            elements = removeObjects(graph.flatten(elements));
+        }
         // A parser's rare branches fill the same positions as its usual ones.
         elements.remove(Marker.UNPROBED);
         if (elements.remove(Marker.FIELDS)) {
@@ -387,6 +396,13 @@ public final class InputFlow implements Opcodes {
         if (values.size() == 2 && ColumnSelection.selectsColumn(owner, name, flattened)) {
             return ColumnSelection.applySelector(operation, columns.selectColumn(values.getLast()), values.getLast());
         }
+        if (ColumnSelection.readsBoundMember(owner, name, flattened)) {
+            Set<Origin> member = new HashSet<>(columns.selectColumn(Sets.union(values.get(2), values.get(3))));
+            member.remove(Marker.MULTI_COLUMN);
+            // An absent member keeps the property's initial value.
+            member.addAll(flattened.getFirst());
+            return removeObjects(member);
+        }
         if (name.matches("parse.*|equals|startsWith|compareTo")) {
             flattened.forEach(value -> value.forEach(origin -> testedOrigins.add(unwrap(origin))));
         }
@@ -415,15 +431,8 @@ public final class InputFlow implements Opcodes {
             boolean isCopy = name.equals("arraycopy");
             graph.addContent(values.get(isCopy ? 2 : 0), isCopy ? flattened.getFirst() : selectInput(flattened.get(1)));
         }
-        if (name.matches("reverse|sort|parallelSort|shuffle|rotate|shift|swap")) {
-            // An index no longer identifies a column.
-            flattened.getFirst().stream()
-                    .filter(origin -> unwrap(origin) instanceof Allocation(AbstractInsnNode array)
-                            && graph.getOrigins(new Content(array)).contains(Marker.FIELDS))
-                    .forEach(array -> graph.addContent(Set.of(array), Origins.ANY_COLUMN));
-            if (flattened.getFirst().contains(Marker.MULTI_COLUMN)) {
-                graph.addContent(values.getFirst(), Set.of(Marker.ROW_SELECTED));
-            }
+        if (name.matches("reverse|sort|parallelSort|shuffle|rotate|shift|swap|removeIf|removeAll|retainAll")) {
+            graph.markReordered(values.getFirst());
         }
         // The result holds only those constants of a stream's earlier elements that the lambda returns.
         boolean mapsElements = name.matches("(flatM|m)ap(To\\w+)?")
@@ -491,6 +500,9 @@ public final class InputFlow implements Opcodes {
             }
         }
         Set<Origin> result = derive(sources);
+        if (first.contains(Marker.MULTI_COLUMN) && ColumnSelection.shiftsElements(owner, name, arguments)) {
+            result.add(Marker.ROW_SELECTED);
+        }
         if (CallKind.selectsElement(name, arguments.size())) {
             // An element may be a container itself.
             result = ColumnSelection.applySelector(
@@ -518,19 +530,6 @@ public final class InputFlow implements Opcodes {
         graph.addOrigins(new Content(operation.instruction()), result);
         result.add(new Allocation(operation.instruction()));
         return result;
-    }
-
-    /** Whether the code uses a result of {@code method} that tells whether a set or a map already had the key. */
-    private static boolean testsMembership(Operation operation, Handle method) {
-        return method.getOwner().matches("java/util/.*(Set|Map|Collection|Hashtable)")
-                && method.getName().matches("add|addAll|put|putIfAbsent|merge")
-                && operation.instruction().getNext().getOpcode() != POP;
-    }
-
-    private static boolean returnsObject(Handle method) {
-        Type type = Type.getReturnType(method.getDesc());
-        return type.getSort() >= Type.ARRAY
-                && !type.getInternalName().matches("java/(lang/(String|Integer|Long|Double)|math/.*|time/.*)");
     }
 
     private Set<Origin> readSetting(Operation operation, Handle method, List<Set<Origin>> values) {

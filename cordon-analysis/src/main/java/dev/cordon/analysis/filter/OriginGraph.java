@@ -99,6 +99,18 @@ final class OriginGraph implements Opcodes {
         });
     }
 
+    /** Records that an index into {@code container} no longer identifies a column. */
+    void markReordered(Set<Origin> container) {
+        Set<Origin> content = flatten(container);
+        content.stream()
+                .filter(origin -> unwrap(origin) instanceof Allocation(AbstractInsnNode array)
+                        && getOrigins(new Content(array)).contains(Marker.FIELDS))
+                .forEach(array -> addContent(Set.of(array), Origins.ANY_COLUMN));
+        if (content.contains(Marker.MULTI_COLUMN)) {
+            addContent(container, Set.of(Marker.ROW_SELECTED));
+        }
+    }
+
     void assignOperand(Object node, Operation operation, int operandIndex, Set<Origin> value) {
         assignmentsByNode.computeIfAbsent(node, _ -> new HashMap<>()).put(operation, operandIndex);
         addOrigins(node, value);

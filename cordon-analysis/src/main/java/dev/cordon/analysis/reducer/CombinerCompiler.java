@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
@@ -82,7 +83,7 @@ final class CombinerCompiler {
                 listOperands(Iterables.concat(plan.checks, numbers, objects)));
     }
 
-    /** Returns every string in {@code terms}, and the numbers that a test or a call is given. */
+    /** Returns every string in {@code terms}, and the numbers that a test or a call other than arithmetic is given. */
     private static Set<ReducerAnalysis.Operand> listOperands(Iterable<Term> terms) {
         Set<ReducerAnalysis.Operand> operands = new HashSet<>();
         for (Term root : terms) {
@@ -91,7 +92,7 @@ final class CombinerCompiler {
                     operands.add(new ReducerAnalysis.Operand(text, false));
                 } else if (term.getKind() == Term.Kind.TEST) {
                     addNumbers(term.getArgument(0), !EQUALITY_MASKS.contains(term.getDetail()), operands);
-                } else if (term.getKind() == Term.Kind.CALL) {
+                } else if (term.getKind() == Term.Kind.CALL && !isArithmeticCall(term)) {
                     addNumbers(term, false, operands);
                 }
             }
@@ -99,15 +100,27 @@ final class CombinerCompiler {
         return operands;
     }
 
-    /** Follows arithmetic and the results of choices, but no nested call or test. */
+    /** Follows arithmetic and the results of choices, but no other call and no test. */
     private static void addNumbers(Term term, boolean isOrdering, Set<ReducerAnalysis.Operand> operands) {
         for (Term argument : term.getArguments()) {
             if (argument.isConstant() && argument.getDetail() instanceof Number number) {
                 operands.add(new ReducerAnalysis.Operand(number, isOrdering));
-            } else if (argument.getKind() == Term.Kind.OPERATION || argument.getKind() == Term.Kind.CHOICE) {
+            } else if (argument.getKind() == Term.Kind.OPERATION
+                    || argument.getKind() == Term.Kind.CHOICE
+                    || isArithmeticCall(argument)) {
                 addNumbers(argument, isOrdering, operands);
             }
         }
+    }
+
+    /** Whether {@code term} rounds, scales or converts a number, which compares nothing. */
+    private static boolean isArithmeticCall(Term term) {
+        return term.getKind() == Term.Kind.CALL
+                && term.getDetail() instanceof Handle method
+                && method.getOwner().matches("java/(math/Big.*|lang/(Math|StrictMath|Integer|Long|Float|Double))")
+                && method.getName()
+                        .matches("round|rint|floor|ceil|abs|pow|sqrt|valueOf|<init>|multiply(Exact)?|divide"
+                                + "|movePoint(Left|Right)|setScale|toIntExact|(int|long|float|double)Value(Exact)?");
     }
 
     /** Returns a long that is greater for a better rank. */

@@ -123,6 +123,11 @@ final class SourceJob implements PlanningFiles {
     }
 
     SourceJob addMapper(String name, String inputPath, String members, String mapBody) throws IOException {
+        return compileMapper(name, members, mapBody).addLibraryMapper(name, inputPath);
+    }
+
+    /** Adds the class and its nested classes to the job's code, without an input. */
+    SourceJob compileMapper(String name, String members, String mapBody) throws IOException {
         Path output = Files.createTempDirectory(directory, "classes");
         StringWriter messages = new StringWriter();
         boolean succeeded = ToolProvider.getSystemJavaCompiler()
@@ -142,7 +147,7 @@ final class SourceJob implements PlanningFiles {
                 classFiles.put(String.valueOf(file.getFileName()).replace(".class", ""), Files.readAllBytes(file));
             }
         }
-        return addLibraryMapper(name, inputPath);
+        return this;
     }
 
     SourceJob addLibraryMapper(String name, String inputPath) {

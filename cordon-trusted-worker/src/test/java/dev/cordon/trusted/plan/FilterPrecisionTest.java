@@ -1,0 +1,194 @@
+package dev.cordon.trusted.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cordon.protocol.task.JobPlan;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A constant that meets no sensitive column leaves, and the same constant stays inside if it may meet one. */
+class FilterPrecisionTest {
+    private static final String PARSER = """
+            static List<String> parseLine(String line) {
+                List<String> fields = new ArrayList<>();
+                StringBuilder field = new StringBuilder();
+                boolean isQuoted = false;
+                for (int index = 0; index < line.length(); index++) {
+                    char character = line.charAt(index);
+                    if (character == '"') {
+                        isQuoted = !isQuoted;
+                    } else if (character == ',' && !isQuoted) {
+                        fields.add(field.toString());
+                        field.setLength(0);
+                    } else {
+                        field.append(character);
+                    }
+                }
+                fields.add(field.toString());
+                return fields;
+            }
+            """;
+
+    private SourceJob job;
+
+    @BeforeEach
+    void createJob(@TempDir Path directory) throws Exception {
+        job = new SourceJob(directory)
+                .addFile(
+                        "/visits",
+                        "{format: csv, default: public, columns: {diagnosis: sensitive}}",
+                        "diagnosis,ward,charge\n" + "OPRZ2.4,ICU,12.25\nOPRZ3.1,ER,7.50\n".repeat(30));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "parseLine(line.toString()).toArray(new String[0])",
+                "parseLine(line.toString()).toArray(String[]::new)",
+                "Arrays.copyOf(fields, 3)",
+                "Arrays.copyOfRange(fields, 0, fields.length)",
+                "Arrays.stream(fields).map(String::trim).toArray(String[]::new)"
+            })
+    void filterOnAPublicElementOfACopiedArrayLeaves(String array) throws Exception {
+        String body = "String[] parts = %s; if (!parts[1].equals(\"cancelled\")) { count(context, fields[1]); }";
+        JobPlan plan = job.addMapper("/visits", PARSER, body.formatted(array)).plan();
+
+        assertThat(job.mapOutside(plan, 0).counts()).containsEntry("ICU", 30L);
+    }
+
+    /** No row has the ward BURN. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "field = parts[0];",
+                "field = parts[fields[1].length() / 4 ^ 1];",
+                "field = fields[1].equals(\"BURN\") ? parts[0] : parts[1];",
+                "if (fields[1].equals(\"BURN\")) { parts[1] = parts[0]; } field = parts[1];",
+                "field = Arrays.copyOfRange(parts, fields[1].length() / 4 ^ 1, 3)[0];",
+                "field = Arrays.stream(parts).skip(fields[1].length() / 4 ^ 1).toArray(String[]::new)[0];",
+                "field = Stream.of(parts[1], parts[0]).filter(part -> part != null).toArray(String[]::new)[0];",
+                "var list = new ArrayList<>(List.of(parts[1], parts[0])); list.removeIf(Objects::isNull);"
+                        + " field = list.toArray(new String[0])[0];"
+            })
+    void operandStaysInsideIfTheElementMayBeSensitive(String statements) throws Exception {
+        String body = """
+                String[] parts = Arrays.copyOf(fields, 3);
+                String field;
+                %s
+                if (!field.matches("OPRQ7.*")) {
+                    count(context, fields[1]);
+                }
+                """.formatted(statements.replace("Stream.of", "java.util.stream.Stream.of"));
+
+        assertThat(SourceJob.readSentText(job.addMapper("/visits", "", body).plan()))
+                .doesNotContain("OPRQ7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Math.round(Double.parseDouble(parts[0]) * 100)",
+                "(long) Math.floor(Math.abs(Double.parseDouble(parts[0])) * 1000 + 0.5)",
+                "new java.math.BigDecimal(parts[0]).multiply(java.math.BigDecimal.valueOf(100)).longValue()"
+            })
+    void factorOfASumIsNoOperand(String addend) throws Exception {
+        JobPlan plan = planSum("fields[2] + \",\" + fields[0]", addend);
+
+        assertThat(SourceJob.parseSentCode(plan).getReducerDecomposed()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Math.round(Double.parseDouble(parts[1]) - 48213) == 0 ? 1 : 0",
+                "Math.max(0, 1 - Math.abs(Long.parseLong(parts[1]) - 48213))",
+                "Long.valueOf(parts[1]).equals(48213L) ? 1 : 0",
+                "new java.math.BigDecimal(parts[1]).compareTo(java.math.BigDecimal.valueOf(48213)) == 0 ? 1 : 0"
+            })
+    void numberThatIsComparedAfterAConversionStaysInside(String addend) throws Exception {
+        JobPlan plan = planSum("fields[2] + \",\" + fields[0]", addend);
+
+        assertThat(plan.getExplanation().toString()).contains("the reducer may filter on a sensitive column");
+        assertThat(plan.hasUntrustedCode()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"visit.ward", "visit.getWard()", "visit.ward.trim()"})
+    void filterOnAPublicMemberOfABeanLeaves(String member) throws Exception {
+        assertThat(job.mapOutside(planBeanFilter(member), 0).counts()).containsOnlyKeys("ICU");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "visit.code",
+                "visit.code.substring(0, 5)",
+                "visit.ward.equals(\"ICU\") ? visit.ward : visit.code",
+                "visit.ward.equals(\"ICU\") ? visit.getWard() : visit.getCode()",
+                "(visit.ward.equals(\"ICU\") ? \"\" : visit.getCode())",
+                "visit.ward.equals(\"ICU\") ? visit.ward : (visit.ward = visit.code)"
+            })
+    void operandStaysInsideIfTheMemberMayBeSensitive(String member) throws Exception {
+        assertThat(SourceJob.readSentText(planBeanFilter(member))).doesNotContain("OPRQ7");
+    }
+
+    private JobPlan planBeanFilter(String member) throws Exception {
+        String members = """
+                public static class Visit {
+                    @com.fasterxml.jackson.annotation.JsonProperty("diagnosis")
+                    public String code;
+                    public String ward;
+
+                    String getCode() {
+                        return code;
+                    }
+
+                    public String getWard() {
+                        return ward;
+                    }
+                }
+
+                public static class BeanMapper extends Mapper<LongWritable, Text, Text, Text> {
+                    static final com.fasterxml.jackson.databind.ObjectMapper JSON =
+                            new com.fasterxml.jackson.databind.ObjectMapper();
+
+                    protected void map(LongWritable offset, Text line, Context context) throws IOException {
+                        Visit visit = JSON.readValue(line.toString(), Visit.class);
+                        if (!"OPRQ7".equals(%s)) {
+                            context.getCounter("report", visit.ward).increment(1);
+                        }
+                    }
+                }
+                """.formatted(member);
+        return job.addFile(
+                        "/events",
+                        "{format: jsonl, columns: {diagnosis: sensitive, ward: public}}",
+                        "{\"diagnosis\":\"OPRZ2.4\",\"ward\":\"ICU\"}\n".repeat(30))
+                .compileMapper("M0", members, "")
+                .addLibraryMapper("M0$BeanMapper", "/events")
+                .plan();
+    }
+
+    private JobPlan planSum(String value, String addend) throws Exception {
+        String members = """
+                public static class SumReducer extends Reducer<Text, Text, Text, LongWritable> {
+                    protected void reduce(Text ward, Iterable<Text> values, Context context)
+                            throws IOException, InterruptedException {
+                        long sum = 0;
+                        for (Text value : values) {
+                            String[] parts = value.toString().split(",");
+                            sum += %s;
+                        }
+                        context.write(ward, new LongWritable(sum));
+                    }
+                }
+                """.formatted(addend);
+        return job.set("mapred.reducer.new-api", "true")
+                .set("mapreduce.job.reduce.class", "M0$SumReducer")
+                .addMapper("/visits", members, "context.write(new Text(fields[1]), new Text(%s));".formatted(value))
+                .plan();
+    }
+}
