@@ -12,4 +12,9 @@
   The tester's script passes.
 - **Cost:** 10 to 20 µs for each labeled value with punctuation or with a code among words; see `labeled-shares.md` for the
   withheld shares. A part's entry for its subject has the flag `SHORT_VALUE`.
+- **Cost in time:** A tester measured `ingest --dry-run` on 400,000 rows with one punctuated sensitive column, on a loaded machine.
+  CPU seconds rose from 7.9 to 42.4 for addresses, 6.2 to 20.8 for phone numbers, 6.3 to 18.4 for `Last, First`, and 17.7 to 30.1
+  for timestamps. An ingest of 32 MB of addresses took 23.6 s instead of 7.4 s. Such values leave the byte path for `Spellings`.
+- **Cost in withheld fields:** The date of a sensitive `Name,2026-04-21` enters the dictionary, so every public field with that date is
+  withheld, which can be a whole column. This is kept: it may be a date of birth, and as a weaker item it would leave in other records.
 - **Not covered:** Words between spaces only, as in `Ng and Wu`, need `match_words`. A part may leave in another subject's note.

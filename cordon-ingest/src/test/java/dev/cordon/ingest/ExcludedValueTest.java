@@ -165,6 +165,25 @@ class ExcludedValueTest {
                 .containsExactly("Quillfeather, Tobiah", "83719230");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            # A list, an item of it, and a value of a public column.
+            Pell, Tobiah;Q87.41 | Q87.41 | North
+            Pell, Tobiah;Zelda Quill | Zelda Quill | North Ward
+            48213977,48213911 | 48213911 | 31415926
+            [48213977, 1952-07-19] | 1952-07-19 | 2026-01-05
+            """)
+    void itemsOfATruncatedRecordAreLabeled(String list, String item, String publicValue) throws IOException {
+        String file = "id,kin,reference,note\n" + generateRows("P-1%d,Al Bo," + publicValue + ",fine\n") + "P-7,\""
+                + list + "\"\n";
+
+        Dictionary dictionary = MemoryIngest.ingest(
+                        "{format: csv, columns: {reference: public, note: scan}}", file.getBytes(UTF_8))
+                .dictionary();
+
+        assertThat(dictionary.findValuesInConstant(item)).isNotEmpty();
+    }
+
     @Test
     void aPublicFieldAfterAStrayQuoteIsNoItem() throws IOException {
         String file = "ssn,name,registered\n" + generateRows("078-05-11%d,Al,2026-01-05\n")

@@ -392,6 +392,7 @@ class SpellingTest {
             {"last": "True"} ! Ms True called ! true ! false
             True;Tavrenok ! Ms True called ! true ! false
             [Drevany [wife], Pell] ! met Drevany ! true ! true
+            {"Drevany "Bud" Orr": "son"} ! met Drevany ! true ! true
             {"Drevany"=>"wife"} ! met Drevany ! true ! true
             (Al) Ng; Quill, Zelda; Pell (son) ! met Quill, Zelda ! true ! true
             1-2-3-A,1-2-3-4 ! code 1-2-3-A ! true ! true

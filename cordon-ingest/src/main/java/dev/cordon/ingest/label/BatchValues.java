@@ -1,7 +1,6 @@
 package dev.cordon.ingest.label;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cordon.ingest.label.Fragments.Fragment;
 import dev.cordon.ingest.policy.Policy;
@@ -304,20 +303,21 @@ final class BatchValues {
         if (!text.isOwnValue(0, text.getTokenCount())) {
             return;
         }
-        byte[] bytes =
-                (text.getOrigin() == Reading.Origin.WHOLE ? fragment.text() : text.getSpelling()).getBytes(UTF_8);
-        int shape = ColumnShapes.computeShape(bytes, 0, bytes.length);
+        int fragmentShape = ColumnShapes.computeShape(fragment.text());
+        int shape = text.getOrigin() == Reading.Origin.WHOLE
+                ? fragmentShape
+                : ColumnShapes.computeShape(text.getSpelling());
         boolean isKnownSensitive = fragment.isCertain() && fragment.column() >= 0 && column.isSensitive();
         boolean isOrdinary = !isKnownSensitive
                 && (labels.framing.getShapes().isPublicValue(text)
-                        || (ColumnShapes.isStructured(shape)
-                                ? isOrdinaryCode(fragment, shape)
-                                : isOrdinaryText(fragment)));
+                        || (isOrdinaryPiece(fragment, fragmentShape)
+                                && (shape == fragmentShape || isOrdinaryPiece(fragment, shape))));
         // The delimiters within a piece may separate fields rather than items.
         boolean mayBePublicField = !fragment.isCertain()
                 && text.getOrigin() == Reading.Origin.ITEM
                 && fragment.text().indexOf(schema.getDelimiter()) >= 0
-                && labels.framing.getShapes().occursInPublicColumn(shape);
+                && labels.framing.getShapes().occursInPublicColumn(shape)
+                && !ListItems.isExplicitList(fragment.text());
         if (!isOrdinary
                 && !mayBePublicField
                 && (fragment.isCertain()
@@ -328,6 +328,10 @@ final class BatchValues {
         for (long subjectKey : isOrdinary && !fragment.isCertain() ? new long[0] : subjectKeys) {
             addSubjectValues(column, subjectKey, false);
         }
+    }
+
+    private boolean isOrdinaryPiece(Fragment fragment, int shape) {
+        return ColumnShapes.isStructured(shape) ? isOrdinaryCode(fragment, shape) : isOrdinaryText(fragment);
     }
 
     /** Whether a piece with digits belongs to a public column, or is only the start of an ID. */

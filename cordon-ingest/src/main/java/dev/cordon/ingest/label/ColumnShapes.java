@@ -50,6 +50,11 @@ final class ColumnShapes {
         return computeShape(record.getFieldData(), record.getFieldStart(field), record.getFieldLength(field));
     }
 
+    static int computeShape(String field) {
+        byte[] bytes = field.getBytes(UTF_8);
+        return computeShape(bytes, 0, bytes.length);
+    }
+
     static int computeShape(byte[] data, int start, int length) {
         int numberShape = EMPTY;
         int exactShape = EMPTY;
@@ -120,10 +125,7 @@ final class ColumnShapes {
 
     /** Whether {@code field} has no shape of {@code column}; false if the sample is too small to tell. */
     boolean isMisfit(int column, String field) {
-        byte[] bytes = field.getBytes(UTF_8);
-        return recordCount >= MIN_RECORDS
-                && !hasShape(column, computeShape(bytes, 0, bytes.length))
-                && !hasShape(column, WORDS);
+        return recordCount >= MIN_RECORDS && !hasShape(column, computeShape(field)) && !hasShape(column, WORDS);
     }
 
     /** Whether a public field holds {@code value} unlabeled, or a common_values field holds it. */

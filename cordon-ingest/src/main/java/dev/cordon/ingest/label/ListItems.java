@@ -33,6 +33,9 @@ final class ListItems {
                     + "(?:\"(?<double>(?:[^\"\\\\]++|\\\\.)*+)\"|'(?<single>(?:[^'\\\\]++|\\\\.|(?<=\\w)''(?=\\w))*+)')(?!\\w)"
                     + "(?<colon>\\s*+(?::(?!:)|=>))?|(?<bare>[^,{}\\[\\]\\s:](?:[^,{}\\[\\]:]++|:(?!\\s*+[\"']))*+)(?<opening>[\\[{:])?)");
 
+    /** The start of a string with an unescaped inner quote, which {@link #ELEMENT} matches as bare text. */
+    private static final Pattern QUOTED_PREFIX = Pattern.compile("([\"'])(?<text>[^\"']{3,}+)\\1");
+
     private static final Pattern MEMBER = Pattern.compile("(?sU)\\W*+\\p{L}[\\w ]{0,40}+(?::|=>?)\\s*+(?<value>.+)");
     private static final Set<String> KEYWORDS = Set.of("true", "false", "null", "none");
     private static final Pattern AMOUNT = Pattern.compile("[^\\d,]{0,4}\\d{1,2}(?:,\\d{3})++(?:\\.\\d++)?");
@@ -128,6 +131,13 @@ final class ListItems {
                 : elements;
     }
 
+    /** Whether {@code text} is a collection, has a list separator, or has only codes between its commas. */
+    static boolean isExplicitList(String text) {
+        return LIST_SEPARATOR.matchesAnyOf(text)
+                || COLLECTION.matcher(text).matches()
+                || COMMA.splitToStream(text).allMatch(ListItems::isCode);
+    }
+
     private static boolean isKeyword(String text) {
         return KEYWORDS.contains(text.toLowerCase(Locale.ROOT));
     }
@@ -142,7 +152,13 @@ final class ListItems {
 
     private static Stream<Reading> readElement(MatchResult element, String collection) {
         if (element.group("bare") instanceof String bare) {
-            return readBareElement(bare.strip(), element, collection).flatMap(ListItems::demoteKeyword);
+            Matcher quoted = QUOTED_PREFIX.matcher(bare);
+            return Stream.concat(
+                            readBareElement(bare.strip(), element, collection),
+                            quoted.lookingAt()
+                                    ? Stream.of(new Reading(quoted.group("text").strip(), Origin.ELEMENT))
+                                    : Stream.of())
+                    .flatMap(ListItems::demoteKeyword);
         }
         String text = Objects.requireNonNullElse(element.group("double"), element.group("single"))
                 .strip();
