@@ -86,7 +86,8 @@ public final class InputFlow implements Opcodes {
             boolean isProbed) {}
 
     /** {@code testedOrigins} are the constants and settings that are parsed or compared with anything. */
-    public record Result(Collection<Operand> operands, Set<Origin> testedOrigins, List<Emission> emissions) {}
+    public record Result(
+            Collection<Operand> operands, Set<Origin> testedOrigins, List<Emission> emissions, Set<Origin> joinTags) {}
 
     /** A call that emits a value. {@code origins} are those of all that the value holds. */
     public record Emission(JobMethod method, AbstractInsnNode instruction, Set<Origin> origins) {
@@ -140,7 +141,8 @@ public final class InputFlow implements Opcodes {
         flow.propagateOrigins();
         flow.graph.markMerges(flow.operations);
         flow.propagateOrigins();
-        return new Result(flow.operands.values(), flow.testedOrigins, flow.listEmissions());
+        Set<Origin> joinTags = new JoinTags(flow.graph, flow.operations).findTags(flow.emittedValues.values());
+        return new Result(flow.operands.values(), flow.testedOrigins, flow.listEmissions(), joinTags);
     }
 
     private void propagateOrigins() {

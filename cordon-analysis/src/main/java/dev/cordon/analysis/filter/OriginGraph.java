@@ -66,7 +66,7 @@ final class OriginGraph implements Opcodes {
         for (int count = 0; count < content.size(); ) {
             count = content.size();
             for (Origin origin : List.copyOf(content)) {
-                content.addAll(flatten(collectFields(origin)));
+                streamFields(origin).map(this::flatten).forEach(content::addAll);
             }
         }
         return content;
@@ -116,22 +116,19 @@ final class OriginGraph implements Opcodes {
         addOrigins(node, value);
     }
 
-    private Set<Origin> collectFields(Origin object) {
+    /** Returns the origins of each field of {@code object}, if its class is one of the job. */
+    Stream<Set<Origin>> streamFields(Origin object) {
         String type = switch (unwrap(object)) {
             case Allocation(TypeInsnNode creation) -> creation.desc;
             case Allocation(InvokeDynamicInsnNode lambda)
             when ((Handle) lambda.bsmArgs[1]).getTag() == H_NEWINVOKESPECIAL -> ((Handle) lambda.bsmArgs[1]).getOwner();
             default -> null;
         };
-        Set<Origin> origins = new HashSet<>();
-        for (Object node : assignmentsByNode.keySet()) {
-            if (type != null
-                    && node instanceof String field
-                    && hierarchy.isSubtype(type, field.substring(0, field.indexOf('.')))) {
-                origins.addAll(getOrigins(field));
-            }
-        }
-        return origins;
+        return assignmentsByNode.keySet().stream()
+                .filter(node -> type != null
+                        && node instanceof String field
+                        && hierarchy.isSubtype(type, field.substring(0, field.indexOf('.'))))
+                .map(this::getOrigins);
     }
 
     /** Adds each operand of a library call without a rule to the objects among the other operands. */

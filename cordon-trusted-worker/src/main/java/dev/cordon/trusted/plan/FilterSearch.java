@@ -121,12 +121,11 @@ final class FilterSearch implements InputFlow.Schema {
 
     /**
      * Adds the constants of {@code combiner} to the {@code searches} of a job's mappers. No probe shows which part of a value
-     * it compares. A word that a mapper writes into its values is the tag of a join, and no operand.
+     * it compares. The tag of a join is no operand.
      */
     static void addCombinerOperands(Collection<FilterSearch> searches, ReducerAnalysis.Decomposed combiner) {
         Set<List<String>> tags = searches.stream()
-                .flatMap(search -> search.getUnprobedFlow().emissions().stream())
-                .flatMap(emission -> emission.origins().stream())
+                .flatMap(search -> search.getUnprobedFlow().joinTags().stream())
                 .flatMap(origin -> origin instanceof Origin.Constant(Object text)
                         ? Stream.of(listWords(text.toString()))
                         : Stream.empty())

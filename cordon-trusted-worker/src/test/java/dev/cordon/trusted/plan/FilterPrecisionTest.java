@@ -172,7 +172,53 @@ class FilterPrecisionTest {
                 .plan();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "value.set(fields[0].isEmpty() ? \"HIV\" : fields[0]);",
+                "value.set((fields[0].isEmpty() ? \"HIV\" : fields[0]) + \",\" + fields[2]);",
+                "value.set(\"V,\" + (fields[0].isEmpty() ? \"HIV\" : fields[0]));",
+                "value.set(fields[0].isEmpty() ? \"HIV,\" + fields[2] : fields[0] + \",\" + fields[2]);",
+                "var text = new StringBuilder(); if (fields[0].isEmpty()) { text.append(\"HIV\"); } else { text.append(fields[0]); }"
+                        + " value.set(text.toString());",
+                "value.set(Objects.requireNonNullElse(fields[0], \"HIV\"));",
+                "if (fields[0].isEmpty()) { fields[0] = \"HIV\"; } value.set(fields[0]);",
+                "if (fields[0].isEmpty()) { value.set(\"HIV\"); } else { value.set(fields[0]); }",
+                "if (fields[0].isEmpty()) { context.write(new Text(), new Text(\"HIV\")); return; } value.set(fields[0]);"
+            })
+    void defaultValueIsNoJoinTag(String statements) throws Exception {
+        JobPlan plan = planTagCount(statements, "HIV");
+
+        assertThat(plan.getExplanation().toString()).contains("the reducer may filter on a sensitive column");
+        assertThat(plan.hasUntrustedCode()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "value.set(\"STAY,\" + fields[0]);",
+                "value.set((fields[1].equals(\"ER\") ? \"VISIT\" : \"STAY\") + \",\" + fields[0]);",
+                "value.set(String.join(\",\", \"STAY\", fields[0]));",
+                "value.set(new StringBuilder(\"STAY\").append(',').append(fields[0]).toString());",
+                "value.set(new StringBuilder().append(\"STAY,\").append(fields[0]).toString());",
+                "if (fields[1].equals(\"ER\")) { value.set(\"VISIT,\" + fields[0]); } else { value.set(\"STAY\"); }"
+            })
+    void joinTagLeaves(String statements) throws Exception {
+        assertThat(SourceJob.parseSentCode(planTagCount(statements, "STAY")).getReducerDecomposed())
+                .isTrue();
+    }
+
+    private JobPlan planTagCount(String statements, String tag) throws Exception {
+        return planReducer(
+                "Text value = new Text(); %s context.write(new Text(fields[1]), value);".formatted(statements),
+                "parts[0].equals(\"%s\") ? 1 : 0".formatted(tag));
+    }
+
     private JobPlan planSum(String value, String addend) throws Exception {
+        return planReducer("context.write(new Text(fields[1]), new Text(%s));".formatted(value), addend);
+    }
+
+    private JobPlan planReducer(String mapBody, String addend) throws Exception {
         String members = """
                 public static class SumReducer extends Reducer<Text, Text, Text, LongWritable> {
                     protected void reduce(Text ward, Iterable<Text> values, Context context)
@@ -188,7 +234,7 @@ class FilterPrecisionTest {
                 """.formatted(addend);
         return job.set("mapred.reducer.new-api", "true")
                 .set("mapreduce.job.reduce.class", "M0$SumReducer")
-                .addMapper("/visits", members, "context.write(new Text(fields[1]), new Text(%s));".formatted(value))
+                .addMapper("/visits", members, mapBody)
                 .plan();
     }
 }
