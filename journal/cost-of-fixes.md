@@ -1,25 +1,26 @@
 # Cost of the fixes
 
-bfbe6e28 against 9f8b1f7d, run alternately on an idle 32-core AMD EPYC, without a warm-up:
+bfbe6e28 against c0fb469b, run alternately on an idle 32-core AMD EPYC, without a warm-up:
 
 ```sh
 bin/cordon bench night --profile wide --rows 140000 --placement auto --start-option=--pin-cores=0-31
 bin/cordon bench night --profile clinic --rows 50000 --vocabulary DIRECTORY --placement auto --start-option=--pin-cores=0-31
 ```
 
-| Night | Makespan, s | Ingest, s | Rows outside, % | Trusted CPU, s |
-|---|---|---|---|---|
-| Wide, before | 30.9, 23.8, 26.4 | 43.2, 39.4, 34.9 | 96.2, 95.8, 96.1 | 82, 65, 71 |
-| Wide, after | 54.8, 44.4, 54.7 | 47.4, 35.9, 38.3 | 95.3, 95.3, 95.3 | 142, 113, 146 |
-| Clinic, before | 40.9, 35.7 | 24.8, 21.9 | 83.1, 83.1 | 110, 97 |
-| Clinic, after | 54.4, 54.3 | 26.7, 24.6 | 78.4, 78.8 | 147, 146 |
+| Night | Makespan, s | Ingest, s |
+|---|---|---|
+| Wide, before | 24.1, 27.5, 24.5 | 35.5, 33.7, 30.8 |
+| Wide, after | 46.3, 47.0, 44.3 | 36.8, 38.3, 36.2 |
+| Clinic, before | 40.2, 41.1, 39.8 | 29.0, 26.3, 24.6 |
+| Clinic, after | 56.7, 56.2, 55.5 | 33.4, 32.2, 31.1 |
 
-The median makespan is 2.07 times as long on the wide night, and 1.42 times on the clinic night. All ten runs were exact.
-The first clinic run of each commit exceeded a timeout of 160 s and is left out. These nights are short and cold, so fixed
-costs may inflate the ratios.
+The median makespan is 1.89 times as long on the wide night, and 1.40 times on the clinic night. Ingest takes 1.09 and 1.22
+times as long. All twelve nights were exact. They are short and cold, so fixed costs may inflate the ratios. Nothing was profiled.
 
-Nothing was profiled. On the wide night, withheld notes rose from 5.4% to 7.8%, mostly for values of their own record. On
-the clinic night, `quality` mapped 90.6% of its rows outside instead of 98.4%, and `finance` combined 38 stages instead of 40.
+Where rows ran was recorded on 9f8b1f7d, with the same commands. The share mapped outside fell from 96.1% to 95.3% on the
+wide night, and from 83.1% to 78.6% on the clinic night. Withheld notes of the wide night rose from 5.4% to 7.8%, mostly for values
+of their own record. On the clinic night, `quality` mapped 90.6% of its rows outside instead of 98.4%, and `finance` combined 38
+stages instead of 40.
 
 ## Labeling
 
