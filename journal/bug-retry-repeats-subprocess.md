@@ -1,8 +1,11 @@
 # retry-repeats-subprocess
 
 - **Found by:** a developer, a model.
-- **Showed as:** A reducer's subprocess appended a row to a local file, and the task was retried. The job succeeded with the row twice.
-- **Cause:** The guards saw only the calls of job code.
-- **Fix:** A thread that starts a subprocess first gets a seccomp filter. It suspends each open for writing, rename, deletion and connection of the subprocess until the rules for job code have judged and recorded it. A subprocess that only filters records still runs again after a fault. Where the filter cannot be installed, the start itself counts as a write.
-- **Test:** `SubprocessGuardTest`, and `RepeatedTaskTest.jobFailsRatherThanRepeatTheAppendOfASubprocess` and `subprocessThatWritesOnlyTemporaryFilesRunsAgain`. The bug's script failed without the fix, and passed with it.
-- **Cost:** A fault now fails a job whose unfinished task's subprocess has appended, connected, or written a file with a new name outside `TMPDIR`, as a JVM does in `/tmp`. Without Linux 5.19 on x86-64 that holds for every subprocess. Subprocesses cannot gain privileges, as was already so under the systemd units.
+- **Showed as:** **Open.** A reducer's subprocess appends a row to a local file, and the task is retried. The job succeeds with the row twice.
+- **Cause:** The guards see the calls of job code, and not what a subprocess or native code does.
+- **Fix:** Two ways failed. Counting every subprocess as a write outside the cluster would fail each job that pipes its records through a command after any fault, which `LastingFaultTest.terminatedProcessOfAJobFailsNoJob` forbids. A seccomp filter that reported each open, rename, deletion and connection (f6207711) passed the script, and was removed again, since a tester (a model) broke ordinary jobs with it in ten minutes:
+  - A script with a signal handler got `EINTR` from `open` and `rename`, with no fault. The kernel allows that until the listener has received the call.
+  - Any `java`, a `sqlite3` query and `sort -T` counted as writes, so a worker's death failed the job, and a resume refused it.
+  - The private `TMPDIR` that it needed was too long for Python's Unix sockets.
+- **Test:** `OpenBugTest` runs its script, and expects it to fail.
+- **Cost:** None.

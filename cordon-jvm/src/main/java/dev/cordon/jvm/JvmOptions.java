@@ -70,12 +70,6 @@ public record JvmOptions(
         return new JvmOptions(extended, flags, environment, heapBytes);
     }
 
-    public JvmOptions withDefaultVariable(String name, String value) {
-        Map<String, String> extended = new TreeMap<>(environment);
-        extended.putIfAbsent(name, value);
-        return new JvmOptions(properties, flags, extended, heapBytes);
-    }
-
     /** Prepares a JVM with this one's class path, options, time zone and locale, overridden by these options. */
     public ProcessBuilder createProcess(long maxHeapBytes, Class<?> mainClass, List<String> arguments) {
         List<String> command = new ArrayList<>(

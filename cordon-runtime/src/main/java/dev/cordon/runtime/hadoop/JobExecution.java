@@ -211,26 +211,8 @@ public final class JobExecution implements ProcessStateGuard.Listener {
 
     static void beforeFileChange(LocalFileChange change) {
         if (CURRENT.get() instanceof JobExecution execution) {
-            execution.reportFileChange(change);
+            execution.fileChangeListener.accept(change);
         }
-    }
-
-    void reportFileChange(LocalFileChange change) {
-        fileChangeListener.accept(change);
-    }
-
-    static void beforeSubprocess() {
-        if (CURRENT.get() instanceof JobExecution execution) {
-            SubprocessGuard.beforeStart(execution);
-        }
-    }
-
-    boolean isRunning() {
-        return thread != null;
-    }
-
-    boolean isCancelled() {
-        return cancelled;
     }
 
     /** Call before {@link #call}. {@code listener} gets each exception that job code catches, or that the JDK swallows for it. */

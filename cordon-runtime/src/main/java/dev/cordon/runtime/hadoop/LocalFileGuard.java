@@ -43,8 +43,9 @@ public final class LocalFileGuard {
             .map(name -> normalizePath(System.getProperty(name)))
             .toList();
 
-    private static final Pattern SUBPROCESS_METHOD =
-            Pattern.compile("(ProcessBuilder|Runtime|Shell).*\\.(start|exec).*");
+    /** What a subprocess writes is unknown. */
+    private static final Pattern UNCONDITIONAL_METHOD =
+            Pattern.compile("(ProcessBuilder|Runtime|Shell).*\\.(start|exec).*|.*\\.createTemp.*");
 
     /** The boolean parameter of these selects appending. */
     private static final Pattern APPEND_FLAG_METHOD =
@@ -65,9 +66,7 @@ public final class LocalFileGuard {
         if (isExternal && (isAppend(method, operands) || method.contains(".createTemp"))) {
             JobGuard.beforeRawWrite(method);
         }
-        if (SUBPROCESS_METHOD.matcher(method).matches()
-                || method.contains(".createTemp")
-                || paths.stream().anyMatch(LocalFileGuard::isPrivate)) {
+        if (UNCONDITIONAL_METHOD.matcher(method).matches() || paths.stream().anyMatch(LocalFileGuard::isPrivate)) {
             requireOwnDirectory(method);
         }
         if (isExternal && !JobGuard.hasExemptCaller()) {
@@ -97,16 +96,13 @@ public final class LocalFileGuard {
                 && PROCESS_ID.matcher(String.valueOf(path.getFileName())).find();
     }
 
-    static boolean isExternal(String path) {
+    private static boolean isExternal(String path) {
         return !isPrivate(path) && (!path.startsWith("/dev/") || path.startsWith("/dev/shm/"));
     }
 
     public static void requireOwnDirectory(String method) {
         JobExecution.beforeOperationOfCurrent(
                 method + ", which needs a working directory of its own", ProcessStateGuard.Effect.REPLACES_STATE);
-        if (SUBPROCESS_METHOD.matcher(method).matches()) {
-            JobExecution.beforeSubprocess();
-        }
     }
 
     private static boolean isPrivate(String path) {
@@ -139,7 +135,7 @@ public final class LocalFileGuard {
                 && all.stream().allMatch(option -> option == StandardOpenOption.READ);
     }
 
-    static String normalizePath(String path) {
+    private static String normalizePath(String path) {
         return Files.simplifyPath(new File(path).getAbsolutePath()) + "/";
     }
 

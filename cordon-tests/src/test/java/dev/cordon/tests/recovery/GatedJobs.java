@@ -172,25 +172,6 @@ public final class GatedJobs {
         }
     }
 
-    /** Pipes its lines through the shell command {@code side}. */
-    public static class PipingReducer extends Reducer<Text, NullWritable, Text, NullWritable> {
-        @Override
-        public void run(Context context) throws IOException, InterruptedException {
-            Process process =
-                    new ProcessBuilder("sh", "-c", context.getConfiguration().get("side")).start();
-            try (Writer writer = process.outputWriter()) {
-                while (context.nextKey()) {
-                    writer.write(context.getCurrentKey() + "\n");
-                }
-            }
-            for (String line : process.inputReader().lines().toList()) {
-                context.write(new Text(line), NullWritable.get());
-            }
-            process.waitFor();
-            waitAtGate(context);
-        }
-    }
-
     /** Writes its lines to one file in the local directory {@code side}, or renames a file there. */
     public static class SpoolingReducer extends Reducer<Text, NullWritable, Text, NullWritable> {
         @Override
@@ -260,11 +241,6 @@ public final class GatedJobs {
                 job.setReducerClass(AppendingReducer.class);
                 job.getConfiguration().set("side", arguments[2]);
                 FileOutputFormat.setOutputPath(job, new Path("/appended"));
-            }
-            case "appending-subprocess", "filtering-subprocess" -> {
-                job.setReducerClass(PipingReducer.class);
-                job.getConfiguration().set("side", arguments[2]);
-                FileOutputFormat.setOutputPath(job, new Path("/", arguments[0]));
             }
             case "scratch-file" -> {
                 job.setMapperClass(ScratchMapper.class);

@@ -145,27 +145,6 @@ class RepeatedTaskTest {
                 .containsExactlyInAnyOrderElementsOf(LINES);
     }
 
-    @Test
-    void jobFailsRatherThanRepeatTheAppendOfASubprocess() throws Exception {
-        Path file = directory.resolve("piped");
-
-        runJob("appending-subprocess", "cat >> '" + file + "'", Fault.KILL_WORKER)
-                .assertFailure(1, "has written outside the cluster");
-
-        assertThat(Files.readAllLines(file)).containsExactlyInAnyOrderElementsOf(LINES);
-    }
-
-    @Test
-    void subprocessThatWritesOnlyTemporaryFilesRunsAgain() throws Exception {
-        runJob("filtering-subprocess", "file=$(mktemp); cat >> $file; sort $file", Fault.KILL_WORKER)
-                .assertSuccess();
-
-        assertThat(cordon.run("fs", "-cat", "/filtering-subprocess/part-*")
-                        .output()
-                        .lines())
-                .containsExactlyInAnyOrderElementsOf(LINES);
-    }
-
     @ParameterizedTest
     @CsvSource({"fixed-name, KILL_WORKER, true", "random-name, KILL_WORKER, false", "random-name, KILL_LEADER, false"})
     void repeatedTaskLeavesNoSecondLocalFile(String kind, Fault fault, boolean expectsSuccess) throws Exception {

@@ -162,8 +162,6 @@ final class JobProcess {
             Process started = options.withDefaultProperty(
                             "java.io.tmpdir",
                             temporaryDirectory.toAbsolutePath().toString())
-                    .withDefaultVariable(
-                            "TMPDIR", temporaryDirectory.toAbsolutePath().toString())
                     .createProcess(
                             heapBytes,
                             JobProcessMain.class,
