@@ -124,7 +124,7 @@ public final class RaftMember {
                 transport,
                 directory.recoverRaftDirectory(config.getMembers(Role.COORDINATOR)),
                 stateMachine,
-                new RaftMessageFilter(guard, this::getRaftState, logDirectory::syncSegmentNames));
+                new RaftMessageFilter(guard, this::getRaftState, logDirectory::syncSegmentNames, this::commitIfLogged));
         server.start();
         division = server.getDivision(RaftServers.GROUP_ID);
         directory.getDamagedFiles().recordPurgeCount(stateMachine.getSnapshotPurgeCount());
@@ -190,6 +190,17 @@ public final class RaftMember {
             Thread.startVirtualThread(() -> transferLeadership(null));
         } else if (stalledLeaderPollCount == STALLED_LEADER_POLL_LIMIT) {
             onFailure.run();
+        }
+    }
+
+    /**
+     * Ratis skips a leader's snapshot only if its last entry is known to be committed, which a restart forgets. Once it has
+     * installed a snapshot that ends within its log, it fails at the next entry.
+     */
+    private void commitIfLogged(TermIndex snapshotEnd) {
+        RaftLog log = division.getRaftLog();
+        if (log.contains(snapshotEnd)) {
+            log.updateCommitIndex(snapshotEnd.getIndex(), snapshotEnd.getTerm(), false);
         }
     }
 

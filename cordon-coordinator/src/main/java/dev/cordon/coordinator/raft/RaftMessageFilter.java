@@ -3,6 +3,7 @@ package dev.cordon.coordinator.raft;
 import dev.cordon.protocol.catalog.CoordinatorState;
 import dev.cordon.protocol.catalog.RaftPosition;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -11,6 +12,7 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
@@ -20,8 +22,16 @@ import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.jspecify.annotations.Nullable;
 
-/** Applies a {@link RestartGuard} to every Raft request that this member receives, and to its replies. */
-record RaftMessageFilter(RestartGuard guard, Supplier<CoordinatorState> raftState, Runnable syncLogDirectory)
+/**
+ * Applies a {@link RestartGuard} to every Raft request that this member receives, and to its replies.
+ *
+ * @param beforeSnapshot gets the last entry of a leader's snapshot, before Ratis gets each of its chunks
+ */
+record RaftMessageFilter(
+        RestartGuard guard,
+        Supplier<CoordinatorState> raftState,
+        Runnable syncLogDirectory,
+        Consumer<TermIndex> beforeSnapshot)
         implements ServerInterceptor {
     private static final Status REFUSED =
             Status.UNAVAILABLE.withDescription("A member's restart rules out this term or log");
@@ -88,10 +98,18 @@ record RaftMessageFilter(RestartGuard guard, Supplier<CoordinatorState> raftStat
                 case RequestVoteRequestProto vote -> filterVote(vote);
                 case AppendEntriesRequestProto append ->
                     filterLeader(append.getServerRequest(), append.getLeaderTerm());
-                case InstallSnapshotRequestProto install ->
-                    filterLeader(install.getServerRequest(), install.getLeaderTerm());
+                case InstallSnapshotRequestProto install -> filterSnapshot(install);
                 default -> null;
             };
+        }
+
+        private @Nullable Status filterSnapshot(InstallSnapshotRequestProto install) {
+            Status refusal = filterLeader(install.getServerRequest(), install.getLeaderTerm());
+            if (refusal == null && install.hasSnapshotChunk()) {
+                beforeSnapshot.accept(
+                        TermIndex.valueOf(install.getSnapshotChunk().getTermIndex()));
+            }
+            return refusal;
         }
 
         private @Nullable Status filterLeader(RaftRpcRequestProto request, long term) {

@@ -92,7 +92,7 @@ class RestartGuardTest {
     void replyIsDroppedWhenItsSenderWasFencedAfterTheRequest() {
         RecordingCall call = new RecordingCall();
         List<ServerCall<Object, Object>> filteredCalls = new ArrayList<>();
-        new RaftMessageFilter(guards.get("b"), () -> states.get("b"), () -> {})
+        new RaftMessageFilter(guards.get("b"), () -> states.get("b"), () -> {}, _ -> {})
                 .interceptCall(call, new Metadata(), (filtered, _) -> {
                     filteredCalls.add(filtered);
                     return new ServerCall.Listener<>() {};

@@ -326,6 +326,27 @@ class CoordinatorFaultTest {
         assertThat(cluster.catalog.findStatus("/lost3")).isEmpty();
     }
 
+    /** Writes go on during the snapshots, so that they end at different entries. A leader sends its own to a readmitted member. */
+    @Test
+    void readmittedCoordinatorKeepsALogThatIsLongerThanTheLeadersSnapshot() throws Exception {
+        startCluster(3, 0);
+        List<String> ids = cluster.listIds(Role.COORDINATOR);
+        cluster.catalog.purgePath("/purged");
+        for (int index = 0; ids.stream().anyMatch(id -> cluster.getState(id).getCompactedPurgeCount() == 0); index++) {
+            cluster.catalog.makeDirectory("/during" + index);
+        }
+
+        for (String id : ids) {
+            retireVoter(id);
+            cluster.startNode(id);
+            waitUntilAllAreUp();
+            cluster.catalog.makeDirectory("/after-" + id);
+        }
+
+        waitUntilAllAreUp();
+        assertThat(cluster.catalog.findStatus("/after-" + ids.getLast())).isPresent();
+    }
+
     private void retireVoter(String stoppedId) {
         cluster.stopNode(stoppedId);
         waitUntil(
