@@ -11,6 +11,6 @@ and gets the one after the log. Any two snapshots of different indices can cause
 **Fix.** If the log holds the snapshot's last entry, the member commits up to it, and Ratis skips the snapshot. A longer log that
 does not hold that entry still causes one exit, after which systemd starts the coordinator again.
 
-**Test.** `CoordinatorFaultTest.readmittedCoordinatorKeepsALogThatIsLongerThanTheLeadersSnapshot`.
+**Test.** `CoordinatorFaultTest.readmittedCoordinatorKeepsALogThatIsLongerThanTheLeadersSnapshot`. It failed without the fix.
 
 **Cost.** None.
