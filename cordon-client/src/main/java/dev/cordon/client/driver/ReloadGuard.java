@@ -49,6 +49,9 @@ public final class ReloadGuard {
     private final History history;
     private final List<Removal> committedRemovals = new ArrayList<>();
     private final List<Removal> openRemovals = new ArrayList<>();
+    /** After a BEGIN statement, a connection may still report autocommit. */
+    private final Set<Connection> connectionsInTransaction = new HashSet<>();
+
     private final Set<OutputTable> rolledBackTables = new HashSet<>();
     private final Set<OutputTable> reloadedTables = new HashSet<>();
     private final Set<Long> checkedJobIds = new HashSet<>();
@@ -138,9 +141,14 @@ public final class ReloadGuard {
     /** Follows the execution of {@code deletion}. {@code rowCount} is negative if it is unknown. */
     synchronized void recordDeletion(Deletion deletion, long rowCount) throws SQLException {
         if (deletion.isComplete || rowCount != 0) {
-            (deletion.connection.getAutoCommit() ? committedRemovals : openRemovals)
-                    .add(new Removal(deletion, rowCount));
+            boolean isCommitted =
+                    deletion.connection.getAutoCommit() && !connectionsInTransaction.contains(deletion.connection);
+            (isCommitted ? committedRemovals : openRemovals).add(new Removal(deletion, rowCount));
         }
+    }
+
+    synchronized void recordTransactionStart(Connection connection) {
+        connectionsInTransaction.add(connection);
     }
 
     synchronized void recordTransactionEnd(Connection connection, boolean isCommit) {
@@ -153,6 +161,7 @@ public final class ReloadGuard {
             }
         }
         openRemovals.removeIf(isEnded);
+        connectionsInTransaction.remove(connection);
     }
 
     /** Whether a job that writes {@code table} must run, although it may repeat writes. Its refusal would end the driver. */

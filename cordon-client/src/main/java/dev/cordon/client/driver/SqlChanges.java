@@ -14,6 +14,11 @@ public final class SqlChanges {
     private static final Pattern QUOTE = Pattern.compile("[\"`\\[\\]]");
     private static final Pattern ADDITION =
             Pattern.compile("(?s)(create(?!\\s+or\\b)|insert(?!\\s+overwrite\\b)|grant|commit)\\b.*");
+    private static final Pattern INDEX_DROP =
+            Pattern.compile("drop\\s+index(\\s+concurrently)?(\\s+if\\s+exists)?\\s+[\\w$#.]+(\\s+on\\s+[\\w$#.]+)?");
+    /** A MERGE without a DELETE clause changes rows as an UPDATE does. */
+    private static final Pattern MERGE = Pattern.compile("(?s)merge\\s+into\\s+([\\w$#.]++)(?!.*\\bdelete\\b).*");
+
     private static final Pattern UPDATE = Pattern.compile("(?s)update\\s+(.*?)\\sset\\s(.*)");
     private static final Pattern SUBQUERY = Pattern.compile("\\((?:[^()]|\\([^()]*\\))*+\\)");
 
@@ -37,12 +42,15 @@ public final class SqlChanges {
     /** {@code statement} is an element of {@link #splitStatements} that is not a query. */
     void recordStatement(String statement) {
         Matcher update = UPDATE.matcher(statement);
+        Matcher merge = MERGE.matcher(statement);
         if (update.matches()) {
             // The target may be an alias that a FROM clause defines.
             String clauses = SUBQUERY.matcher(update.group(2)).replaceAll(" ");
             String sources = clauses.replaceFirst("(?s).*?(\\bfrom\\b|\\z)", " ");
             updatedNames.addAll(splitWords(update.group(1) + sources));
-        } else if (!isAddition(statement)) {
+        } else if (merge.matches()) {
+            updatedNames.addAll(splitWords(merge.group(1)));
+        } else if (!isAddition(statement) && !INDEX_DROP.matcher(statement).matches()) {
             recordUnknownChange();
         }
     }

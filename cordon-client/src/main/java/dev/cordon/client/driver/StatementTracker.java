@@ -10,11 +10,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Shows {@link ReloadGuard} the statements that a resumed driver executes, and their row counts. Thread-safe. */
 final class StatementTracker {
+    private static final String TRANSACTION_SUFFIX = "(\\s+(work|tran|transaction))?";
+    private static final Pattern BEGIN = Pattern.compile("begin" + TRANSACTION_SUFFIX + "|start\\s+transaction");
+    private static final Pattern COMMIT = Pattern.compile("commit" + TRANSACTION_SUFFIX);
+    private static final Pattern ROLLBACK = Pattern.compile("(rollback|abort)" + TRANSACTION_SUFFIX);
+
     private final ReloadGuard guard;
     private final Map<Object, String> textsByStatement =
             new MapMaker().weakKeys().makeMap();
@@ -57,8 +63,17 @@ final class StatementTracker {
         for (String text : texts) {
             List<ReloadGuard.Deletion> deletions = new ArrayList<>();
             for (String statement : SqlChanges.splitStatements(text)) {
-                if (statement.equals("commit")) {
+                if (BEGIN.matcher(statement).matches() && !followsDeletion) {
+                    guard.recordTransactionStart(receiver.getConnection());
+                } else if (COMMIT.matcher(statement).matches()) {
                     guard.recordTransactionEnd(receiver.getConnection(), true);
+                } else if (ROLLBACK.matcher(statement).matches()) {
+                    if (followsDeletion) {
+                        // The deletion is recorded only after this call, so it would count as committed.
+                        guard.checkStatement(receiver.getConnection(), statement, false);
+                    } else {
+                        guard.recordTransactionEnd(receiver.getConnection(), false);
+                    }
                 } else if (!SqlStatements.isQuery(statement) && !SqlChanges.isAddition(statement)) {
                     followsDeletion |= deletions.addAll(
                             guard.checkStatement(receiver.getConnection(), statement, followsDeletion));

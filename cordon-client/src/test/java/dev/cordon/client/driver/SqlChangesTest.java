@@ -2,8 +2,8 @@ package dev.cordon.client.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cordon.jvm.SqlStatements;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,6 +21,11 @@ class SqlChangesTest {
             visits        | UNCHANGED | create table if not exists x (a int); create index if not exists x_a on x (a)
             visits        | UNCHANGED | select 1 -- ; truncate visits
             ~~            | UNCHANGED | insert into job_log values ('started')
+            visits        | UNCHANGED | drop index if exists visits_ward
+            visits        | UNCHANGED | merge into load_status key (name) values ('visits')
+            visits        | UNKNOWN   | drop index visits_ward on visits truncate table visits
+            visits        | UNKNOWN   | merge into reports.visits key (ward) values ('ICU')
+            visits        | UNKNOWN   | merge into wards using closed on wards.id = closed.id when matched then delete
             visits        | REMOVED   | DELETE FROM "Visits";
             visits        | REMOVED   | set search_path = reports; truncate table wards, visits restart identity
             public.visits | REMOVED   | drop table if exists public.visits cascade; create table public.visits (a int)
@@ -35,14 +40,13 @@ class SqlChangesTest {
             ~~            | UNKNOWN   | truncate staging
             """)
     void onlyADeletionOfAllRowsNamesTheTableThatItEmpties(String table, Effect expected, String text) {
-        SqlChanges changes = new SqlChanges();
+        ExternalAccesses accesses =
+                new ExternalAccesses(() -> {}, new ReloadGuard(new StatementTrackerTest.SucceededLoadHistory()), true);
         List<String> statements = SqlChanges.splitStatements(text);
 
-        statements.stream()
-                .filter(statement -> !SqlStatements.isQuery(statement))
-                .forEach(changes::recordStatement);
+        accesses.recordSql(text);
 
-        assertThat(changes.mayHaveChanged(table)).isEqualTo(expected != Effect.UNCHANGED);
+        assertThat(accesses.getSqlChanges().mayHaveChanged(table)).isEqualTo(expected != Effect.UNCHANGED);
         assertThat(statements.stream()
                         .flatMap(statement -> SqlDeletion.parseStatement(statement).stream())
                         .anyMatch(deletion ->
@@ -61,8 +65,7 @@ class SqlChangesTest {
         "day <> ?, false"
     })
     void retentionRuleIsNoDeletionOfAJobsRows(String condition, boolean expected) {
-        assertThat(SqlDeletion.parseStatement("delete from visits where " + condition)
-                        .isPresent())
-                .isEqualTo(expected);
+        assertThat(SqlDeletion.parseStatement("delete from visits where " + condition))
+                .isEqualTo(expected ? Optional.of(new SqlDeletion(List.of("visits"), false)) : Optional.empty());
     }
 }

@@ -1,0 +1,104 @@
+package dev.cordon.client.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import com.google.common.reflect.Reflection;
+import dev.cordon.protocol.job.JobReport;
+import dev.cordon.protocol.job.JobState;
+import dev.cordon.protocol.job.OutputTable;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A resumed driver executes SQL on a connection that always reports autocommit. A vertical bar separates JDBC calls. */
+class StatementTrackerTest {
+    private static final String URL = "jdbc:test:reports";
+    private static final OutputTable TABLE = OutputTables.createTable(URL, "visits");
+
+    private final ReloadGuard guard = new ReloadGuard(new SucceededLoadHistory());
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "begin | delete from visits | commit",
+                "start transaction | delete from visits | commit work",
+                "begin; delete from visits; commit",
+                "begin | rollback | delete from visits",
+                "drop index if exists visits_ward | truncate table visits",
+                "merge into load_status key (name) values ('visits') | truncate table visits"
+            })
+    void committedDeletionRepeatsTheJob(String calls) throws SQLException {
+        executeCalls(calls);
+
+        assertThat(guard.requiresRepetition(TABLE)).isTrue();
+        guard.recordRepetition(TABLE);
+        assertThat(guard.findFailure()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"begin | delete from visits | rollback", "begin; delete from visits | rollback work"})
+    void rolledBackDeletionDoesNotRepeatTheJob(String calls) throws SQLException {
+        executeCalls(calls);
+
+        assertThat(guard.requiresRepetition(TABLE)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"begin; delete from visits; rollback", "begin clear_visits(); end", "delete from wards"})
+    void callWithAnUnknownEffectIsRefused(String calls) {
+        assertThatThrownBy(() -> executeCalls(calls)).hasMessageContaining("SQL was not run");
+        assertThat(guard.requiresRepetition(TABLE)).isFalse();
+    }
+
+    private void executeCalls(String calls) throws SQLException {
+        ResultSet foreignKeys = createStub(ResultSet.class, Map.of("next", false));
+        DatabaseMetaData metadata = createStub(
+                DatabaseMetaData.class,
+                Map.of("getURL", URL, "storesUpperCaseIdentifiers", false, "getExportedKeys", foreignKeys));
+        Connection connection = createStub(Connection.class, Map.of("getAutoCommit", true, "getMetaData", metadata));
+        Statement statement = createStub(Statement.class, Map.of("getConnection", connection));
+        StatementTracker tracker = new StatementTracker(guard);
+        for (String text : Splitter.on('|').split(calls)) {
+            tracker.recordCall("executeUpdate", statement, text);
+            tracker.recordResult(1, statement, text);
+        }
+    }
+
+    private static <T> T createStub(Class<T> type, Map<String, Object> resultsByMethodName) {
+        return Reflection.newProxy(type, (proxy, method, arguments) -> switch (method.getName()) {
+            case "equals" -> arguments != null && type.isInstance(arguments[0]);
+            case "hashCode" -> type.hashCode();
+            default -> resultsByMethodName.get(method.getName());
+        });
+    }
+
+    static final class SucceededLoadHistory implements ReloadGuard.History {
+        @Override
+        public List<JobReport> listWriters() {
+            return List.of(JobReport.newBuilder()
+                    .setId(1)
+                    .setState(JobState.JOB_STATE_SUCCEEDED)
+                    .setOutputTable(TABLE)
+                    .build());
+        }
+
+        @Override
+        public Map<Long, Boolean> listRemovals() {
+            return Map.of();
+        }
+
+        @Override
+        public void recordRemoval(long jobId) {}
+
+        @Override
+        public void checkInput() {}
+    }
+}
