@@ -6,5 +6,5 @@
 - **Fix:** Every key is an own value, unless it is a property name that starts in lower case or has a digit.
 - **Test:** `SpellingTest.labelsTheItemsOfAList`, seen to fail without the fix.
 - **Cost:** A key such as `City` withholds the subject's fields with that word.
-- **Not covered:** A one-word key stays out of the dictionary, as in JSON Lines, so it may leave in another subject's note. One
+- **Open** (`OpenBugTest` runs its script): A one-word key stays out of the dictionary, as in JSON Lines, so it may leave in another subject's note. One
   in lower case, such as `drevany`, cannot be distinguished from `name`, and is not labeled.

@@ -1,6 +1,6 @@
 # A purge did not list the files that tasks wrote outside the output directory
 
-**Found by** a tester (a model), once.
+**Found by** a tester (a model); another showed it again as purge-ignores-outputs-outside-output-directory.
 
 **Showed as.** The receipt named neither such a file nor the outputs of the jobs that read it, and those jobs kept their counters.
 

@@ -39,8 +39,13 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - `ChaosTest.killChangesNoOutputAndLosesNoLinkBytes` missed its 3% by 0.3 points once, at a load average above 200. The
   gap equalled the bytes that the link had accepted and not delivered to the killed gateway. Two possible causes
   are [removed](leads-scheduling.md), but the failure was not reproduced.
+- At a load average above 250, `MergeTest.eachKeyCrossesOnce` once merged 10 partials instead of 12, `ReuseTest` timed out, and a
+  cluster of `JobIsolationTest` elected no leader within 20 s. None was diagnosed.
 - Many new tests were not run without their fixes; each bug's file says so.
 
 ## From the latest testers, each seen once
 
 - Eleven calls exited with 3 after only 2 to 6 s under faults; not examined.
+- A `SequenceFile.Reader` on a driver's own synced, open file read no records. `fs -cp -ptopax` gives "Fatal internal error".
+- From reading: a resume after a restore may repeat database inserts, and a purge after an upgrade erases dictionary state that a
+  downgrade needs. Gateways stay `UP` if all of them lack a route to the link.
