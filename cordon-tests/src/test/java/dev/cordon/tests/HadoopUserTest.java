@@ -141,6 +141,7 @@ class HadoopUserTest {
         assertThat(space.get(1) - usedBefore).isBetween(2L * content.length, 3L * content.length);
         assertThat(space.get(2)).isBetween(1L, 2 * Files.getFileStore(directory).getTotalSpace());
         cordon.run("fs", "-chmod", "600", "/random.bin").assertFailure(1, "-chmod is not supported");
+        cordon.run("fs", "-cp", "-ptopax", "/random.bin", "/random-copy.bin").assertSuccess();
     }
 
     @Test
