@@ -6,6 +6,7 @@ import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.job.OutputRule;
 import dev.cordon.protocol.transport.ClusterUnavailableException;
 import dev.cordon.storage.hadoop.ClusterFileSystem;
+import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -66,7 +67,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
     @Override
     public FSDataInputStream open(Path path, int bufferSize) throws IOException {
         session.recordInspection();
-        session.publishSyncedStreams(getAbsolutePath(path));
+        session.publishSyncedStreams(getAbsolutePath(path)::equals);
         return call(() -> getCluster().open(makeQualified(path), bufferSize));
     }
 
@@ -235,6 +236,9 @@ public final class DriverFileSystem extends ClusterFileSystem {
         }
         if (!DriverSession.isSubmitting()) {
             session.recordInspection();
+            String listedPath = getAbsolutePath(path);
+            session.publishSyncedStreams(
+                    file -> file.equals(listedPath) || listedPath.equals(new File(file).getParent()));
             session.getKnowledge().recordListing();
         }
         FileStatus[] statuses = lookUp(path, () -> session.listStatus(makeQualified(path)));
@@ -249,6 +253,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
         }
         if (!DriverSession.isSubmitting()) {
             session.recordInspection();
+            session.publishSyncedStreams(getAbsolutePath(path)::equals);
             session.getKnowledge().recordLookup(getAbsolutePath(path), path.toString());
         }
         FileStatus status = lookUp(path, () -> getCluster().getFileStatus(makeQualified(path)));

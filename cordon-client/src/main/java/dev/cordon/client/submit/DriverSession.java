@@ -49,6 +49,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
@@ -299,10 +300,10 @@ final class DriverSession implements DriverEnvironment, AccessListener {
                 .toList();
     }
 
-    /** Precedes a read of anything at or below {@code tree}, which on Hadoop sees what a stream has synced. */
-    void publishSyncedStreams(String tree) throws IOException {
+    /** Precedes a read of each path that {@code isSelected}, which on Hadoop sees what a stream has synced. */
+    void publishSyncedStreams(Predicate<String> isSelected) throws IOException {
         for (DriverStream stream : listOpenStreams()) {
-            stream.publishSyncedContent(tree, path -> {
+            stream.publishSyncedContent(isSelected, path -> {
                 checkRunning();
                 Path file = new Path(null, null, path);
                 OutputStream output = files.create(file);
@@ -366,7 +367,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
 
     /** Hadoop asks for the ID just before it computes the job's splits. */
     JobID createJobId(Configuration configuration) throws IOException {
-        publishSyncedStreams("/");
+        publishSyncedStreams(_ -> true);
         // A resumed driver that skips a finished job gives its number to a job with other settings.
         String key = getOptions().runId().isEmpty()
                 ? jobIdSeed

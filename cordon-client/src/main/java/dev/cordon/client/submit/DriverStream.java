@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.hadoop.fs.Syncable;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +38,9 @@ final class DriverStream extends OutputStream implements Syncable {
         }
     }
 
-    /** If the file is within {@code tree}, publishes what the driver has synced, and continues the stream in its next version. */
-    synchronized void publishSyncedContent(String tree, Store store) throws IOException {
-        if (hasUnpublishedSync && !isClosed && path != null && PathStates.isWithin(path, Set.of(tree))) {
+    /** If its path {@code isSelected}, publishes what the driver has synced, and continues the stream in its next version. */
+    synchronized void publishSyncedContent(Predicate<String> isSelected, Store store) throws IOException {
+        if (hasUnpublishedSync && !isClosed && path != null && isSelected.test(path)) {
             hasUnpublishedSync = false;
             isClosed = true;
             file.close();
