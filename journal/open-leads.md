@@ -13,6 +13,8 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - `intern()` among one job's tasks on a worker; `leads-library-rules.md` says why it has no single right result.
 - A disk error that a shared library swallows other than in a quiet `close` is not seen.
 - `setTimes` is [not isolated or undone](bug-set-times-changes-nothing.md) in a task, or on ingested files and job outputs; a commit drops the times of a task's output.
+- After a restore, a resume still [repeats lost writes](bug-resume-after-restore-repeats-inserts.md) if the driver first runs a subprocess or an unrelated deletion.
+- A restart of a job keeps a local marker that a task has made with `createNewFile` alone, so the next attempt finds it.
 - A resume does not see what tasks read outside the cluster, or what `-libjars` classes do in a driver.
 
 ## Seen once by testers
@@ -46,6 +48,5 @@ What the fixes left undone, and what testers suspected without a script. Develop
 ## From the latest testers, each seen once
 
 - Eleven calls exited with 3 after only 2 to 6 s under faults; not examined.
-- A `SequenceFile.Reader` on a driver's own synced, open file read no records. `fs -cp -ptopax` gives "Fatal internal error".
-- From reading: a resume after a restore may repeat database inserts, and a purge after an upgrade erases dictionary state that a
+- From reading: a purge after an upgrade erases dictionary state that a
   downgrade needs. Gateways stay `UP` if all of them lack a route to the link.

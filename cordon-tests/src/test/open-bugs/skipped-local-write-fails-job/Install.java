@@ -18,7 +18,7 @@ public class Install {
             directory = new File(context.getConfiguration().get("local.directory"));
             File script = new File(directory, "check.sh");
             if (!script.exists()) {
-                Files.writeString(script.toPath(), "true\n");
+                Files.writeString(script.toPath(), "mkdir '" + directory + "/killed' && kill -9 $PPID\n");
             }
             new ProcessBuilder("sh", script.getPath()).start().waitFor();
         }

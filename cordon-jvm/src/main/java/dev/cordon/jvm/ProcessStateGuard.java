@@ -91,7 +91,8 @@ public final class ProcessStateGuard {
         return LISTENER.get();
     }
 
-    static @Nullable Effect findEffect(String owner, String name) {
+    /** {@code owner} is an internal name. */
+    public static @Nullable Effect findEffect(String owner, String name) {
         if (name.equals("parallelStream")) {
             // The owner is any collection class, possibly the job's own.
             return Effect.USES_COMMON_POOL;

@@ -61,7 +61,7 @@ public final class OutputTables {
         }
     }
 
-    private static String removeSchema(String name) {
+    static String removeSchema(String name) {
         return name.substring(name.lastIndexOf('.') + 1);
     }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a resumed driver from removing rows that the resume would not write again. While an earlier job that has written outside
  * the cluster is neither reused nor replaced, the first change that may affect its rows must be a deletion from such a job's
- * table. Each job whose rows may be gone then runs again, and the driver fails unless all of them were gone. Thread-safe.
+ * table, or one that preceded such a deletion in the earlier call. Each job whose rows may be gone then runs again, and the driver fails unless all of them were gone. Thread-safe.
  */
 public final class ReloadGuard {
     /** The run's records of this driver. */
@@ -40,8 +40,16 @@ public final class ReloadGuard {
         void checkInput() throws IOException;
     }
 
-    /** A deletion from the table of an earlier job. DDL may commit itself, so only a DELETE {@code isTransactional}. */
-    record Deletion(OutputTable table, Connection connection, boolean isComplete, boolean isTransactional) {}
+    /**
+     * A deletion from the table of an earlier job. DDL may commit itself, so only a DELETE {@code isTransactional}. One that
+     * {@code isIndirect} names another table, which may be a view or a partition of {@code table}, or hold other rows of the job.
+     */
+    record Deletion(
+            OutputTable table,
+            Connection connection,
+            boolean isComplete,
+            boolean isTransactional,
+            boolean isIndirect) {}
 
     /** {@code rowCount} is negative if it is unknown. */
     private record Removal(Deletion deletion, long rowCount) {}
@@ -72,7 +80,7 @@ public final class ReloadGuard {
         SqlChanges changes = new SqlChanges();
         changes.recordStatement(statement);
         List<JobReport> writers = listWriters().stream()
-                .filter(job -> changes.mayHaveChanged(job.getOutputTable().getName()))
+                .filter(job -> changes.mayHaveChanged(getTable(job).getName()))
                 .toList();
         if (writers.isEmpty()) {
             return List.of();
@@ -81,18 +89,25 @@ public final class ReloadGuard {
         boolean mayChangeAnyTable = true;
         if (SqlDeletion.parseStatement(statement).orElse(null) instanceof SqlDeletion parsed) {
             mayChangeAnyTable = false;
+            boolean isTransactional = statement.startsWith("delete");
             for (String name : parsed.tables()) {
                 int earlierCount = deletions.size();
-                for (OutputTable table : writers.stream()
-                        .map(JobReport::getOutputTable)
-                        .distinct()
-                        .toList()) {
+                for (OutputTable table :
+                        writers.stream().map(ReloadGuard::getTable).distinct().toList()) {
                     if (OutputTables.isSameTable(table, connection, name)) {
-                        deletions.add(
-                                new Deletion(table, connection, parsed.isComplete(), statement.startsWith("delete")));
+                        deletions.add(new Deletion(table, connection, parsed.isComplete(), isTransactional, false));
                     }
                 }
                 mayChangeAnyTable |= deletions.size() == earlierCount || OutputTables.isReferenced(connection, name);
+            }
+            long hash = SqlChanges.hashStatement(statement);
+            if (deletions.isEmpty()
+                    && writers.stream()
+                            .allMatch(job -> job.getOutputTable()
+                                    .getPrecedingDeletionHashesList()
+                                    .contains(hash))) {
+                writers.forEach(job -> deletions.add(
+                        new Deletion(getTable(job), connection, parsed.isComplete(), isTransactional, true)));
             }
         }
         if (deletions.isEmpty() && !followsDeletion) {
@@ -126,7 +141,7 @@ public final class ReloadGuard {
     private void recordIntent(List<Deletion> deletions) {
         try {
             for (JobReport job : listWriters()) {
-                if (deletions.stream().anyMatch(deletion -> deletion.table.equals(job.getOutputTable()))
+                if (deletions.stream().anyMatch(deletion -> deletion.table.equals(getTable(job)))
                         && !checkedJobIds.contains(job.getId())) {
                     history.checkInput();
                     history.recordRemoval(job.getId());
@@ -171,7 +186,7 @@ public final class ReloadGuard {
         }
         return listWriters().stream()
                 .filter(this::mayBeRemoved)
-                .map(JobReport::getOutputTable)
+                .map(ReloadGuard::getTable)
                 .anyMatch(removed ->
                         mayHaveChangedAnyTable || removed.equals(table) || !reloadedTables.contains(removed));
     }
@@ -196,7 +211,7 @@ public final class ReloadGuard {
             return Optional.ofNullable(refusal);
         }
         return listWriters().stream()
-                .filter(job -> reloadedTables.contains(job.getOutputTable()) && !isRemoved(job))
+                .filter(job -> reloadedTables.contains(getTable(job)) && !isRemoved(job))
                 .findFirst()
                 .map(job -> new IOException(
                         ("the driver has deleted rows, so its jobs have run again, but nothing shows that"
@@ -205,7 +220,7 @@ public final class ReloadGuard {
     }
 
     private boolean mayBeRemoved(JobReport job) {
-        OutputTable table = job.getOutputTable();
+        OutputTable table = getTable(job);
         return history.listRemovals().containsKey(job.getId())
                 || rolledBackTables.contains(table)
                 || !selectRemovals(committedRemovals, table).isEmpty()
@@ -214,12 +229,14 @@ public final class ReloadGuard {
 
     /** Whether the table was emptied, or has lost as many rows as the earlier jobs wrote to it. */
     private boolean isRemoved(JobReport job) {
-        List<Removal> removals = selectRemovals(committedRemovals, job.getOutputTable());
+        List<Removal> removals = selectRemovals(committedRemovals, getTable(job)).stream()
+                .filter(removal -> !removal.deletion.isIndirect)
+                .toList();
         if (isRemovedEarlier(job) || removals.stream().anyMatch(removal -> removal.deletion.isComplete)) {
             return true;
         }
         List<JobReport> writers = listWriters().stream()
-                .filter(writer -> writer.getOutputTable().equals(job.getOutputTable()) && !isRemovedEarlier(writer))
+                .filter(writer -> getTable(writer).equals(getTable(job)) && !isRemovedEarlier(writer))
                 .toList();
         return !removals.isEmpty()
                 && removals.stream().allMatch(removal -> removal.rowCount > 0)
@@ -232,6 +249,11 @@ public final class ReloadGuard {
 
     private boolean isRemovedEarlier(JobReport job) {
         return history.listRemovals().getOrDefault(job.getId(), false);
+    }
+
+    /** Equal for all jobs that write the same table. */
+    private static OutputTable getTable(JobReport job) {
+        return job.getOutputTable().toBuilder().clearPrecedingDeletionHashes().build();
     }
 
     private static List<Removal> selectRemovals(List<Removal> removals, OutputTable table) {

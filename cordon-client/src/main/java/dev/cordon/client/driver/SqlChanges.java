@@ -1,9 +1,13 @@
 package dev.cordon.client.driver;
 
 import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
 import dev.cordon.jvm.SqlStatements;
+import dev.cordon.protocol.job.OutputTable;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
@@ -11,6 +15,9 @@ import java.util.regex.Pattern;
 
 /** What a driver's SQL statements may have done to the rows that a job of an earlier call wrote. Thread-safe. */
 public final class SqlChanges {
+    /** Bounds a job's entry in the catalog. */
+    private static final int MAX_DELETION_COUNT = 256;
+
     private static final Pattern QUOTE = Pattern.compile("[\"`\\[\\]]");
     private static final Pattern ADDITION =
             Pattern.compile("(?s)(create(?!\\s+or\\b)|insert(?!\\s+overwrite\\b)|grant|commit)\\b.*");
@@ -24,6 +31,9 @@ public final class SqlChanges {
 
     /** The words of each UPDATE that may name its target. */
     private final Set<String> updatedNames = ConcurrentHashMap.newKeySet();
+
+    /** By the statements' hashes, in the order of their first occurrence. */
+    private final Map<Long, SqlDeletion> deletionsByHash = new LinkedHashMap<>();
 
     private volatile boolean mayHaveDeleted;
 
@@ -52,7 +62,34 @@ public final class SqlChanges {
             updatedNames.addAll(splitWords(merge.group(1)));
         } else if (!isAddition(statement) && !INDEX_DROP.matcher(statement).matches()) {
             recordUnknownChange();
+            recordDeletion(statement);
         }
+    }
+
+    private synchronized void recordDeletion(String statement) {
+        if (deletionsByHash.size() < MAX_DELETION_COUNT) {
+            SqlDeletion.parseStatement(statement)
+                    .ifPresent(deletion -> deletionsByHash.put(hashStatement(statement), deletion));
+        }
+    }
+
+    static long hashStatement(String statement) {
+        return Hashing.sha256().hashUnencodedChars(statement).asLong();
+    }
+
+    /** Returns {@code table} with the recorded deletions from other tables that precede one from it. */
+    public synchronized OutputTable addPrecedingDeletions(OutputTable table) {
+        String name = OutputTables.removeSchema(table.getName());
+        OutputTable.Builder extended = table.toBuilder();
+        for (Map.Entry<Long, SqlDeletion> entry : deletionsByHash.entrySet()) {
+            if (entry.getValue().tables().stream()
+                    .map(OutputTables::removeSchema)
+                    .anyMatch(name::equals)) {
+                return extended.build();
+            }
+            extended.addPrecedingDeletionHashes(entry.getKey());
+        }
+        return table;
     }
 
     static boolean isAddition(String statement) {
@@ -72,7 +109,7 @@ public final class SqlChanges {
         return mayHaveDeleted;
     }
 
-    /** {@code name} is that of an {@link dev.cordon.protocol.job.OutputTable}. */
+    /** {@code name} is that of an {@link OutputTable}. */
     public boolean mayHaveChanged(String name) {
         boolean mayBeUpdated = name.isEmpty()
                 ? !updatedNames.isEmpty()

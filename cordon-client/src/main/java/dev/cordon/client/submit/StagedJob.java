@@ -190,7 +190,7 @@ final class StagedJob {
                     .setRepeatsSideEffects(
                             requiresRepetition || external.getSqlChanges().mayHaveChanged(table.getName()))
                     .setAllowsRepetition(requiresRepetition)
-                    .setOutputTable(table)
+                    .setOutputTable(external.getSqlChanges().addPrecedingDeletions(table))
                     .setMaySkipJobs(session.maySkipJobs())
                     .setDriverKey(session.getRunner().computeDriverKey(session.getDriver()))
                     .setStageName(session.getDriver().name() + "/" + jobId.getId())

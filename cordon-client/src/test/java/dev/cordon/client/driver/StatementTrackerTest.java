@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +32,8 @@ class StatementTrackerTest {
                 "begin | delete from visits | commit",
                 "start transaction | delete from visits | commit work",
                 "begin; delete from visits; commit",
+                "delete from rejects | delete from visits",
+                "begin; delete from rejects; delete from visits; commit",
                 "begin | rollback | delete from visits",
                 "drop index if exists visits_ward | truncate table visits",
                 "merge into load_status key (name) values ('visits') | truncate table visits"
@@ -44,7 +47,12 @@ class StatementTrackerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"begin | delete from visits | rollback", "begin; delete from visits | rollback work"})
+    @ValueSource(
+            strings = {
+                "begin | delete from visits | rollback",
+                "begin | delete from rejects | rollback",
+                "begin; delete from visits | rollback work"
+            })
     void rolledBackDeletionDoesNotRepeatTheJob(String calls) throws SQLException {
         executeCalls(calls);
 
@@ -56,6 +64,15 @@ class StatementTrackerTest {
     void callWithAnUnknownEffectIsRefused(String calls) {
         assertThatThrownBy(() -> executeCalls(calls)).hasMessageContaining("SQL was not run");
         assertThat(guard.requiresRepetition(TABLE)).isFalse();
+    }
+
+    @Test
+    void deletionFromOnlyAnotherTableRepeatsTheJobAndFailsTheDriver() throws SQLException {
+        executeCalls("delete from rejects");
+
+        assertThat(guard.requiresRepetition(TABLE)).isTrue();
+        guard.recordRepetition(TABLE);
+        assertThat(guard.findFailure().orElseThrow()).hasMessageContaining("check for repeated rows");
     }
 
     private void executeCalls(String calls) throws SQLException {
@@ -83,10 +100,13 @@ class StatementTrackerTest {
     static final class SucceededLoadHistory implements ReloadGuard.History {
         @Override
         public List<JobReport> listWriters() {
+            SqlChanges earlierCall = new SqlChanges();
+            List.of("delete from rejects", "delete from visits", "delete from wards")
+                    .forEach(earlierCall::recordStatement);
             return List.of(JobReport.newBuilder()
                     .setId(1)
                     .setState(JobState.JOB_STATE_SUCCEEDED)
-                    .setOutputTable(TABLE)
+                    .setOutputTable(earlierCall.addPrecedingDeletions(TABLE))
                     .build());
         }
 

@@ -293,7 +293,11 @@ public final class Catalog {
                 .ifPresent(superseded -> killJob(
                         superseded, "the run was resumed with other code, settings or input for this job", timeMillis));
         long earlierJobId = jobs.getLastJobId();
-        JobReport report = jobs.submitJob(spec, timeMillis);
+        JobReport report = jobs.submitJob(
+                spec.toBuilder()
+                        .setRunPrecedesRecovery(runs.precedesRecovery(spec.getRunId()))
+                        .build(),
+                timeMillis);
         if (leadership != null && report.getId() > earlierJobId) {
             JobCatalog.RunningJob job = jobs.getRunningJob(report.getId(), timeMillis);
             leadership.jobListeners.forEach(listener -> listener.onJobStarted(job));
@@ -331,6 +335,7 @@ public final class Catalog {
         jobs.restoreLastJobId(IdGaps.skipJobIds(jobs.getLastJobId(), namespace.getWallMillis()));
         namespace.restoreLastVersion(IdGaps.skipVersions(namespace.getLastVersion(), incarnationId));
         leases.clear();
+        runs.recordRecovery();
         getRecoverySettings().recordIncarnation(incarnationId, catalogMillis);
     }
 

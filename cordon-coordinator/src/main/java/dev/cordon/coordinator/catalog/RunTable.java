@@ -32,6 +32,7 @@ final class RunTable {
         Run.Builder run = request.toBuilder()
                 .setUser(user)
                 .setResumedMillis(wallMillis)
+                .setPrecedesRecovery(precedesRecovery(request.getId()))
                 .setSucceededMillis(earlier == null ? 0 : earlier.getSucceededMillis())
                 .setStartedMillis(earlier == null ? wallMillis : earlier.getStartedMillis())
                 .setUpdatedMillis(wallMillis)
@@ -51,6 +52,16 @@ final class RunTable {
                     "another batch command has resumed run %s, so this one changes nothing more",
                     runId);
         }
+    }
+
+    /** Includes the ended runs, which the lost history may have resumed. */
+    void recordRecovery() {
+        runsById.replaceAll(
+                (_, run) -> run.toBuilder().setPrecedesRecovery(true).build());
+    }
+
+    boolean precedesRecovery(String runId) {
+        return runsById.get(runId) instanceof Run run && run.getPrecedesRecovery();
     }
 
     Optional<String> findUser(String runId) {

@@ -122,7 +122,11 @@ final class WritePermits {
 
     private void onSplitFinished(Task task, ScheduledJob job, int splitIndex, MapFinished finished) {
         int key = ExternalWrites.getSplitKey(splitIndex);
-        if (finished.hasFinishedWrite()) {
+        boolean hasSucceeded =
+                !task.isObsolete() && finished.getOutcomesList().stream().noneMatch(SliceOutcome::hasFailure);
+        if (hasSucceeded && job.localPaths.hasTemporaryPaths(key)) {
+            failAfterSecondLocalFile(job, key);
+        } else if (finished.hasFinishedWrite()) {
             ExternalWrite.Builder write = finished.getFinishedWrite().toBuilder();
             // A task that restores a recorded result returns it with the number of the attempt that wrote.
             if (write.getAttemptNumber() == 0) {
@@ -131,10 +135,15 @@ final class WritePermits {
             recordEnd(job, key, write.build());
         } else if (job.writes.getAll().get(key) instanceof ExternalWrite write
                 && !(write.getFinished() && job.spec.getReduceCount() == 0)
-                && !task.isObsolete()
-                && finished.getOutcomesList().stream().noneMatch(SliceOutcome::hasFailure)) {
+                && hasSucceeded) {
             failRepeatedTask(job, key);
         }
+    }
+
+    private void failAfterSecondLocalFile(ScheduledJob job, int key) {
+        lifecycle.failAfterExternalWrite(
+                job,
+                ExternalWrites.describeTask(key) + " ran again, and kept a new local file beside an earlier attempt's");
     }
 
     /** Also if the later attempt has written nothing: it may have found the earlier one's changes in place of its input. */
@@ -150,7 +159,9 @@ final class WritePermits {
         ScheduledJob job = reduce.job();
         int key = reduce.unit().partition();
         boolean isWriting = reduce.attempts().isWriting();
-        if (!isWriting && job.writes.getAll().get(key) instanceof ExternalWrite write && !write.getAssumed()) {
+        if (job.localPaths.hasTemporaryPaths(key)) {
+            failAfterSecondLocalFile(job, key);
+        } else if (!isWriting && job.writes.getAll().get(key) instanceof ExternalWrite write && !write.getAssumed()) {
             failRepeatedTask(job, key);
         } else if (isWriting
                 || (job.plan.getHasSideEffects()
@@ -178,6 +189,15 @@ final class WritePermits {
             return false;
         }
         if (job.phase != ScheduledJob.Phase.RUNNING) {
+            return false;
+        }
+        // A refusal after the driver's deletion would leave its table without those rows.
+        if (job.spec.getRunPrecedesRecovery() && !job.spec.getRepeatsSideEffects()) {
+            lifecycle.fail(
+                    job,
+                    JobState.JOB_STATE_FAILED,
+                    "the job writes outside the cluster, and may repeat a job of its run whose record was lost when the"
+                            + " catalog was restored or recovered; check or remove those writes, and call the driver in a new run");
             return false;
         }
         var unused = saveWrite(

@@ -6,6 +6,7 @@ import dev.cordon.protocol.catalog.Publish;
 import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.cataloglog.EndJob;
 import dev.cordon.protocol.cataloglog.LogRecord;
+import dev.cordon.protocol.cataloglog.SnapshotItem;
 import dev.cordon.protocol.job.ExternalWrite;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
@@ -75,6 +76,23 @@ class ExternalJobsTest {
 
         assertThat(submitJob(startCommand("second", "/tuesday/visits").setMaySkipJobs(true)))
                 .isEqualTo(Status.Code.OK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void jobIsMarkedIfItsRunPrecedesARecovery(boolean startsBeforeRecovery) {
+        if (startsBeforeRecovery) {
+            driver.applyChange(
+                    driver.createChange().setStartRun(Run.newBuilder().setId("night")));
+        }
+        driver.apply(LogRecord.newBuilder().setBeginIncarnationId("restored"));
+
+        driver.submitJob(startCommand("second", "/monday/visits"));
+
+        assertThat(driver.catalog.createSnapshot())
+                .filteredOn(SnapshotItem::hasJob)
+                .map(item -> item.getJob().getSpec().getRunPrecedesRecovery())
+                .containsExactly(startsBeforeRecovery);
     }
 
     private long startWrites(int taskCount) {

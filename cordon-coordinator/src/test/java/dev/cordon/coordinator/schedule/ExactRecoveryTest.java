@@ -12,6 +12,7 @@ import dev.cordon.protocol.job.ExternalWrite;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.job.Placement;
+import dev.cordon.protocol.task.FileChangeRequest;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.JobSlice;
 import dev.cordon.protocol.task.MapFinished;
@@ -249,6 +250,68 @@ class ExactRecoveryTest {
         assertThat(cluster.getState(jobId))
                 .isEqualTo(
                         expectedPermitCount == paths.length ? JobState.JOB_STATE_SUCCEEDED : JobState.JOB_STATE_FAILED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "false, /t2 /a -/t2, JOB_STATE_SUCCEEDED",
+        "true, /t2 /a -/t2 /t3 /b -/t3, JOB_STATE_SUCCEEDED",
+        "true, /t2 -/t2, JOB_STATE_SUCCEEDED",
+        "true, /t2 /b, JOB_STATE_FAILED",
+        "false, /t2 -/t2 /b, JOB_STATE_FAILED",
+        "true, /b, JOB_STATE_FAILED"
+    })
+    void repeatedTaskMayUseANewTemporaryNameButNotKeepIt(boolean losesLeader, String changes, JobState expectedState) {
+        long jobId = startReducers();
+        Call first = findPartition(0);
+        requestFileChanges(first, "/t1 /a -/t1");
+        cluster.intercepts = call -> call.isPartition(0);
+        cluster.listCalls(call -> call.isPartition(1) || call.isPartition(2))
+                .forEach(call -> call.finishReduce(ReduceFinished.newBuilder()));
+        loseNode(losesLeader, first.worker());
+
+        Call second = cluster.listCalls(call -> call.isPartition(0)).getLast();
+        assertThat(second).isNotSameAs(first);
+        requestFileChanges(second, changes);
+        second.finishReduce(ReduceFinished.newBuilder());
+        cluster.runFor(10);
+
+        assertThat(cluster.getState(jobId)).isEqualTo(expectedState);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0, JOB_STATE_FAILED", "true, 3, JOB_STATE_RUNNING"})
+    void jobOfARestoredRunWritesOnlyAfterItsDriverHasDeletedRows(
+            boolean followsDeletion, int expectedPermitCount, JobState expectedState) {
+        requestEveryWrite();
+
+        long jobId = cluster.submit(
+                "/input",
+                JobSpec.newBuilder()
+                        .setReduceCount(3)
+                        .setRunPrecedesRecovery(true)
+                        .setRepeatsSideEffects(followsDeletion));
+        cluster.runFor(3);
+
+        assertThat(cluster.permittedTaskIds).hasSize(expectedPermitCount);
+        assertThat(cluster.getState(jobId)).isEqualTo(expectedState);
+    }
+
+    /** A minus sign precedes a deleted path. */
+    private void requestFileChanges(Call call, String changes) {
+        int permitCount = 0;
+        int sequenceNumber = 0;
+        for (String change : changes.split(" ", -1)) {
+            FileChangeRequest.Builder request = FileChangeRequest.newBuilder();
+            if (change.startsWith("-")) {
+                request.addDeletedPaths(change.substring(1));
+                permitCount--;
+            } else {
+                request.setPath(change).setIndex(permitCount++).setSequenceNumber(sequenceNumber++);
+            }
+            call.requestFileChange(request);
+            cluster.runFor(1);
+        }
     }
 
     @Test

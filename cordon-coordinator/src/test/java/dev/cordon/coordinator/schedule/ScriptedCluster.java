@@ -62,11 +62,14 @@ final class ScriptedCluster implements JobCatalog, UntrustedPool {
         }
 
         void requestFileChange(int index, String path) {
-            worker.send(WorkerEvent.newBuilder()
-                    .setRequestFileChange(FileChangeRequest.newBuilder()
-                            .setTaskId(getTaskId())
-                            .setIndex(index)
-                            .setPath(path)));
+            requestFileChange(FileChangeRequest.newBuilder()
+                    .setIndex(index)
+                    .setSequenceNumber(index)
+                    .setPath(path));
+        }
+
+        void requestFileChange(FileChangeRequest.Builder request) {
+            worker.send(WorkerEvent.newBuilder().setRequestFileChange(request.setTaskId(getTaskId())));
         }
 
         void fail(TaskFailure.Builder failure) {

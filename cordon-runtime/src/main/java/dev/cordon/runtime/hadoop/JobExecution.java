@@ -54,6 +54,8 @@ public final class JobExecution implements ProcessStateGuard.Listener {
     private volatile Consumer<LocalFileChange> fileChangeListener = _ -> {};
     private volatile Consumer<Throwable> caughtFailureListener = _ -> {};
     private volatile Runnable commonPoolListener = () -> {};
+    private volatile Runnable fileRemovalListener = () -> {};
+    private volatile boolean hasInspectedFiles;
     private volatile boolean cancelled;
     private volatile long cancelledNanos;
     private volatile @Nullable RuntimeException outcome;
@@ -213,6 +215,28 @@ public final class JobExecution implements ProcessStateGuard.Listener {
         if (CURRENT.get() instanceof JobExecution execution) {
             execution.fileChangeListener.accept(change);
         }
+    }
+
+    /** Call before {@link #call}. {@code listener} runs after each call that may have deleted or renamed a file. */
+    public void setFileRemovalListener(Runnable listener) {
+        fileRemovalListener = listener;
+    }
+
+    static void afterFileRemoval() {
+        if (CURRENT.get() instanceof JobExecution execution) {
+            execution.fileRemovalListener.run();
+        }
+    }
+
+    static void recordFileInspection() {
+        if (CURRENT.get() instanceof JobExecution execution) {
+            execution.hasInspectedFiles = true;
+        }
+    }
+
+    /** Whether job code has tested a local file's existence or attributes, or has listed a local directory. */
+    public boolean hasInspectedFiles() {
+        return hasInspectedFiles;
     }
 
     /** Call before {@link #call}. {@code listener} gets each exception that job code catches, or that the JDK swallows for it. */

@@ -31,6 +31,7 @@ import java.util.Scanner;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.util.functional.InvocationRaisingIOE;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,17 @@ public final class LocalFileGuard {
             for (int index = 0; index < paths.size(); index++) {
                 reportChange(method, paths.get(index), changes.get(index).kind());
             }
+        }
+    }
+
+    public static void afterRemoval() {
+        JobExecution.afterFileRemoval();
+    }
+
+    /** {@code subject} is a local file or path, or any of Hadoop's file systems. */
+    public static void beforeInspection(@Nullable Object subject) {
+        if (!(subject instanceof FileSystem files) || LocalOperands.isLocal(files)) {
+            JobExecution.recordFileInspection();
         }
     }
 

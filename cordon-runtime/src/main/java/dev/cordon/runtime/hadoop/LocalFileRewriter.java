@@ -23,13 +23,18 @@ import org.objectweb.asm.tree.VarInsnNode;
 /** Shows {@link LocalFileGuard} each call that may change a local file, and each that swallows an IOException. Shows {@link JobGuard} the use of a socket. */
 final class LocalFileRewriter implements Opcodes {
     private static final String GUARD = Type.getInternalName(LocalFileGuard.class);
+    private static final String REFLECTION_GUARD = Type.getInternalName(ReflectionGuard.class);
     private static final String OUTPUT_STREAM = "Ljava/io/OutputStream;";
     private static final String CHARSET = "Ljava/nio/charset/Charset;";
+
+    private static final String HANDLE_FACTORY =
+            "findVirtual|findStatic|findConstructor|unreflect|unreflectConstructor";
 
     private static final Pattern RELEVANT_CLASS = Pattern.compile(
             "java/(io/(File|Print|RandomAccess)|nio/(file|channels)/|util/(Scanner|Formatter|logging/FileHandler)|lang/(ProcessBuilder|Runtime)$)"
                     + "|org/apache/hadoop/(fs/|io/\\w+File|util/Shell)|javax/xml/transform/stream/StreamResult"
-                    + "|javax?/net/.*Socket$|/io/IOUtils$");
+                    + "|javax?/net/.*Socket$|/io/IOUtils$|java/lang/reflect/(Method|Constructor)$|^(" + HANDLE_FACTORY
+                    + ")$");
 
     /** This pattern and the next two match OWNER.NAME with the descriptor appended. */
     private static final Pattern CHANGING_CALL = Pattern.compile(
@@ -50,6 +55,14 @@ final class LocalFileRewriter implements Opcodes {
                     + "|[^.]*\\.(read|parse|createParser|load|get|is[A-Z]|has|exists|notExists|list|lines?|size|walk|find|glob|iterate|probe|mismatch|equal|contentEquals|checksum"
                     + "|to[A-Z]|as\\w+Source|makeQualified|resolve|pathToFile|stat2Paths|access|openInput|openFile|new(BufferedReader|Reader|InputStream|DirectoryStream)).*"
                     + "|org/apache/hadoop/[^.]*\\.open\\(.*");
+
+    private static final Pattern INSPECTING_CALL =
+            Pattern.compile("(java/io/File|java/nio/file/Files|org/apache/hadoop/fs/\\w*FileSystem)\\."
+                    + "(exists|notExists|is(File|Directory|RegularFile|\\w+able)|can[A-Z]\\w+|length|size|lastModified"
+                    + "|getLastModifiedTime|getFileStatus|list(Files|Status)?)");
+
+    private static final Pattern REFLECTIVE_CALL =
+            Pattern.compile("java/lang/reflect/(Method\\.invoke|Constructor\\.newInstance)");
 
     private static final Pattern PRINTER_CONSTRUCTOR = Pattern.compile("java/io/Print(Writer|Stream)\\.<init>");
 
@@ -74,6 +87,7 @@ final class LocalFileRewriter implements Opcodes {
             for (AbstractInsnNode instruction : method.instructions.toArray()) {
                 if (instruction instanceof MethodInsnNode call) {
                     guardSocket(method, call, call.owner, call.name);
+                    guardHandle(method, call);
                     rewriteCall(method, call, firstLocal, call.owner.equals(node.superName));
                 } else if (instruction instanceof InvokeDynamicInsnNode site) {
                     guardReferences(method, site);
@@ -86,14 +100,28 @@ final class LocalFileRewriter implements Opcodes {
         return writer.toByteArray();
     }
 
-    private static boolean mayChangeFile(String method) {
+    /** {@code method} is OWNER.NAME with the descriptor appended. */
+    static boolean mayChangeFile(String method) {
         return CHANGING_CALL.matcher(method).matches()
                 || (SHARED_FILE_CALL.matcher(method).matches()
                         && !READING_CALL.matcher(method).matches());
     }
 
+    static boolean usesSocket(String owner, String name) {
+        return SOCKET_CALL.matcher(owner + "." + name).matches();
+    }
+
+    private static void guardHandle(MethodNode method, MethodInsnNode call) {
+        if (call.owner.equals("java/lang/invoke/MethodHandles$Lookup") && call.name.matches(HANDLE_FACTORY)) {
+            String handle = Type.getReturnType(call.desc).getDescriptor();
+            method.instructions.insert(
+                    call,
+                    new MethodInsnNode(INVOKESTATIC, REFLECTION_GUARD, "guardHandle", "(" + handle + ")" + handle));
+        }
+    }
+
     private static void guardSocket(MethodNode method, AbstractInsnNode instruction, String owner, String name) {
-        if (SOCKET_CALL.matcher(owner + "." + name).matches()) {
+        if (usesSocket(owner, name)) {
             method.instructions.insertBefore(instruction, new LdcInsnNode(describeMethod(owner, name)));
             method.instructions.insertBefore(
                     instruction,
@@ -129,7 +157,9 @@ final class LocalFileRewriter implements Opcodes {
         boolean scans = call.owner.equals("java/util/Scanner") && call.name.startsWith("hasNext");
         boolean formats = call.owner.equals("java/util/Formatter") && call.name.matches("format|flush|close");
         boolean closesQuietly = QUIET_CLOSE.matcher(name + call.desc).matches();
-        if (!changesFile && !createsPrinter && !scans && !formats && !closesQuietly) {
+        boolean inspects = INSPECTING_CALL.matcher(name).matches();
+        boolean reflects = REFLECTIVE_CALL.matcher(name).matches();
+        if (!changesFile && !createsPrinter && !scans && !formats && !closesQuietly && !inspects && !reflects) {
             return;
         }
         boolean hasReceiver = call.getOpcode() != INVOKESTATIC && !call.name.equals("<init>");
@@ -144,6 +174,18 @@ final class LocalFileRewriter implements Opcodes {
         }
         if (changesFile) {
             addOperandCheck(before, describeMethod(call.owner, call.name), types, locals);
+            if (LocalOperands.mayRemoveFile(describeMethod(call.owner, call.name))) {
+                method.instructions.insert(call, callGuard("afterRemoval", "()V"));
+            }
+        }
+        if (inspects) {
+            before.add(new VarInsnNode(ALOAD, locals[0]));
+            before.add(callGuard("beforeInspection", "(Ljava/lang/Object;)V"));
+        }
+        if (reflects) {
+            loadOperands(before, types, locals, 0);
+            before.add(new MethodInsnNode(
+                    INVOKESTATIC, REFLECTION_GUARD, "beforeCall", Type.getMethodDescriptor(Type.VOID_TYPE, types)));
         }
         if (closesQuietly) {
             before.add(new VarInsnNode(ALOAD, locals[types.length - 1]));
@@ -210,7 +252,7 @@ final class LocalFileRewriter implements Opcodes {
         }
     }
 
-    private static String describeMethod(String owner, String name) {
+    static String describeMethod(String owner, String name) {
         String className = owner.substring(owner.lastIndexOf('/') + 1);
         return name.equals("<init>") ? "new " + className : className + "." + name;
     }

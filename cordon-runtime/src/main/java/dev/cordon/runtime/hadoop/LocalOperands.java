@@ -40,7 +40,7 @@ final class LocalOperands {
         boolean isFirst = true;
         for (Object operand : operands) {
             if (operand instanceof FileSystem files) {
-                followsLocalFileSystem = "file".equals(files.getUri().getScheme());
+                followsLocalFileSystem = isLocal(files);
             } else if (operand != null
                     && (isSource(operand) || (followsLocalFileSystem && operand instanceof String))) {
                 if (findKind(method, operands, isFirst) instanceof Kind kind) {
@@ -51,6 +51,15 @@ final class LocalOperands {
             }
         }
         return changes;
+    }
+
+    static boolean isLocal(FileSystem files) {
+        return "file".equals(files.getUri().getScheme());
+    }
+
+    static boolean mayRemoveFile(String method) {
+        return REMOVING_METHOD.matcher(method).matches()
+                || DELETE_FLAG_METHOD.matcher(method).matches();
     }
 
     /** Whether {@code operand} can be the source of a copy or a move. */

@@ -1,7 +1,10 @@
 package dev.cordon.runtime.hadoop;
 
+import java.lang.invoke.MethodType;
+import java.lang.invoke.SerializedLambda;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -11,28 +14,85 @@ import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /** Replaces the target of a method reference by a static method that calls it, so that a rewriter sees the call's operands. */
-final class MethodReferences implements Opcodes {
+public final class MethodReferences implements Opcodes {
     private static final int TARGET_INDEX = 1;
+    private static final String RESTORE_DESCRIPTOR = MethodType.methodType(
+                    SerializedLambda.class,
+                    SerializedLambda.class,
+                    Class.class,
+                    String.class,
+                    int.class,
+                    String.class,
+                    String.class,
+                    String.class)
+            .toMethodDescriptorString();
 
     private MethodReferences() {}
 
-    /** {@code isSelected} tests OWNER.NAME with the descriptor appended. A serializable reference must keep its target. */
+    /** {@code isSelected} tests OWNER.NAME with the descriptor appended. */
     static void addBridges(ClassNode node, Predicate<String> isSelected) {
         for (MethodNode method : List.copyOf(node.methods)) {
             for (AbstractInsnNode instruction : method.instructions) {
                 if (instruction instanceof InvokeDynamicInsnNode site
                         && site.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")
-                        && site.bsm.getName().equals("metafactory")
                         && site.bsmArgs[TARGET_INDEX] instanceof Handle target
                         && target.getTag() != H_INVOKESPECIAL
                         && isSelected.test(target.getOwner() + "." + target.getName() + target.getDesc())) {
                     MethodNode bridge = createBridge("cordon$reference$" + node.methods.size(), target, site.desc);
                     node.methods.add(bridge);
+                    node.methods.stream()
+                            .filter(other -> other.name.equals("$deserializeLambda$"))
+                            .forEach(deserializer -> insertRestoration(deserializer, node.name, bridge.name, target));
                     site.bsmArgs[TARGET_INDEX] = new Handle(
                             H_INVOKESTATIC, node.name, bridge.name, bridge.desc, (node.access & ACC_INTERFACE) != 0);
                 }
             }
         }
+    }
+
+    /** The compiler's deserializer accepts only the original target. */
+    private static void insertRestoration(MethodNode deserializer, String className, String bridgeName, Handle target) {
+        MethodNode code = new MethodNode();
+        code.visitVarInsn(ALOAD, 0);
+        List<Object> constants = List.of(
+                Type.getObjectType(className),
+                bridgeName,
+                target.getTag(),
+                target.getOwner(),
+                target.getName(),
+                target.getDesc());
+        constants.forEach(code::visitLdcInsn);
+        code.visitMethodInsn(
+                INVOKESTATIC, Type.getInternalName(MethodReferences.class), "restoreTarget", RESTORE_DESCRIPTOR, false);
+        code.visitVarInsn(ASTORE, 0);
+        deserializer.instructions.insert(code.instructions);
+        deserializer.maxStack = Math.max(deserializer.maxStack, constants.size() + 1);
+    }
+
+    /** Returns {@code lambda} with the given target in place of the bridge {@code bridgeName}, if it has that. */
+    public static SerializedLambda restoreTarget(
+            SerializedLambda lambda,
+            Class<?> capturingClass,
+            String bridgeName,
+            int kind,
+            String owner,
+            String name,
+            String descriptor) {
+        return !lambda.getImplMethodName().equals(bridgeName)
+                ? lambda
+                : new SerializedLambda(
+                        capturingClass,
+                        lambda.getFunctionalInterfaceClass(),
+                        lambda.getFunctionalInterfaceMethodName(),
+                        lambda.getFunctionalInterfaceMethodSignature(),
+                        kind,
+                        owner,
+                        name,
+                        descriptor,
+                        lambda.getInstantiatedMethodType(),
+                        IntStream.range(0, lambda.getCapturedArgCount())
+                                .mapToObj(lambda::getCapturedArg)
+                                .toArray());
     }
 
     private static MethodNode createBridge(String name, Handle target, String siteDescriptor) {

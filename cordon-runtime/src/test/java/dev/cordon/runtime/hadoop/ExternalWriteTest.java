@@ -5,14 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.FileWriteMode;
 import com.google.common.reflect.Reflection;
 import dev.cordon.analysis.JobCode;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
 import java.io.FileWriter;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.io.Serializable;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -29,6 +38,7 @@ import java.sql.Driver;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +99,12 @@ class ExternalWriteTest {
         "random-access, 1",
         "constructor-reference, 1",
         "static-reference, 1",
+        "serializable-reference, 1",
+        "deserialized-reference, 1",
+        "reflected-constructor, 1",
+        "reflected-method, 1",
+        "constructor-handle, 1",
+        "method-handle, 1",
         "instance-reference, 0",
         "overwrite, 0",
         "read, 0"
@@ -105,8 +121,33 @@ class ExternalWriteTest {
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 Socket socket = new Socket(server.getInetAddress(), server.getLocalPort())) {
             assertThat(listWrites(SocketWrites.class, socket)).containsExactly("Socket.getOutputStream");
+            assertThat(listWrites(ReflectiveCalls.class, Socket.class.getMethod("getOutputStream"), socket, List.of()))
+                    .containsExactly("Socket.getOutputStream");
             assertThat(listWrites(DriverWrites.class, socket)).isEmpty();
         }
+    }
+
+    /** Job code. */
+    public static final class ReflectiveCalls {
+        private ReflectiveCalls() {}
+
+        public static void invokeMethod(Method method, Object receiver, List<Object> arguments)
+                throws ReflectiveOperationException {
+            method.invoke(receiver, arguments.toArray());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"executeUpdate, delete from rates, 1", "execute, delete from rates, 1", "execute, select 1, 0"})
+    void reflectiveStatementIsAWriteByItsText(String methodName, String sql, int expectedWriteCount) throws Exception {
+        Statement statement = Reflection.newProxy(
+                Statement.class, (_, method, _) -> method.getName().equals("execute") ? (Object) true : (Object) 1);
+        assertThat(listWrites(
+                        ReflectiveCalls.class,
+                        Statement.class.getMethod(methodName, String.class),
+                        statement,
+                        List.of(sql)))
+                .hasSize(expectedWriteCount);
     }
 
     @Test
@@ -175,7 +216,7 @@ class ExternalWriteTest {
         private FileWrites() {}
 
         /** Returns whether the directory of {@code file} exists. */
-        public static boolean tryOpenFile(String kind, File file) throws IOException {
+        public static boolean tryOpenFile(String kind, File file) throws Throwable {
             try {
                 switch (kind) {
                     case "stream" -> new FileOutputStream(file.getPath(), true).close();
@@ -198,14 +239,51 @@ class ExternalWriteTest {
                         BooleanSupplier deletion = file::delete;
                         return deletion.getAsBoolean() || Stream.of(file).anyMatch(File::delete);
                     }
+                    case "serializable-reference" -> {
+                        FileOpener opener = FileOutputStream::new;
+                        opener.openFile(file, true).close();
+                    }
+                    case "deserialized-reference" -> {
+                        FileOpener opener = FileOutputStream::new;
+                        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+                        new ObjectOutputStream(bytes).writeObject(opener);
+                        Object copy = new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject();
+                        ((FileOpener) copy).openFile(file, true).close();
+                    }
+                    case "reflected-constructor" ->
+                        FileOutputStream.class
+                                .getConstructor(File.class, boolean.class)
+                                .newInstance(file, true)
+                                .close();
+                    case "reflected-method" ->
+                        Files.class
+                                .getMethod("write", Path.class, byte[].class, OpenOption[].class)
+                                .invoke(null, file.toPath(), new byte[1], new OpenOption[] {StandardOpenOption.APPEND});
+                    case "constructor-handle" ->
+                        MethodHandles.lookup()
+                                .findConstructor(
+                                        FileOutputStream.class,
+                                        MethodType.methodType(void.class, File.class, boolean.class))
+                                .invoke(file, true);
+                    case "method-handle" ->
+                        MethodHandles.lookup()
+                                .findStatic(
+                                        Files.class,
+                                        "write",
+                                        MethodType.methodType(Path.class, Path.class, byte[].class, OpenOption[].class))
+                                .invoke(file.toPath(), new byte[1], StandardOpenOption.APPEND);
                     case "overwrite" -> new FileOutputStream(file, false).close();
                     default -> new RandomAccessFile(file, "r").close();
                 }
                 return true;
-            } catch (FileNotFoundException | NoSuchFileException e) {
+            } catch (FileNotFoundException | NoSuchFileException | InvocationTargetException e) {
                 return false;
             }
         }
+    }
+
+    public interface FileOpener extends Serializable {
+        OutputStream openFile(File file, boolean appends) throws IOException;
     }
 
     /** Job code. */

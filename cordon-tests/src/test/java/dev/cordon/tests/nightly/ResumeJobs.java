@@ -379,6 +379,10 @@ public final class ResumeJobs extends Configured implements Tool {
                     stream.hsync();
                     runJob(createJob(input, output));
                     stream.writeBytes("0");
+                    stream.hsync();
+                    if (files.getFileStatus(rate).getLen() != 2) {
+                        throw new IOException("The length of " + rate + " omits synced bytes");
+                    }
                 }
             }
             case "locking" -> {
@@ -439,7 +443,7 @@ public final class ResumeJobs extends Configured implements Tool {
                 Statement statement = connection.createStatement()) {
             statement.execute("create table if not exists " + table + " (amount bigint)");
             statement.execute("create table if not exists runs (state int)");
-            statement.execute(table.equals("unlocked") ? "delete from runs" : "update runs set state = 1");
+            statement.execute(table.matches("unlocked|secondary") ? "delete from runs" : "update runs set state = 1");
             if (getConf().get("deletion") instanceof String deletion) {
                 deleteRows(connection, deletion);
             } else if (table.equals("reload")) {

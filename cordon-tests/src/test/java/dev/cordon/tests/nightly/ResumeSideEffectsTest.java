@@ -72,6 +72,7 @@ class ResumeSideEffectsTest extends ResumeFixture {
         List<Load> loads = List.of(
                 new Load("twice", "-Dload.count=2, '-Ddeletion=delete from twice t where t.amount = 10'", 2, ""),
                 new Load("qualified", "'-Ddeletion=truncate table public.qualified'", 1, ""),
+                new Load("secondary", "'-Ddeletion=delete from secondary where amount = 10'", 1, ""),
                 new Load("batched", "-Dexecution=batch, '-Ddeletion=delete from batched where amount = 10'", 1, ""),
                 new Load("expired", "'-Ddeletion=delete from expired where amount < 50'", 1, "SQL was not run"),
                 new Load("prepared", "-Dexecution=none, '-Ddeletion=delete from prepared'", 1, "would repeat"),

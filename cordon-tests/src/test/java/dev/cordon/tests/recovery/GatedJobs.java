@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -186,15 +187,36 @@ public final class GatedJobs {
             if (context.getJobName().equals("renamed-file")) {
                 new File(configuration.get("side"), "queued-" + partition).renameTo(file);
             } else {
-                try (Writer writer = Files.newBufferedWriter(file.toPath())) {
+                File written = context.getJobName().equals("temporary-name")
+                        ? new File(configuration.get("side"), UUID.randomUUID().toString())
+                        : file;
+                try (Writer writer = Files.newBufferedWriter(written.toPath())) {
                     while (context.nextKey()) {
                         writer.write(context.getCurrentKey() + "\n");
                     }
+                }
+                if (!written.equals(file)) {
+                    Files.move(written.toPath(), file.toPath(), StandardCopyOption.ATOMIC_MOVE);
                 }
             }
             // This restarts a job that does not have its own process yet.
             File.createTempFile("values", ".tmp").delete();
             waitAtGate(context);
+        }
+    }
+
+    /** Writes a script beside the directory {@code side} unless it exists, and runs it. */
+    public static class InstallingReducer extends SpoolingReducer {
+        @Override
+        public void run(Context context) throws IOException, InterruptedException {
+            File script = new File(
+                    new File(context.getConfiguration().get("side")).getParent(),
+                    "script-" + context.getTaskAttemptID().getTaskID().getId());
+            if (!script.exists()) {
+                Files.writeString(script.toPath(), "true\n");
+            }
+            new ProcessBuilder("sh", script.getPath()).start().waitFor();
+            super.run(context);
         }
     }
 
@@ -247,8 +269,8 @@ public final class GatedJobs {
                 job.getConfiguration().set("side", arguments[2]);
                 FileOutputFormat.setOutputPath(job, new Path("/scratch-file"));
             }
-            case "fixed-name", "random-name", "renamed-file" -> {
-                job.setReducerClass(SpoolingReducer.class);
+            case "fixed-name", "random-name", "temporary-name", "renamed-file", "script" -> {
+                job.setReducerClass(arguments[0].equals("script") ? InstallingReducer.class : SpoolingReducer.class);
                 job.getConfiguration().set("side", arguments[2]);
                 FileOutputFormat.setOutputPath(job, new Path("/spooled", new File(arguments[2]).getName()));
             }

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kills or pauses a node while a job's last task runs, after its other tasks have finished. */
 @Timeout(300)
@@ -146,7 +147,12 @@ class RepeatedTaskTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"fixed-name, KILL_WORKER, true", "random-name, KILL_WORKER, false", "random-name, KILL_LEADER, false"})
+    @CsvSource({
+        "fixed-name, KILL_WORKER, true",
+        "temporary-name, KILL_WORKER, true",
+        "random-name, KILL_WORKER, false",
+        "random-name, KILL_LEADER, false"
+    })
     void repeatedTaskLeavesNoSecondLocalFile(String kind, Fault fault, boolean expectsSuccess) throws Exception {
         Path spool = Files.createTempDirectory(directory, "spool");
 
@@ -160,11 +166,12 @@ class RepeatedTaskTest {
         assertHoldsEachLineOnce(spool);
     }
 
-    @Test
-    void jobWithRandomLocalNamesRestartsBeforeItsFirstFile() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"random-name", "script"})
+    void jobRestartsBeforeItsFirstLocalFile(String kind) throws Exception {
         Path spool = Files.createTempDirectory(directory, "spool");
         Path gate = Files.createTempDirectory(directory, "gate");
-        TestCluster.RunningCommand client = runUntilGate("random-name", spool.toString(), gate);
+        TestCluster.RunningCommand client = runUntilGate(kind, spool.toString(), gate);
 
         Files.createFile(gate.resolve("open"));
 

@@ -65,6 +65,7 @@ public final class Attempt {
         execution = new JobExecution(resources.getJob().configuration().getClassLoader(), job.getLog());
         execution.setExternalWriteListener(this::beforeExternalWrite);
         execution.setFileChangeListener(this::beforeFileChange);
+        execution.setFileRemovalListener(() -> fileChanges.releaseDeletedPaths());
         execution.setCaughtFailureListener(this::inspectCaughtFailure);
         execution.setCommonPoolListener(CURRENT::shareWithPool);
     }
@@ -220,6 +221,10 @@ public final class Attempt {
         switch (change.kind()) {
             case CREATE_DIRECTORY -> {
                 if (!exists) {
+                    if (!fileChanges.hasOwnPaths()) {
+                        // After a restart, code that finds the directory may skip its files.
+                        requireFinalPlan(change.operation());
+                    }
                     fileChanges.addOwnPath(path);
                 }
             }
@@ -245,8 +250,10 @@ public final class Attempt {
             beforeExternalWrite(change.operation());
             return;
         }
-        // The catalog records paths by split. A restart after a generated name would fail the job.
+        // The catalog records paths by split. A restart would fail the job after a generated name, and after
+        // a file that the next attempt finds and skips.
         if ((kind.equals(Task.Kind.MAP.name()) && resources.getPlan().getSliceKind() == SliceKind.SLICE_KIND_BLOCK)
+                || (execution.hasInspectedFiles() && !fileChanges.hasOwnPaths())
                 || GENERATED_NAME
                         .matcher(String.valueOf(change.path().getFileName()))
                         .find()) {

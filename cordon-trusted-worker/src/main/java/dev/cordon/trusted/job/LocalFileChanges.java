@@ -21,6 +21,7 @@ public final class LocalFileChanges {
     private final Set<Path> permittedPaths = new HashSet<>();
     private final Set<Path> removedPaths = ConcurrentHashMap.newKeySet();
     private volatile CompletableFuture<Boolean> decision = new CompletableFuture<>();
+    private int nextSequenceNumber;
     private volatile boolean isCancelled;
     private volatile Consumer<FileChangeRequest.Builder> requestSender = _ -> grantRequest();
 
@@ -43,6 +44,10 @@ public final class LocalFileChanges {
         ownPaths.add(path);
     }
 
+    boolean hasOwnPaths() {
+        return !ownPaths.isEmpty();
+    }
+
     /** Whether {@code path} is at or below a path of {@link #addOwnPath}. */
     boolean isOwnPath(Path path) {
         return isWithin(path, ownPaths);
@@ -61,8 +66,10 @@ public final class LocalFileChanges {
         if (permittedPaths.contains(path)) {
             return true;
         }
-        return sendRequest(
-                        FileChangeRequest.newBuilder().setPath(path.toString()).setIndex(permittedPaths.size()))
+        return sendRequest(FileChangeRequest.newBuilder()
+                        .setPath(path.toString())
+                        .setIndex(permittedPaths.size())
+                        .setSequenceNumber(nextSequenceNumber++))
                 && permittedPaths.add(path);
     }
 
