@@ -15,6 +15,7 @@ import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file versions that one reader has listed or opened. It refuses to open a file when that would mix two versions of
@@ -29,10 +30,10 @@ public final class ReadSet implements AccessListener {
     private final NavigableSet<String> openedPaths = new TreeSet<>();
     /** The paths whose versions were current together with all others that were recorded then. */
     private final NavigableSet<String> validatedPaths = new TreeSet<>();
-    /** For each directory, its change stamp before the listing that validated it last, and that listing. */
-    private final Map<String, Listing> listingsByDirectory = new HashMap<>();
-
-    private record Listing(long stamp, Map<String, Long> versionsByPath) {}
+    /** For each directory, the snapshot that validated it last. */
+    private final Map<String, TreeSnapshot> snapshotsByDirectory = new HashMap<>();
+    /** The roots are the topmost listed directories that have subdirectories. */
+    private final NavigableMap<String, TreeWalk> walksByRoot = new TreeMap<>();
 
     public ReadSet(CatalogClient catalog) {
         this.catalog = catalog;
@@ -45,6 +46,15 @@ public final class ReadSet implements AccessListener {
                 versionsByPath.putIfAbsent(
                         entry.getEntry().getPath(), entry.getEntry().getVersion());
             }
+        }
+        TreeWalk walk = findWalk(path);
+        if (walk == null && !path.equals("/") && entries.stream().anyMatch(PathStatus::getDirectory)) {
+            walk = new TreeWalk(path);
+            walksByRoot.subMap(getChildPrefix(path), getSubtreeEnd(path)).clear();
+            walksByRoot.put(path, walk);
+        }
+        if (walk != null) {
+            walk.addListing(path, entries);
         }
     }
 
@@ -59,12 +69,23 @@ public final class ReadSet implements AccessListener {
         if (!validatedPaths.contains(path)) {
             validateTree(getTree(path), getParent(path));
         }
+        if (findWalk(getParent(path)) instanceof TreeWalk walk) {
+            if (walk.needsSnapshot(file)) {
+                walk.setSnapshot(readSnapshot(walk.getRoot()));
+            }
+            if (walk.findMissedPath(file) instanceof String missedPath) {
+                throw reportConflict(missedPath, "added");
+            }
+        }
     }
 
     /** A reader expects its own changes. */
     @Override
     public synchronized void onPathChanged(String path) {
         forgetSubtree(path);
+        if (findWalk(path) instanceof TreeWalk walk) {
+            walk.addOwnChange(path);
+        }
     }
 
     /** Starts a new read of the file's tree if it was opened before, as a reader that polls expects. */
@@ -76,7 +97,8 @@ public final class ReadSet implements AccessListener {
 
     /** Starts a new read of {@code path} and of everything below it. */
     public synchronized void forgetSubtree(String path) {
-        for (NavigableSet<String> paths : List.of(versionsByPath.navigableKeySet(), openedPaths, validatedPaths)) {
+        for (NavigableSet<String> paths :
+                List.of(versionsByPath.navigableKeySet(), openedPaths, validatedPaths, walksByRoot.navigableKeySet())) {
             paths.remove(path);
             paths.subSet(getChildPrefix(path), getSubtreeEnd(path)).clear();
         }
@@ -89,10 +111,10 @@ public final class ReadSet implements AccessListener {
             return;
         }
         String prefix = Strings.commonPrefix(recorded.firstKey(), recorded.lastKey());
-        Map<String, Long> current = listVersions(prefix.substring(0, prefix.lastIndexOf('/')));
+        TreeSnapshot current = readSnapshot(prefix.substring(0, prefix.lastIndexOf('/')));
         List<String> currentPaths = new ArrayList<>();
         for (Map.Entry<String, Long> file : recorded.entrySet()) {
-            if (file.getValue().equals(current.get(file.getKey()))) {
+            if (current.hasVersion(file.getKey(), file.getValue())) {
                 currentPaths.add(file.getKey());
             } else if (openedPaths.contains(file.getKey())
                     || getParent(file.getKey()).equals(directory)) {
@@ -104,27 +126,38 @@ public final class ReadSet implements AccessListener {
         validatedPaths.addAll(currentPaths);
     }
 
-    private static String getParent(String path) {
+    /** Returns the walk whose root is {@code path} or one of its ancestors. */
+    private @Nullable TreeWalk findWalk(String path) {
+        TreeWalk walk = walksByRoot.get(path);
+        return walk != null || path.isEmpty() ? walk : findWalk(getParent(path));
+    }
+
+    static String getParent(String path) {
         return path.substring(0, path.lastIndexOf('/'));
     }
 
-    private Map<String, Long> listVersions(String directory) throws IOException {
+    private TreeSnapshot readSnapshot(String directory) throws IOException {
         long stamp = catalog.getChangeStamp(directory);
-        Listing listing = listingsByDirectory.get(directory);
-        if (listing == null || listing.stamp != stamp) {
-            listing = new Listing(stamp, new HashMap<>());
+        TreeSnapshot snapshot = snapshotsByDirectory.get(directory);
+        if (snapshot == null || snapshot.stamp() != stamp) {
+            snapshot = new TreeSnapshot(stamp, new HashMap<>());
             for (PathStatus status : catalog.listStatus(directory, true, false)) {
-                listing.versionsByPath.put(
-                        status.getEntry().getPath(), status.getEntry().getVersion());
+                if (!status.getDirectory()) {
+                    snapshot.filesByPath().put(status.getEntry().getPath(), status.getEntry());
+                }
             }
-            listingsByDirectory.put(directory, listing);
+            snapshotsByDirectory.put(directory, snapshot);
         }
-        return listing.versionsByPath;
+        return snapshot;
     }
 
     private static VersionConflictException reportConflict(String path) {
+        return reportConflict(path, "replaced or deleted");
+    }
+
+    private static VersionConflictException reportConflict(String path, String change) {
         return new VersionConflictException(
-                path + " was replaced or deleted during this read, which would mix two versions; read it again");
+                path + " was " + change + " during this read, which would mix two versions; read it again");
     }
 
     /** The first component of {@code path}. */

@@ -26,6 +26,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.util.functional.RemoteIterators;
@@ -141,11 +142,72 @@ class CordonFileSystemTest {
         assertThat(reader.open(new Path("/own/1"))).hasBinaryContent(new byte[] {7});
     }
 
+    @Test
+    void walkFailsWhenItSeesAReloadButNotTheFilesThatItAdded() throws IOException {
+        for (String addedName : List.of("c/0", "a/1", "0")) {
+            FileSystem reader = startWalk("/walk/replaced", "a/0", "b/0");
+            reloadTree("/walk/replaced", List.of("a/0"), "b/0", addedName);
+            assertThatThrownBy(() -> readDirectory(reader, "/walk/replaced/b"))
+                    .isInstanceOf(VersionConflictException.class)
+                    .hasMessageContaining("/walk/replaced/" + addedName);
+        }
+    }
+
+    @Test
+    void walkFailsWhenAReloadPrecedesItsFirstFile() throws IOException {
+        replaceTree("/walk/early", "a/0");
+        FileSystem reader = CordonFileSystem.create(cluster.storage, new ReadSet(cluster.catalog));
+        reader.listStatus(new Path("/walk/early"));
+        replaceTree("/walk/early", "a/0", "b/0");
+        assertThatThrownBy(() -> readDirectory(reader, "/walk/early/a")).isInstanceOf(VersionConflictException.class);
+    }
+
+    @Test
+    void walkFailsWhenItSeesOnlyTheDeletionsOfAReload() throws IOException {
+        FileSystem reader = startWalk("/walk/pruned", "a/0", "b/0", "b/1");
+        reloadTree("/walk/pruned", List.of("a/0", "b/0"), "c/0");
+        assertThatThrownBy(() -> readDirectory(reader, "/walk/pruned/b")).isInstanceOf(VersionConflictException.class);
+    }
+
+    @Test
+    void walkIgnoresAnAppendedPartitionAndItsOwnRenames() throws IOException {
+        FileSystem reader = startWalk("/walk/appended", "a/0", "b/0", "b/1");
+        reloadTree("/walk/appended", List.of("a/0", "b/0", "b/1"), "c/0", "c/1");
+        reader.rename(new Path("/walk/appended/b/1"), new Path("/walk/appended/1"));
+        assertThat(readDirectory(reader, "/walk/appended/b")).hasSize(1);
+        assertThat(readDirectory(reader, "/walk/appended/c")).hasSize(2);
+    }
+
+    /** Creates the tree, and returns a reader that has listed {@code directory} and read its subdirectory "a". */
+    private static FileSystem startWalk(String directory, String... names) throws IOException {
+        replaceTree(directory, names);
+        FileSystem reader = CordonFileSystem.create(cluster.storage, new ReadSet(cluster.catalog));
+        reader.listStatus(new Path(directory));
+        readDirectory(reader, directory + "/a");
+        return reader;
+    }
+
+    private static FileStatus[] readDirectory(FileSystem reader, String directory) throws IOException {
+        FileStatus[] statuses = reader.listStatus(new Path(directory));
+        for (FileStatus status : statuses) {
+            reader.open(status.getPath()).close();
+        }
+        return statuses;
+    }
+
     private static void replaceTree(String directory, String... names) throws IOException {
+        reloadTree(directory, List.of(), names);
+    }
+
+    private static void reloadTree(String directory, List<String> keptNames, String... names) throws IOException {
         Publish.Builder publish = Publish.newBuilder()
                 .setReplacedDirectory(directory)
                 .setExistingFileRule(ExistingFileRule.EXISTING_FILE_RULE_REPLACE);
         Stream.of(names).forEach(name -> publish.addFilesBuilder().setPath(directory + "/" + name));
+        for (String name : keptNames) {
+            String path = directory + "/" + name;
+            publish.putExpectedVersions(path, cluster.catalog.getFile(path).getVersion());
+        }
         cluster.catalog.publishFiles(publish.build());
     }
 
