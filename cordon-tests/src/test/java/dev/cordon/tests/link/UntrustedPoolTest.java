@@ -22,6 +22,7 @@ import dev.cordon.protocol.pool.UntrustedWorkerStatus;
 import dev.cordon.protocol.pool.WaitForUploadRequest;
 import dev.cordon.protocol.task.SealedCode;
 import dev.cordon.protocol.transport.Transport;
+import dev.cordon.protocol.untrusted.ClassFile;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.protocol.untrusted.UntrustedJobSlice;
 import dev.cordon.protocol.untrusted.UntrustedTask;
@@ -233,6 +234,20 @@ class UntrustedPoolTest {
                 .noneMatch(record -> record.getSanitizedIdsList().contains(removedId));
     }
 
+    @Test
+    void codeThatTakesLongerThanTheGatewayTimeoutCrossesOnce() throws Exception {
+        // The code takes 10 s on the link.
+        cluster.link.setBitsPerSecond(1_000_000);
+        ClassFile.Builder classFile = ClassFile.newBuilder().setBytecode(ByteString.copyFrom(new byte[1_250_000]));
+        cluster.pool.defineJob(JOB_ID, sealCode(UntrustedCode.newBuilder().addClasses(classFile)));
+        long taskId = submitTask(blockIds.getFirst());
+        waitUntil(() -> cluster.results.containsKey(taskId)
+                || cluster.threadCount == 0
+                || cluster.failedTaskIds.contains(taskId));
+        assertThat(cluster.results).containsKey(taskId);
+        assertThat(readAudit(PayloadKind.PAYLOAD_KIND_CODE)).hasSize(1);
+    }
+
     private void mapAllBlocks() throws Exception {
         waitForUploads();
         cluster.pool.defineJob(JOB_ID, createCode());
@@ -273,8 +288,11 @@ class UntrustedPoolTest {
     }
 
     private SealedCode createCode() {
-        ByteString code =
-                UntrustedCode.newBuilder().setReducerDecomposed(true).build().toByteString();
+        return sealCode(UntrustedCode.newBuilder().setReducerDecomposed(true));
+    }
+
+    private SealedCode sealCode(UntrustedCode.Builder builder) {
+        ByteString code = builder.build().toByteString();
         return SealedCode.newBuilder()
                 .setCode(code)
                 .setSeal(cluster.provenance.seal(Provenance.Kind.CODE, code))

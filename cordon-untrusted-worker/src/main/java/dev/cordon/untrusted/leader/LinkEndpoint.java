@@ -160,6 +160,8 @@ public final class LinkEndpoint extends LinkServiceGrpc.LinkServiceImplBase impl
             meter.assignCallerSocket(command.getAppointment().getEpoch());
             appointed = new GroupLeader(transport, group, command.getAppointment(), events);
             leader = appointed;
+            // On a slow link, heartbeats wait behind a job's code, so an incomplete command also shows liveness.
+            meter.setCallerReadListener(appointed::onGatewayMessage);
             synchronized (fence) {
                 if (command.hasAppointment() && fence.admit(EpochFence.SessionKind.LEADER, appointed)) {
                     current = appointed;

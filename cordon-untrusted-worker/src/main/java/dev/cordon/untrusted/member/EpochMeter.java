@@ -29,6 +29,12 @@ public final class EpochMeter implements ServerInterceptor {
         private long epoch;
         private long readBytes;
         private long writtenBytes;
+        private volatile Runnable readListener = () -> {};
+
+        void onRead(long byteCount) {
+            addBytes(byteCount, 0);
+            readListener.run();
+        }
 
         synchronized void addBytes(long readCount, long writtenCount) {
             if (epoch == 0) {
@@ -58,9 +64,7 @@ public final class EpochMeter implements ServerInterceptor {
     public void addSocket(Channel socket) {
         SocketBytes bytes = new SocketBytes();
         SocketAddress address = socket.remoteAddress();
-        socket.pipeline()
-                .addFirst(new SocketByteCounter(
-                        byteCount -> bytes.addBytes(byteCount, 0), byteCount -> bytes.addBytes(0, byteCount)));
+        socket.pipeline().addFirst(new SocketByteCounter(bytes::onRead, byteCount -> bytes.addBytes(0, byteCount)));
         socketsByAddress.put(address, bytes);
         var unused = socket.closeFuture().addListener(_ -> socketsByAddress.remove(address, bytes));
     }
@@ -77,6 +81,14 @@ public final class EpochMeter implements ServerInterceptor {
         SocketBytes bytes = CALLER_SOCKET.get();
         if (bytes != null) {
             bytes.assignEpoch(epoch);
+        }
+    }
+
+    /** Runs {@code listener} on a network thread whenever the socket of the current thread's call receives bytes. */
+    public void setCallerReadListener(Runnable listener) {
+        SocketBytes bytes = CALLER_SOCKET.get();
+        if (bytes != null) {
+            bytes.readListener = listener;
         }
     }
 
