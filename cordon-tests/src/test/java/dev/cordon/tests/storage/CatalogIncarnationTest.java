@@ -75,7 +75,7 @@ class CatalogIncarnationTest {
             assertThat(cluster.catalog.listFilePaths(DictionaryPaths.MERGED)).hasSize(1);
             Path backup = Files.write(
                     root.resolve("backup"), cluster.catalog.createBackup().toByteArray());
-            copyTree(cluster.getPath(cluster.waitForLeader(), "catalog"), root.resolve("old-disk"));
+            cluster.copyCatalog(cluster.waitForLeader(), root.resolve("old-disk"));
 
             long lostVersion =
                     cluster.writeFile("/input", "1\n2\n".getBytes(UTF_8)).getVersion();

@@ -349,12 +349,7 @@ class CoordinatorFaultTest {
 
     private void retireVoter(String stoppedId) {
         cluster.stopNode(stoppedId);
-        waitUntil(
-                stoppedId + " is retired",
-                () -> cluster.listIds(Role.COORDINATOR).stream()
-                        .filter(id -> !id.equals(stoppedId))
-                        .map(cluster::getState)
-                        .allMatch(state -> state.getVoterIdsCount() == 2 && state.getPreviousVoterIdsCount() == 0));
+        cluster.waitUntilRetired(stoppedId);
     }
 
     /** A purge replaces the log by a snapshot. */

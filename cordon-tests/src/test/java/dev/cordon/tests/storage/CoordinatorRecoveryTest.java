@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CoordinatorRecoveryTest {
@@ -55,20 +56,35 @@ class CoordinatorRecoveryTest {
         cluster.close();
     }
 
-    /** Only the leader and one follower acknowledge a write. That follower then forgets it, and the leader is down. */
-    @ParameterizedTest(name = "emptyDisk={0}")
-    @ValueSource(booleans = {false, true})
-    void memberThatLostAnAcknowledgedWriteElectsNoLeaderWithoutIt(boolean emptyDisk) throws Exception {
+    private enum DiskFault {
+        OLD_DISK,
+        TWO_EMPTY_VOTERS,
+        EMPTY_VOTER_AND_EMPTY_RETIRED_MEMBER
+    }
+
+    /** A follower acknowledges a write and then forgets it. Only the leader still holds it, and the leader is down. */
+    @ParameterizedTest
+    @EnumSource
+    void memberThatLostAnAcknowledgedWriteElectsNoLeaderWithoutIt(DiskFault fault) throws Exception {
         String forgetful = followers.get(0);
         String lagging = followers.get(1);
         Path disk = cluster.getPath(forgetful, "catalog");
-        copyTree(disk, root.resolve("old"));
-        cluster.stopNode(lagging);
+        cluster.copyCatalog(forgetful, root.resolve("old"));
+        // A running leader retires a stopped voter, so one that must remain a voter stops after the leader.
+        if (fault != DiskFault.TWO_EMPTY_VOTERS) {
+            cluster.stopNode(lagging);
+        }
         cluster.catalog.makeDirectory("/acknowledged");
+        if (fault == DiskFault.EMPTY_VOTER_AND_EMPTY_RETIRED_MEMBER) {
+            cluster.waitUntilRetired(lagging);
+        }
         cluster.stopNode(leader);
         cluster.stopNode(forgetful);
+        if (fault == DiskFault.TWO_EMPTY_VOTERS) {
+            cluster.stopNode(lagging);
+        }
         deleteTree(disk);
-        if (emptyDisk) {
+        if (fault != DiskFault.OLD_DISK) {
             deleteTree(cluster.getPath(lagging, "catalog"));
         } else {
             copyTree(root.resolve("old"), disk);
@@ -89,7 +105,7 @@ class CoordinatorRecoveryTest {
         assertThat(cluster.getState(forgetful).getRecoveryReason()).endsWith("no answer from " + leader);
 
         cluster.startNode(leader);
-        if (emptyDisk) {
+        if (fault == DiskFault.TWO_EMPTY_VOTERS) {
             // The two that lost their disks could have acknowledged changes without the leader.
             assertThatThrownBy(() -> cluster.catalog.findStatus("/acknowledged"))
                     .hasMessageContaining("The catalog was restored, recovered or replaced");

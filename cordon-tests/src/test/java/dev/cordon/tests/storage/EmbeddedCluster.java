@@ -228,6 +228,16 @@ final class EmbeddedCluster implements AutoCloseable {
         waitUntil(id + " is UP", () -> getState(id).getState() == NodeState.NODE_STATE_UP);
     }
 
+    /** Waits until the other two of three coordinators are the only voters. */
+    void waitUntilRetired(String stoppedId) {
+        waitUntil(
+                stoppedId + " is retired",
+                () -> listIds(Role.COORDINATOR).stream()
+                        .filter(id -> !id.equals(stoppedId))
+                        .map(this::getState)
+                        .allMatch(state -> state.getVoterIdsCount() == 2 && state.getPreviousVoterIdsCount() == 0));
+    }
+
     void waitUntilWorkersAreUp() throws Exception {
         waitUntil(
                 "every worker is UP",
