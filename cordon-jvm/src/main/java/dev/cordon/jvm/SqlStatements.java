@@ -45,6 +45,11 @@ public final class SqlStatements {
         return QUERY.matcher(extractSyntax(text)).matches() && !isChange(text);
     }
 
+    /** Whether {@code text} is no query, or calls a function that may write and is not a JDBC driver's own. */
+    public static boolean mayWrite(String text) {
+        return !isQuery(text) || (callsUnknownFunction(text) && !JdbcDrivers.isCaller());
+    }
+
     private static boolean isChange(String text) {
         return CHANGE.matcher(extractSyntax(text)).find();
     }
@@ -56,8 +61,7 @@ public final class SqlStatements {
 
     /** {@code statement} is the text, or a prepared statement. */
     public static void beforeExecute(@Nullable Object statement) {
-        String text = findText(statement);
-        if (!isQuery(text) || (callsUnknownFunction(text) && !JdbcDrivers.isCaller())) {
+        if (mayWrite(findText(statement))) {
             ProcessStateGuard.beforeCall("java/sql/Statement", "execute");
         }
     }

@@ -48,6 +48,11 @@ final class AccessRewriter extends BufferedMethod {
                     && call.desc.endsWith(")Ljava/sql/Connection;")) {
                 instructions.insert(call, createCall("afterConnect", "(Ljava/sql/Connection;)V"));
                 instructions.insert(call, new InsnNode(DUP));
+            } else if (instruction instanceof MethodInsnNode call
+                    && call.owner.equals("java/sql/Connection")
+                    && call.name.equals("setAutoCommit")) {
+                instructions.insertBefore(call, new InsnNode(DUP2));
+                instructions.insertBefore(call, createCall("beforeSetAutoCommit", "(Ljava/sql/Connection;Z)V"));
             } else if (instruction instanceof MethodInsnNode call && call.name.equals("addShutdownHook")) {
                 instructions.insertBefore(call, createCall("beforeAddShutdownHook", "()V"));
             } else if (instruction instanceof InvokeDynamicInsnNode lambda) {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -51,7 +52,7 @@ public final class DriverCalls {
                     + "java/time/\\w+\\.(ofEpoch.*|ofInstant|atZone|atOffset|truncatedTo)|java/time/(?!Instant)\\w+\\.now"
                     + "|java/util/((Date|GregorianCalendar)\\.<init>|\\w*Calendar\\.getInstance)|org/joda/time/\\w+\\.(now|<init>)");
     private static final Pattern SQL_METHOD = Pattern.compile(
-            "java/sql/(\\w*Statement\\.(execute\\w*|(add|clear)Batch)|Connection\\.(prepare\\w+|commit|rollback))");
+            "java/sql/(\\w*Statement\\.(execute\\w*|(add|clear)Batch)|Connection\\.(prepare\\w+|commit|rollback|setSavepoint))");
     private static final Pattern LIBRARY_CLASS = Pattern.compile("org\\.(h2|hsqldb|apache\\.(derby|logging))\\..*");
     private static final Pattern COMMAND_METHOD = Pattern.compile(
             "java/lang/(ProcessBuilder\\.start\\w*|Runtime\\.exec)|org/apache/hadoop/util/Shell\\S*\\.exec\\w*"
@@ -94,7 +95,7 @@ public final class DriverCalls {
 
     static boolean hasObservedResult(String owner, String name) {
         return owner.startsWith("java/sql/")
-                && name.matches("prepare(Statement|Call)|execute((Large)?(Update|Batch)|Query)?");
+                && name.matches("setSavepoint|prepare(Statement|Call)|execute((Large)?(Update|Batch)|Query)?");
     }
 
     static boolean isObservedReference(String owner, String name) {
@@ -151,7 +152,7 @@ public final class DriverCalls {
 
     static void checkCall(DryRunGuard guard, String method, List<@Nullable Object> operands) {
         if (SQL_METHOD.matcher(method).matches()) {
-            findText(operands).ifPresent(guard::checkSql);
+            findSql(method, operands).ifPresent(guard::checkSql);
         } else if (REMOVING_NAME.matcher(method).matches()) {
             listLocalPaths(method, operands).stream().limit(1).forEach(guard::checkRemoval);
         } else if (WRITING_NAME.matcher(method).matches() || method.contains(".copy")) {
@@ -164,6 +165,20 @@ public final class DriverCalls {
                 .filter(String.class::isInstance)
                 .map(String.class::cast)
                 .findFirst();
+    }
+
+    private static Optional<String> findSql(String method, List<@Nullable Object> operands) {
+        return method.endsWith(".setSavepoint") ? Optional.empty() : findText(operands);
+    }
+
+    /** Enabling autocommit commits the open transaction. */
+    public static void beforeSetAutoCommit(Connection connection, boolean isEnabled) throws SQLException {
+        if (findAccesses(WALKER.getCallerClass()).orElse(null) instanceof ExternalAccesses accesses
+                && accesses.findTracker().isPresent()
+                && isEnabled
+                && !connection.getAutoCommit()) {
+            accesses.getReloadGuard().recordTransactionEnd(connection, true);
+        }
     }
 
     /** See {@link StatementTracker#recordResult}. */
@@ -200,8 +215,11 @@ public final class DriverCalls {
         } else if (CALENDAR_METHOD.matcher(method).matches()) {
             accesses.recordDate();
         } else if (SQL_METHOD.matcher(method).matches()) {
-            text.ifPresent(accesses::recordSql);
-            if (accesses.findTracker().orElse(null) instanceof StatementTracker tracker) {
+            findSql(method, operands).ifPresent(accesses::recordSql);
+            if (operands.getFirst() instanceof Connection connection
+                    && operands.getLast() instanceof Savepoint savepoint) {
+                accesses.getReloadGuard().recordPartialRollback(connection, savepoint);
+            } else if (accesses.findTracker().orElse(null) instanceof StatementTracker tracker) {
                 tracker.recordCall(method.substring(method.indexOf('.') + 1), operands.getFirst(), text.orElse(null));
             }
         } else if (COMMAND_METHOD.matcher(method).matches()) {

@@ -45,7 +45,8 @@ public final class DryRunGuard {
     /** Precedes the preparation or execution of {@code text}. */
     void checkSql(String text) {
         for (String statement : SqlChanges.splitStatements(text)) {
-            if (!SqlStatements.isQuery(statement) && !SqlChanges.isAddition(statement)) {
+            if (SqlStatements.mayWrite(statement)
+                    && (!SqlChanges.isAddition(statement) || SqlChanges.isUpsert(statement))) {
                 throw new IllegalStateException(
                         "explain runs no job, so it refuses the driver's SQL that may change or delete rows");
             }

@@ -125,7 +125,10 @@ public final class ExternalAccesses {
                 recordUnverifiableRead();
             } else {
                 recordWrite();
-                sqlChanges.recordStatement(statement);
+                if (!StatementTracker.isTransactionControl(statement)) {
+                    sqlChanges.recordStatement(statement);
+                    reloadGuard.recordStatement(statement);
+                }
             }
         }
     }

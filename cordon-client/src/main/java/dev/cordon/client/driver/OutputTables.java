@@ -61,7 +61,7 @@ public final class OutputTables {
         }
     }
 
-    static String removeSchema(String name) {
+    public static String removeSchema(String name) {
         return name.substring(name.lastIndexOf('.') + 1);
     }
 

@@ -1,5 +1,7 @@
 package dev.cordon.client.driver;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import dev.cordon.protocol.job.CounterValue;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobState;
@@ -36,6 +38,15 @@ public final class ReloadGuard {
         /** Precedes a deletion of rows that the job may have written. */
         void recordRemoval(long jobId) throws IOException;
 
+        /**
+         * Precedes a statement that {@linkplain StagingTables drains} the table {@code name}. Returns whether a job of this call
+         * has filled it.
+         */
+        boolean recordDrain(String name) throws IOException;
+
+        /** The tables that an earlier call has drained, and that no job has filled since. */
+        Set<String> listDrainedTables() throws IOException;
+
         /** Throws if the driver's jobs cannot write their rows again. */
         void checkInput() throws IOException;
     }
@@ -63,6 +74,11 @@ public final class ReloadGuard {
     private final Set<OutputTable> rolledBackTables = new HashSet<>();
     private final Set<OutputTable> reloadedTables = new HashSet<>();
     private final Set<Long> checkedJobIds = new HashSet<>();
+    /** By the connection, and the savepoint's object or name. */
+    private final Table<Connection, Object, List<Removal>> removalsBySavepoint = HashBasedTable.create();
+
+    private final StagingTables stagingTables = new StagingTables();
+    private boolean hasDrainedOwnTable;
     private boolean mayHaveChangedAnyTable;
     private @Nullable IOException refusal;
 
@@ -83,6 +99,9 @@ public final class ReloadGuard {
                 .filter(job -> changes.mayHaveChanged(getTable(job).getName()))
                 .toList();
         if (writers.isEmpty()) {
+            if (changes.mayHaveDeleted()) {
+                checkDrainedTables(statement);
+            }
             return List.of();
         }
         List<Deletion> deletions = new ArrayList<>();
@@ -116,6 +135,39 @@ public final class ReloadGuard {
         mayHaveChangedAnyTable |= mayChangeAnyTable;
         recordIntent(deletions);
         return deletions;
+    }
+
+    /** Precedes the preparation or execution of {@code statement}, which is no query, also in a run's first command. */
+    synchronized void recordStatement(String statement) {
+        try {
+            for (String table : stagingTables.recordStatement(statement)) {
+                hasDrainedOwnTable |= history.recordDrain(table);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Whether the driver has moved the rows of one of its own jobs to another table. */
+    public synchronized boolean hasDrainedOwnTable() {
+        return hasDrainedOwnTable;
+    }
+
+    private void checkDrainedTables(String statement) {
+        Set<String> drainedTables;
+        try {
+            drainedTables = history.listDrainedTables();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        List<String> deletedTables = StagingTables.listDeletedTables(statement);
+        if (!drainedTables.isEmpty() && (deletedTables.isEmpty() || !drainedTables.containsAll(deletedTables))) {
+            refusal = new IOException(
+                    ("an earlier call of the driver has moved the rows of a job of this run out of the table %s, and the driver's"
+                                    + " SQL was not run: it may delete their only copy; check the tables, and call the driver in a new run")
+                            .formatted(String.join(", ", drainedTables)));
+            throw new UncheckedIOException(refusal);
+        }
     }
 
     /** Precedes a subprocess or a request, and throws to prevent it. */
@@ -166,6 +218,26 @@ public final class ReloadGuard {
         connectionsInTransaction.add(connection);
     }
 
+    synchronized void recordSavepoint(Connection connection, Object savepoint) {
+        removalsBySavepoint.put(connection, savepoint, List.copyOf(openRemovals));
+    }
+
+    /** After a rollback to an unknown savepoint, each deletion of the transaction may or may not remain. */
+    synchronized void recordPartialRollback(Connection connection, Object savepoint) {
+        List<Removal> saved = removalsBySavepoint.get(connection, savepoint);
+        List<Removal> undone = new ArrayList<>(openRemovals);
+        undone.removeIf(removal -> !removal.deletion.connection.equals(connection));
+        if (saved != null) {
+            saved.forEach(undone::remove);
+        }
+        for (Removal removal : undone) {
+            openRemovals.remove(removal);
+            if (saved == null || !removal.deletion.isTransactional) {
+                rolledBackTables.add(removal.deletion.table);
+            }
+        }
+    }
+
     synchronized void recordTransactionEnd(Connection connection, boolean isCommit) {
         Predicate<Removal> isEnded = removal -> removal.deletion.connection.equals(connection);
         for (Removal removal : openRemovals.stream().filter(isEnded).toList()) {
@@ -177,6 +249,7 @@ public final class ReloadGuard {
         }
         openRemovals.removeIf(isEnded);
         connectionsInTransaction.remove(connection);
+        removalsBySavepoint.row(connection).clear();
     }
 
     /** Whether a job that writes {@code table} must run, although it may repeat writes. Its refusal would end the driver. */
@@ -193,7 +266,7 @@ public final class ReloadGuard {
 
     /** A job for which {@link #requiresRepetition} holds has been submitted. */
     public synchronized void recordRepetition(OutputTable table) {
-        reloadedTables.add(table);
+        reloadedTables.add(normalizeTable(table));
     }
 
     /** See {@link History#listRemovals}; this includes the deletions of this call. */
@@ -251,9 +324,13 @@ public final class ReloadGuard {
         return history.listRemovals().getOrDefault(job.getId(), false);
     }
 
-    /** Equal for all jobs that write the same table. */
     private static OutputTable getTable(JobReport job) {
-        return job.getOutputTable().toBuilder().clearPrecedingDeletionHashes().build();
+        return normalizeTable(job.getOutputTable());
+    }
+
+    /** Equal for all jobs that write the same table. */
+    private static OutputTable normalizeTable(OutputTable table) {
+        return table.toBuilder().clearPrecedingDeletionHashes().build();
     }
 
     private static List<Removal> selectRemovals(List<Removal> removals, OutputTable table) {

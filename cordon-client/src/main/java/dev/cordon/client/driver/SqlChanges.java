@@ -21,6 +21,7 @@ public final class SqlChanges {
     private static final Pattern QUOTE = Pattern.compile("[\"`\\[\\]]");
     private static final Pattern ADDITION =
             Pattern.compile("(?s)(create(?!\\s+or\\b)|insert(?!\\s+overwrite\\b)|grant|commit)\\b.*");
+    private static final Pattern UPSERT = Pattern.compile("(?s)insert\\s+(or\\s+replace|.*\\b(key|do)\\s+update)\\b.*");
     private static final Pattern INDEX_DROP =
             Pattern.compile("drop\\s+index(\\s+concurrently)?(\\s+if\\s+exists)?\\s+[\\w$#.]+(\\s+on\\s+[\\w$#.]+)?");
     /** A MERGE without a DELETE clause changes rows as an UPDATE does. */
@@ -94,6 +95,11 @@ public final class SqlChanges {
 
     static boolean isAddition(String statement) {
         return ADDITION.matcher(statement).matches();
+    }
+
+    /** Whether {@code statement} is an INSERT that may replace rows. */
+    static boolean isUpsert(String statement) {
+        return UPSERT.matcher(statement).matches();
     }
 
     private static List<String> splitWords(String text) {

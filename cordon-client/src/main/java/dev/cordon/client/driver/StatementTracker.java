@@ -4,12 +4,14 @@ import com.google.common.collect.MapMaker;
 import dev.cordon.jvm.SqlStatements;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,8 @@ final class StatementTracker {
     private static final Pattern BEGIN = Pattern.compile("begin" + TRANSACTION_SUFFIX + "|start\\s+transaction");
     private static final Pattern COMMIT = Pattern.compile("commit" + TRANSACTION_SUFFIX);
     private static final Pattern ROLLBACK = Pattern.compile("(rollback|abort)" + TRANSACTION_SUFFIX);
+    private static final Pattern SAVEPOINT = Pattern.compile("(?:savepoint|(?:release|rollback" + TRANSACTION_SUFFIX
+            + "\\s+to)(?:\\s+savepoint)?)\\s+(?<name>[\\w$#]+)");
 
     private final ReloadGuard guard;
     private final Map<Object, String> textsByStatement =
@@ -34,6 +38,12 @@ final class StatementTracker {
 
     StatementTracker(ReloadGuard guard) {
         this.guard = guard;
+    }
+
+    /** {@code statement} is an element of {@link SqlChanges#splitStatements}. */
+    static boolean isTransactionControl(String statement) {
+        return Stream.of(BEGIN, COMMIT, ROLLBACK, SAVEPOINT)
+                .anyMatch(pattern -> pattern.matcher(statement).matches());
     }
 
     /** Precedes the JDBC call {@code methodName}. {@code text} is null if it has no such argument. */
@@ -63,7 +73,14 @@ final class StatementTracker {
         for (String text : texts) {
             List<ReloadGuard.Deletion> deletions = new ArrayList<>();
             for (String statement : SqlChanges.splitStatements(text)) {
-                if (BEGIN.matcher(statement).matches() && !followsDeletion) {
+                Matcher savepoint = SAVEPOINT.matcher(statement);
+                if (savepoint.matches() && !followsDeletion) {
+                    if (statement.startsWith("savepoint")) {
+                        guard.recordSavepoint(receiver.getConnection(), savepoint.group("name"));
+                    } else if (statement.startsWith("rollback")) {
+                        guard.recordPartialRollback(receiver.getConnection(), savepoint.group("name"));
+                    }
+                } else if (BEGIN.matcher(statement).matches() && !followsDeletion) {
                     guard.recordTransactionStart(receiver.getConnection());
                 } else if (COMMIT.matcher(statement).matches()) {
                     guard.recordTransactionEnd(receiver.getConnection(), true);
@@ -92,6 +109,8 @@ final class StatementTracker {
     void recordResult(Object result, Object receiver, @Nullable String text) throws SQLException {
         if (result instanceof Statement prepared && receiver instanceof Connection && text != null) {
             textsByStatement.put(prepared, text);
+        } else if (result instanceof Savepoint && receiver instanceof Connection connection) {
+            guard.recordSavepoint(connection, result);
         } else if (currentExecution.get() instanceof Execution execution && execution.receiver.equals(receiver)) {
             currentExecution.remove();
             long[] rowCounts = switch (result) {

@@ -33,6 +33,7 @@ final class CallRecorder {
     /** A path within {@link #writtenTrees} that has no entry was absent. */
     private final Map<String, Long> oldStatesByPath = new HashMap<>();
 
+    private final Set<Long> drainedJobIds = new HashSet<>();
     private boolean hasPartialRecords;
     private boolean hasReplacedInput;
 
@@ -115,6 +116,14 @@ final class CallRecorder {
         writePartialRecord(identity.toBuilder().putRemovalsByJobId(jobId, false));
     }
 
+    /** Precedes the move of the database rows of the job {@code jobId} to another table. */
+    synchronized void recordDrain(long jobId) throws IOException {
+        if (!drainedJobIds.contains(jobId)) {
+            writePartialRecord(identity.toBuilder().addDrainedJobIds(jobId));
+            drainedJobIds.add(jobId);
+        }
+    }
+
     private void writePartialRecord(DriverCall.Builder record) throws IOException {
         hasPartialRecords = true;
         journal.writeRecord(record);
@@ -140,6 +149,7 @@ final class CallRecorder {
                 .setEnded(true)
                 .setCompletion(completion)
                 .putAllRemovalsByJobId(removalsByJobId)
+                .addAllDrainedJobIds(drainedJobIds)
                 .addAllWrittenPaths(writtenTrees)
                 .addAllOutputPaths(outputPaths);
         for (String path : Sets.union(oldStatesByPath.keySet(), newStates.keySet())) {

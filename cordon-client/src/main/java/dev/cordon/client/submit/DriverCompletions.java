@@ -23,8 +23,9 @@ final class DriverCompletions {
         // A chain that deletes its intermediate output cannot find its last job again, which would add its rows twice.
         boolean appends = hasExternalJob && !external.getSqlChanges().mayHaveDeleted() && jobs.size() > 1;
         // Nor can a driver that has archived its input, or has replaced it with its result, compute that result again.
-        boolean runsOnce =
-                appends || (session.hasChangedFiles() && session.getInputs().hasChangedInput());
+        boolean runsOnce = appends
+                || external.getReloadGuard().hasDrainedOwnTable()
+                || (session.hasChangedFiles() && session.getInputs().hasChangedInput());
         // What the driver read may have changed. But after a command its jobs would repeat effects that it may not have
         // undone.
         boolean isSkippable = external.hasUnverifiableRead()

@@ -1,11 +1,14 @@
 package dev.cordon.client.submit;
 
+import com.google.common.collect.Maps;
+import dev.cordon.client.driver.OutputTables;
 import dev.cordon.client.driver.ReloadGuard;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.run.DriverCall;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,11 +21,13 @@ final class ReloadHistory implements ReloadGuard.History {
     private final DriverSession session;
     private final ConsumedInputGuard inputGuard;
     private final Map<Long, Boolean> removalsByJobId = new HashMap<>();
+    private final Set<Long> drainedJobIds = new HashSet<>();
     private @Nullable List<JobReport> writers;
 
     ReloadHistory(DriverSession session, ConsumedInputGuard inputGuard, List<DriverCall> ownCalls) {
         this.session = session;
         this.inputGuard = inputGuard;
+        ownCalls.forEach(call -> drainedJobIds.addAll(call.getDrainedJobIdsList()));
         ownCalls.forEach(call -> call.getRemovalsByJobIdMap()
                 .forEach((jobId, isComplete) -> removalsByJobId.merge(jobId, isComplete, Boolean::logicalOr)));
     }
@@ -75,6 +80,31 @@ final class ReloadHistory implements ReloadGuard.History {
     @Override
     public void recordRemoval(long jobId) throws IOException {
         session.getRecorder().orElseThrow().recordRemoval(jobId);
+    }
+
+    @Override
+    public boolean recordDrain(String name) throws IOException {
+        if (!(listLatestJobIdsByTable().get(name) instanceof Long jobId)) {
+            return false;
+        }
+        session.getRecorder().orElseThrow().recordDrain(jobId);
+        return listOwnIds().contains(jobId);
+    }
+
+    @Override
+    public Set<String> listDrainedTables() throws IOException {
+        return drainedJobIds.isEmpty()
+                ? Set.of()
+                : Maps.filterValues(listLatestJobIdsByTable(), drainedJobIds::contains)
+                        .keySet();
+    }
+
+    /** Includes the jobs of the run's other drivers. */
+    private Map<String, Long> listLatestJobIdsByTable() throws IOException {
+        return session.getRunner().getJobs().listJobs(session.getOptions().runId()).stream()
+                .filter(JobReport::getHadWritePermit)
+                .collect(Collectors.toMap(
+                        job -> OutputTables.removeSchema(job.getOutputTable().getName()), JobReport::getId, Math::max));
     }
 
     @Override

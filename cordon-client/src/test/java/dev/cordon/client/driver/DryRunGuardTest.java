@@ -17,6 +17,13 @@ class DryRunGuardTest {
         guard.checkSql("create table if not exists visits (a int); select * from visits");
 
         assertThatThrownBy(() -> guard.checkSql("select 1; truncate visits")).hasMessageContaining("refuses");
+        for (String text : List.of(
+                "insert into marks values (1) on duplicate key update night = 9",
+                "insert into marks values (1) on conflict (id) do update set night = 9",
+                "insert or replace into marks values (1)",
+                "select purge_rows()")) {
+            assertThatThrownBy(() -> guard.checkSql(text), "%s", text).hasMessageContaining("refuses");
+        }
     }
 
     @Test

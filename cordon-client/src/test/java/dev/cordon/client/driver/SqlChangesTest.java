@@ -21,6 +21,7 @@ class SqlChangesTest {
             visits        | UNCHANGED | create table if not exists x (a int); create index if not exists x_a on x (a)
             visits        | UNCHANGED | select 1 -- ; truncate visits
             ~~            | UNCHANGED | insert into job_log values ('started')
+            visits        | UNCHANGED | begin; insert into job_log values (1); commit
             visits        | UNCHANGED | drop index if exists visits_ward
             visits        | UNCHANGED | merge into load_status key (name) values ('visits')
             visits        | UNKNOWN   | drop index visits_ward on visits truncate table visits
@@ -52,6 +53,24 @@ class SqlChangesTest {
                         .anyMatch(deletion ->
                                 deletion.isComplete() && deletion.tables().contains(table)))
                 .isEqualTo(expected == Effect.REMOVED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "insert into published select * from public.visits; truncate visits, true",
+        "call publish(); delete from visits where day = ?, true",
+        "alter table visits rename to published, true",
+        "alter table visits rename column ward to unit, false",
+        "delete from visits where amount = 0, false",
+        "insert into totals select count(*) from visits; delete from visits where day < ?, false",
+        "truncate visits; insert into published select * from visits; truncate visits, false"
+    })
+    void tableIsDrainedByARenameOrByADeletionAfterACopy(String text, boolean expected) {
+        ReloadGuard guard = new ReloadGuard(new StatementTrackerTest.SucceededLoadHistory());
+
+        new ExternalAccesses(() -> {}, guard, false).recordSql(text);
+
+        assertThat(guard.hasDrainedOwnTable()).isEqualTo(expected);
     }
 
     @ParameterizedTest

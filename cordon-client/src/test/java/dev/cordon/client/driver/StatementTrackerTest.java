@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +35,8 @@ class StatementTrackerTest {
                 "begin; delete from visits; commit",
                 "delete from rejects | delete from visits",
                 "begin; delete from rejects; delete from visits; commit",
+                "begin | delete from visits | savepoint a | rollback to a | commit",
+                "begin | savepoint a | delete from visits | release savepoint a | commit",
                 "begin | rollback | delete from visits",
                 "drop index if exists visits_ward | truncate table visits",
                 "merge into load_status key (name) values ('visits') | truncate table visits"
@@ -50,6 +53,7 @@ class StatementTrackerTest {
     @ValueSource(
             strings = {
                 "begin | delete from visits | rollback",
+                "begin | savepoint a | delete from visits | rollback to savepoint a | commit",
                 "begin | delete from rejects | rollback",
                 "begin; delete from visits | rollback work"
             })
@@ -71,7 +75,8 @@ class StatementTrackerTest {
         executeCalls("delete from rejects");
 
         assertThat(guard.requiresRepetition(TABLE)).isTrue();
-        guard.recordRepetition(TABLE);
+        guard.recordRepetition(
+                new SucceededLoadHistory().listWriters().getFirst().getOutputTable());
         assertThat(guard.findFailure().orElseThrow()).hasMessageContaining("check for repeated rows");
     }
 
@@ -117,6 +122,16 @@ class StatementTrackerTest {
 
         @Override
         public void recordRemoval(long jobId) {}
+
+        @Override
+        public boolean recordDrain(String name) {
+            return name.equals(TABLE.getName());
+        }
+
+        @Override
+        public Set<String> listDrainedTables() {
+            return Set.of();
+        }
 
         @Override
         public void checkInput() {}

@@ -467,6 +467,14 @@ public final class ResumeJobs extends Configured implements Tool {
             DBOutputFormat.setOutput(job, table, "amount");
             runJob(job);
         }
+        if (getConf().get("published.table") instanceof String published) {
+            try (Connection connection = new DBConfiguration(getConf()).getConnection();
+                    Statement statement = connection.createStatement()) {
+                statement.execute("drop table if exists " + published);
+                statement.execute("create table " + published + " as select * from " + table);
+                statement.execute("truncate table " + table);
+            }
+        }
         if (Files.exists(java.nio.file.Path.of("fails"))) {
             throw new IOException("The driver fails");
         }
@@ -484,6 +492,12 @@ public final class ResumeJobs extends Configured implements Tool {
                     connection.setAutoCommit(false);
                     statement.executeUpdate();
                     connection.rollback();
+                }
+                case "savepoint" -> {
+                    connection.setAutoCommit(false);
+                    statement.executeUpdate();
+                    connection.rollback(connection.setSavepoint("optional"));
+                    connection.setAutoCommit(true);
                 }
                 case "staging" -> {
                     try (Connection staging = DriverManager.getConnection("jdbc:h2:mem:");

@@ -73,6 +73,8 @@ class ResumeSideEffectsTest extends ResumeFixture {
                 new Load("twice", "-Dload.count=2, '-Ddeletion=delete from twice t where t.amount = 10'", 2, ""),
                 new Load("qualified", "'-Ddeletion=truncate table public.qualified'", 1, ""),
                 new Load("secondary", "'-Ddeletion=delete from secondary where amount = 10'", 1, ""),
+                new Load("saved", "-Dexecution=savepoint, '-Ddeletion=delete from saved'", 1, ""),
+                new Load("published", "-Dtable=incoming, -Dpublished.table=published", 1, "their only copy"),
                 new Load("batched", "-Dexecution=batch, '-Ddeletion=delete from batched where amount = 10'", 1, ""),
                 new Load("expired", "'-Ddeletion=delete from expired where amount < 50'", 1, "SQL was not run"),
                 new Load("prepared", "-Dexecution=none, '-Ddeletion=delete from prepared'", 1, "would repeat"),
