@@ -59,9 +59,7 @@ public final class AccessLog extends RecordLog<AccessRecord> {
                         new AccessAuditServiceGrpc.AccessAuditServiceImplBase() {
                             @Override
                             public void readAccessAudit(AccessAuditQuery query, StreamObserver<AccessRecord> response) {
-                                Status endStatus = Identity.getCaller().role().isUser() && query.getKindsCount() == 0
-                                        ? restoreRecords()
-                                        : Status.OK;
+                                Status endStatus = Identity.getCaller().role().isUser() ? restoreRecords() : Status.OK;
                                 sendRecords(record -> matches(query, record), endStatus, response);
                             }
 

@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.audit;
 
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -14,13 +15,17 @@ import dev.cordon.protocol.records.AuditRepair;
 import dev.cordon.protocol.records.RecordLog;
 import dev.cordon.protocol.transport.Transport;
 import io.grpc.Context;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,12 +45,12 @@ public final class WorkerCopies {
     private static final Duration COPY_TIMEOUT = Duration.ofSeconds(2);
 
     private final Transport transport;
-    private final BooleanSupplier isRecovering;
+    private final Supplier<String> incarnationIdSupplier;
 
-    /** @param isRecovering whether a restore or a forced recovery has closed the link */
-    public WorkerCopies(Transport transport, BooleanSupplier isRecovering) {
+    /** @param incarnationIdSupplier returns the incarnation that the latest recovery began, or an empty string */
+    public WorkerCopies(Transport transport, Supplier<String> incarnationIdSupplier) {
         this.transport = transport;
-        this.isRecovering = isRecovering;
+        this.incarnationIdSupplier = incarnationIdSupplier;
     }
 
     /** Returns when two workers have synced the records, or all have failed to: a purge must work while workers are down. */
@@ -77,14 +82,33 @@ public final class WorkerCopies {
         }
     }
 
-    /** During a recovery, adds the workers' copies to {@code log}. Returns the workers that could not be read. */
+    /** Adds each worker's copies to {@code log}, once after each recovery. Returns the workers that could not be read. */
     synchronized Set<String> restoreRecords(RecordLog<AccessRecord> log) {
-        if (!isRecovering.getAsBoolean()) {
+        String incarnationId = incarnationIdSupplier.get();
+        if (incarnationId.isEmpty()) {
             return Set.of();
         }
+        Set<String> workerIds = transport.getConfig().getMembers(Role.TRUSTED_WORKER).stream()
+                .map(Member::id)
+                .filter(workerId -> !Files.exists(getMarkerFile(log, incarnationId, workerId)))
+                .collect(Collectors.toSet());
+        Set<String> unreadIds;
         try (AuditRepair repair = new AuditRepair(transport)) {
-            return repair.addAccessLog(log, Role.TRUSTED_WORKER).copyLogs();
+            unreadIds = repair.addAccessLog(log, workerIds).copyLogs();
         }
+        try {
+            for (String workerId : Sets.difference(workerIds, unreadIds)) {
+                Files.createFile(getMarkerFile(log, incarnationId, workerId));
+            }
+        } catch (IOException e) {
+            LOGGER.warn("Cannot create a marker file, so the next query reads the workers again: {}", e.toString());
+        }
+        return unreadIds;
+    }
+
+    /** The file exists once {@code log} has the records that the worker held at the start of the incarnation. */
+    private static Path getMarkerFile(RecordLog<AccessRecord> log, String incarnationId, String workerId) {
+        return log.getDirectory().resolve("restored-" + incarnationId + "-from-" + workerId);
     }
 
     /** Returns the number of confirmations, as soon as that is {@code requiredCount}. */

@@ -234,6 +234,9 @@ public final class Catalog {
         }
         ChangeResult.Builder result = namespace.purgePath(path, timeMillis);
         jobs.redactReports(readPaths, result);
+        if (readPaths.size() > 1 && !namespace.hasLegacyRules()) {
+            jobs.recordPurgedPath(path, readPaths);
+        }
         // An attempt may write for a while after its job's end. Earlier blobs are orphans already.
         jobs.listEndedWriterTags(blockIndex.getHorizonMillis() - Lease.GRACE_MILLIS)
                 .forEach(writerTag -> blockIndex.fenceWriter(writerTag, timeMillis));

@@ -501,6 +501,20 @@ final class JobTable {
         }
     }
 
+    /** Lets a repeated purge of {@code path} find the ended jobs that only the other {@code readPaths} lead to. */
+    void recordPurgedPath(String path, Set<String> readPaths) {
+        ReportRedactor firstPurge = new ReportRedactor(namespace, readPaths);
+        ReportRedactor repeatedPurge = new ReportRedactor(namespace, Set.of(path));
+        jobs.replaceAll((jobId, job) -> {
+            if (isRunning(jobId)) {
+                return job;
+            }
+            boolean isMissed = firstPurge.isTainted(job) && !repeatedPurge.isTainted(job);
+            return repeatedPurge.redactIfTainted(
+                    isMissed ? job.toBuilder().addPurgedPaths(path).build() : job);
+        });
+    }
+
     StoredJob getJob(long jobId) {
         StoredJob job = jobs.get(jobId);
         if (job == null) {

@@ -108,14 +108,6 @@ public final class RecoverySettings {
         return getHeader(LAGGING_CATALOG);
     }
 
-    public boolean isLinkClosedByRecovery() {
-        try {
-            return PoolMode.parseFrom(getValue(POOL_MODE)).getIsClosedByRecovery();
-        } catch (InvalidProtocolBufferException e) {
-            return false;
-        }
-    }
-
     void recordPurge() {
         if (!getValue(INCARNATIONS).isEmpty()) {
             putValue(PURGED_INCARNATIONS, getValue(INCARNATIONS));

@@ -47,7 +47,8 @@ final class ReportRedactor {
     }
 
     boolean isTainted(StoredJob job) {
-        return Stream.concat(job.getReport().getInputPathsList().stream(), job.getSideFilePathsList().stream())
+        return Stream.of(job.getReport().getInputPathsList(), job.getSideFilePathsList(), job.getPurgedPathsList())
+                        .flatMap(List::stream)
                         .anyMatch(input -> CatalogPaths.isOverlappingAny(input, taintedPaths))
                 || job.getPathStatesList().stream().anyMatch(this::isTainted);
     }

@@ -1,6 +1,7 @@
 package dev.cordon.coordinator.server;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Iterables;
 import dev.cordon.coordinator.CoordinatorContext;
 import dev.cordon.coordinator.audit.AccessLog;
 import dev.cordon.coordinator.audit.AuditCopyEndpoint;
@@ -65,8 +66,8 @@ public final class CoordinatorMain {
                 AuditReplicator.create(transport),
                 new WorkerCopies(
                         transport,
-                        () -> catalog.readLocally(
-                                state -> state.getRecoverySettings().isLinkClosedByRecovery())));
+                        () -> catalog.readLocally(state ->
+                                Iterables.getLast(state.getRecoverySettings().listIncarnationIds(), ""))));
         RecordLog<LinkAuditRecord> linkLog = AuditCopyEndpoint.openLinkLog(directory);
         AuditRepair auditRepair = new AuditRepair(transport)
                 .addAccessLog(accessLog, Role.COORDINATOR)

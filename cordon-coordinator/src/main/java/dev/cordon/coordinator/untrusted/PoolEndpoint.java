@@ -175,7 +175,8 @@ public final class PoolEndpoint extends PoolServiceGrpc.PoolServiceImplBase {
     private synchronized void storeMode(ChangePoolModeRequest request) {
         PoolMode.Builder mode = pool.call(PoolState::getMode).join().toBuilder();
         if (request.hasLinkClosed()) {
-            mode.setLinkClosed(request.getLinkClosed()).clearIsClosedByRecovery();
+            mode.setLinkClosed(request.getLinkClosed())
+                    .setIsClosedByRecovery(request.getLinkClosed() && mode.getIsClosedByRecovery());
         } else if (request.hasSuspended()) {
             if (mode.getSuspended() && !request.getSuspended()) {
                 mode.setResumedMillis(System.currentTimeMillis());

@@ -55,6 +55,20 @@ class PurgeAndReplaceTest {
                 .isEqualTo(endState != JobState.JOB_STATE_SUCCEEDED);
     }
 
+    @Test
+    void repeatedPurgeListsTheOutputsDerivedUnderAFormerPath() {
+        writeFiles("/landing", "/other");
+        runJob("/first", "/landing", "part");
+        runJob("/second", "/first/part", "part");
+        driver.renamePath("/landing", "/archive", false);
+
+        assertThat(List.of(purgePath("/archive"), purgePath("/archive")))
+                .allSatisfy(result -> assertThat(result.getDerivedOutputsList())
+                        .extracting(DerivedOutput::getOutputPath)
+                        .containsExactly("/first", "/second"));
+        assertThat(purgePath("/other").getDerivedOutputsList()).isEmpty();
+    }
+
     private String createJobBlobId(long jobId) {
         return BlobNames.createId(driver.timeMillis, BlobNames.computeJobWriterTag(jobId));
     }

@@ -87,9 +87,13 @@ public final class AuditRepair implements AutoCloseable {
     }
 
     public AuditRepair addAccessLog(RecordLog<AccessRecord> log, Role sourceRole) {
+        return addAccessLog(log, listPeerIds(Set.of(sourceRole)));
+    }
+
+    public AuditRepair addAccessLog(RecordLog<AccessRecord> log, Set<String> sourceIds) {
         logs.add(new RepairedLog<>(
                 log,
-                listPeerIds(Set.of(sourceRole)),
+                new TreeSet<>(sourceIds),
                 AccessRecord::getRecordId,
                 (channel, sinceMillis) -> AccessAuditServiceGrpc.newBlockingStub(channel)
                         .withDeadlineAfter(READ_TIMEOUT)

@@ -131,7 +131,7 @@ public class RecordLog<T extends MessageLite> implements Closeable {
         new SegmentReader<>(parser, getTimeMillis).readRecords(listSegments(), consumer);
     }
 
-    Path getDirectory() {
+    public Path getDirectory() {
         return directory;
     }
 

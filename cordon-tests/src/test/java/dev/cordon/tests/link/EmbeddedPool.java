@@ -106,7 +106,7 @@ final class EmbeddedPool implements PoolCatalog, UntrustedPool.Listener, AutoClo
                 new AccessLog(
                         coordinatorDirectory,
                         AuditReplicator.create(coordinator),
-                        new WorkerCopies(coordinator, () -> false))));
+                        new WorkerCopies(coordinator, () -> ""))));
         services.add(PoolEndpoint.createService(pool));
         coordinator.startServer(services);
         startTerm();

@@ -75,6 +75,7 @@ class RestoreTest {
                 .assertSuccess();
         cordon.getCluster().start();
 
+        cordon.run("link", "close").assertSuccess();
         assertThat(cordon.run("link", "status").assertSuccess().output())
                 .contains("The link is closed", "cordon link open");
         assertThat(restore.output()).contains("cordon link open");
