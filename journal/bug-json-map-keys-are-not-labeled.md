@@ -8,4 +8,4 @@
 - **Test:** `ExcludedValueTest.nestedMemberNamesThatMayBeDataAreLabeled` and `aNestedMemberNameIsAnOwnValueOfItsRecord`. They
   failed before the fix; the case of a mail address was corrected afterwards, since it had used an unlabeled column.
 - **Cost:** A schema with names such as `First Name` withholds the notes that have this phrase.
-- **Not covered:** A key that is one word in lower case.
+- **Superseded** by `bug-object-keys-leave.md`, which labels every key.

@@ -112,10 +112,11 @@ class ExcludedValueTest {
             "emails":{"zq@example.org":1} | P2 | zq@example.org | false
             "relatives":{"Zelda":"sister"} | P1 | Zelda | false
             "name":{"Zelda Quill":1} | P1 | Quill | false
-            "codes":{"ICD10":"x","hba1c":7,"FIRST_NAME":"x"} | P2 | ICD-10, HbA1c and first name | true
-            "codes":{"icd10_code":"x","hba1c":7} | P1 | ICD-10 code and HbA1c | true
-            "address":{"City":"Salem"} | P2 | city | true
-            "address":{"city":"Salem","line1":"Elm","postalCode":"x"} | P1 | city, line 1 and postal code | true
+            "codes":{"ICD10":"x","hba1c":7,"FIRST_NAME":"x"} | P2 | ICD-10, HbA1c and first name | false
+            "codes":{"icd10_code":"x","hba1c":7} | P1 | ICD-10 code and HbA1c | false
+            "address":{"City":"Salem"} | P2 | city | false
+            "address":{"City":"Salem"} | P2 | nobody | true
+            "address":{"city":"Salem","line1":"Elm","postalCode":"x"} | P1 | city, line 1 and postal code | false
             """)
     void nestedMemberNamesThatMayBeDataAreLabeled(
             String member, String subject, String mention, boolean expectedToLeave) throws IOException {

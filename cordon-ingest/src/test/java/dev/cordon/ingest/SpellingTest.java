@@ -336,8 +336,8 @@ class SpellingTest {
             48213977|48213978 ! chart 48213978 ! true ! true
             Zelda Quill; Tobiah Pell ! met Tobiah Pell ! true ! true
             asthma; sleep apnea ! has sleep apnea ! true ! false
-            {"name": "Vornquist", "active": true} ! the true name ! false ! false
-            {"ICD10": "Q87.41"} ! coded in ICD-10 ! false ! false
+            {"name": "Vornquist", "active": true} ! a true story ! false ! false
+            {"ICD10": "Q87.41"} ! coded in ICD-10 ! true ! true
             18 Mill Rd, Apt 4, Salem ! in Salem ! true ! false
             250.13,401.97 ! for 250.13 ! true ! true
             99213,93017 ! billed 93017 ! true ! true
@@ -396,9 +396,9 @@ class SpellingTest {
             {"Drevany"=>"wife"} ! met Drevany ! true ! true
             (Al) Ng; Quill, Zelda; Pell (son) ! met Quill, Zelda ! true ! true
             1-2-3-A,1-2-3-4 ! code 1-2-3-A ! true ! true
-            {"Drevany": "wife", "Pell": "son"} ! met Drevany ! true ! false
-            {"王小明": "son"} ! called 王小明 ! true ! false
-            {"van der Drevany": "son"} ! met van der Drevany ! true ! false
+            {"Drevany": "wife", "Pell": "son"} ! met Drevany ! true ! true
+            {"王小明": "son"} ! called 王小明 ! true ! true
+            {"van der Drevany": "son"} ! met van der Drevany ! true ! true
             {Zelda Quill: 'wife'} ! met Zelda Quill ! true ! true
             """)
     void labelsTheItemsOfAList(String value, String note, boolean expectedInSubject, boolean expectedElsewhere)

@@ -7,9 +7,11 @@ import org.junit.jupiter.api.Test;
 
 class DictionaryPathsTest {
     @Test
-    void dictionaryOfTheThirdMatchingRulesNeedsAnUpgrade() {
-        assertThat(DictionaryPaths.needsUpgrade(
-                        List.of(DictionaryPaths.EARLIER_COMPLETE, DictionaryPaths.STATE + "/complete-3")))
+    void dictionaryOfEarlierMatchingRulesNeedsAnUpgrade() {
+        assertThat(DictionaryPaths.needsUpgrade(List.of(
+                        DictionaryPaths.EARLIER_COMPLETE,
+                        DictionaryPaths.STATE + "/complete-3",
+                        DictionaryPaths.STATE + "/complete-4")))
                 .isTrue();
         assertThat(DictionaryPaths.needsUpgrade(List.of(DictionaryPaths.EARLIER_COMPLETE, DictionaryPaths.COMPLETE)))
                 .isFalse();

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.cordon.ingest.label.Fragments.Fragment;
 import dev.cordon.ingest.policy.Policy;
-import dev.cordon.ingest.table.FieldKinds;
 import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.RecordParser.Status;
 import dev.cordon.ingest.table.Records;
@@ -40,12 +39,16 @@ final class BatchValues {
     private final LabelReader labels;
     private final NormalizedText text = new NormalizedText();
     private final LongConsumer entryConsumer = entries::addEntry;
+    private final ObjectKeys objectKeys;
     private @Nullable StockPhrases stockPhrases;
+    /** The {@linkplain ObjectKeys#resolveOrigin resolved origin} of the current spelling of {@link #text}. */
+    private Reading.Origin origin = Reading.Origin.WHOLE;
 
     BatchValues(Records records) {
         this.records = records;
         schema = records.schema();
         labels = new LabelReader(records);
+        objectKeys = new ObjectKeys(records);
         while (labels.readNextRecord()) {
             if (problem == null && labels.getProblem() instanceof String message) {
                 problem = new ValueCollector.Problem(labels.record.getRecordStart(), message);
@@ -70,9 +73,8 @@ final class BatchValues {
                 Schema.Column column = schema.getValueColumn(record, field);
                 text.setValue(record, field);
                 do {
-                    boolean isFoundEverywhere =
-                            (!record.isMapKey(field) || !FieldKinds.isPropertyName(text.getSpelling()))
-                                    && addDictionaryValue(column);
+                    origin = objectKeys.resolveOrigin(text, record.isMapKey(field));
+                    boolean isFoundEverywhere = addDictionaryValue(column);
                     for (long subjectKey : subjectKeys) {
                         addSubjectValues(column, subjectKey, isFoundEverywhere);
                     }
@@ -90,7 +92,13 @@ final class BatchValues {
     /** Returns whether the value is now found in every field that contains it. */
     private boolean addDictionaryValue(Schema.Column column) {
         int tokenCount = text.getTokenCount();
-        if (!text.isOwnValue(0, tokenCount) || text.isOwnValueOnly()) {
+        if (!text.isOwnValue(0, tokenCount) || text.isOwnValueOnly() || origin.compareTo(Reading.Origin.KEY) > 0) {
+            return false;
+        }
+        if (origin == Reading.Origin.KEY && !ObjectKeys.isCapitalized(text)) {
+            if (!column.common() && isDictionaryValue(text, column)) {
+                ValueMatcher.addFieldOnlyEntries(text, entryConsumer);
+            }
             return false;
         }
         if (column.common()) {
@@ -153,7 +161,7 @@ final class BatchValues {
 
     /** Adds the bytes of the current spelling from {@code start} to {@code end}. */
     private void addSubjectValue(int start, int end, long subjectKey) {
-        int flag = text.getOrigin() == Reading.Origin.PART ? Entries.SHORT_VALUE : Entries.OWN_VALUE;
+        int flag = origin == Reading.Origin.PART ? Entries.SHORT_VALUE : Entries.OWN_VALUE;
         if (entries.addEntry(Entries.combineKeys(text.computeKey(start, end - start), subjectKey) | flag)) {
             ValueMatcher.addByteRange(text, start, end - start, Entries.OWN_VALUE | Entries.MARKER, entryConsumer);
         }
@@ -281,7 +289,9 @@ final class BatchValues {
     /** The record's label is unknown, so in a table with labels every field may be labeled. */
     private void addFragments(Collection<Fragment> fragments) {
         long[] subjectKeys = fragments.stream()
-                .filter(fragment -> fragment.column() >= 0 && fragment.column() == schema.getSubjectColumn())
+                .filter(fragment -> !fragment.isMapKey()
+                        && fragment.column() >= 0
+                        && fragment.column() == schema.getSubjectColumn())
                 .limit(MAX_SUBJECTS)
                 .mapToLong(fragment -> {
                     text.setValue(fragment.text());
@@ -303,6 +313,7 @@ final class BatchValues {
         if (!text.isOwnValue(0, text.getTokenCount())) {
             return;
         }
+        origin = objectKeys.resolveOrigin(text, fragment.isMapKey());
         int fragmentShape = ColumnShapes.computeShape(fragment.text());
         int shape = text.getOrigin() == Reading.Origin.WHOLE
                 ? fragmentShape

@@ -37,8 +37,15 @@ final class Fragments {
     private static final Pattern NAME_END = Pattern.compile("(?<!\\\\)\"[\\s,\"]{0,3}:");
     private static final Pattern BEFORE_NAME = Pattern.compile("(?s).*(?:,(?=\\s*\")|\\{)");
 
-    /** @param isCertain false when the text may be only a part of a field, or belong to another column */
-    record Fragment(String text, int column, boolean isCertain) {}
+    /**
+     * @param isCertain false when the text may be only a part of a field, or belong to another column
+     * @param isMapKey whether the text is the name of a member that is nested in the column
+     */
+    record Fragment(String text, int column, boolean isCertain, boolean isMapKey) {
+        Fragment(String text, int column, boolean isCertain) {
+            this(text, column, isCertain, false);
+        }
+    }
 
     private Fragments() {}
 
@@ -150,6 +157,7 @@ final class Fragments {
         String line = restoreObject(malformedLine);
         List<Fragment> fragments = new ArrayList<>();
         int column = NO_COLUMN;
+        int parentColumn = NO_COLUMN;
         int start = 0;
         int depth = 0;
         for (Matcher nameEnd = NAME_END.matcher(line); nameEnd.find(); start = nameEnd.end()) {
@@ -158,8 +166,15 @@ final class Fragments {
             String values = line.substring(start, nameStart);
             addValues(values, column, schema, fragments);
             depth += CharMatcher.is('{').countIn(values) - CharMatcher.is('}').countIn(values);
-            // The members of a nested object have no class of their own.
-            column = depth > 1 ? NO_COLUMN : schema.findSimilarColumn(line.substring(nameStart, nameEnd.start()));
+            String name = line.substring(nameStart, nameEnd.start());
+            if (depth > 1) {
+                // The members of a nested object have no class of their own.
+                column = NO_COLUMN;
+                fragments.add(new Fragment(CharMatcher.is('"').trimFrom(name.strip()), parentColumn, true, true));
+            } else {
+                column = schema.findSimilarColumn(name);
+                parentColumn = column;
+            }
         }
         addValues(line.substring(start), column, schema, fragments);
         return fragments;

@@ -35,6 +35,7 @@ public final class Labeler {
     private final RecordParser record;
     private final LabelReader labels;
     private final RareShapes rareShapes;
+    private final ObjectKeys objectKeys;
     private final List<PatternSearch> patterns;
     private final NormalizedText text = new NormalizedText();
     private final OwnValues ownValues = new OwnValues();
@@ -53,6 +54,7 @@ public final class Labeler {
         matcher = new ValueMatcher(dictionary);
         labels = new LabelReader(records);
         record = labels.record;
+        objectKeys = new ObjectKeys(records);
         rareShapes = new RareShapes(schema.getColumnCount());
         patterns =
                 schema.getPolicy().patterns().stream().map(PatternSearch::new).toList();
@@ -173,7 +175,8 @@ public final class Labeler {
                 int column = field < schema.getColumnCount() ? field : record.findParentColumn(field);
                 text.setValue(record, field);
                 do {
-                    ownValues.addValue(text, column >= 0 && column == schema.getSubjectColumn());
+                    Reading.Origin origin = objectKeys.resolveOrigin(text, record.isMapKey(field));
+                    ownValues.addValue(text, origin, column >= 0 && column == schema.getSubjectColumn());
                     if (column >= 0 && schema.getColumn(column).matchWords()) {
                         OwnValues.listWords(text, (first, end) -> ownValues.addWord(text, first, end));
                     }

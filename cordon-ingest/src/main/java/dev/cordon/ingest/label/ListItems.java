@@ -29,12 +29,15 @@ final class ListItems {
 
     /** A string with its type or prefix, or bare text. The suffix marks a member's name, or a collection's type. */
     private static final Pattern ELEMENT = Pattern.compile(
-            "(?:(?:[\\w.]*+[(=]|[buN])*+"
+            "(?:(?:(?<name>[\\w.]++)=|[\\w.]*+[(=]|[buN])*+"
                     + "(?:\"(?<double>(?:[^\"\\\\]++|\\\\.)*+)\"|'(?<single>(?:[^'\\\\]++|\\\\.|(?<=\\w)''(?=\\w))*+)')(?!\\w)"
                     + "(?<colon>\\s*+(?::(?!:)|=>))?|(?<bare>[^,{}\\[\\]\\s:](?:[^,{}\\[\\]:]++|:(?!\\s*+[\"']))*+)(?<opening>[\\[{:])?)");
 
     /** The start of a string with an unescaped inner quote, which {@link #ELEMENT} matches as bare text. */
     private static final Pattern QUOTED_PREFIX = Pattern.compile("([\"'])(?<text>[^\"']{3,}+)\\1");
+
+    /** The key at the start of an unquoted element. A colon between digits is part of a time. */
+    private static final Pattern BARE_KEY = Pattern.compile("\\A(?<key>[^=:]++)(?:=|(?<!\\d):|:(?!\\d))");
 
     private static final Pattern MEMBER = Pattern.compile("(?sU)\\W*+\\p{L}[\\w ]{0,40}+(?::|=>?)\\s*+(?<value>.+)");
     private static final Set<String> KEYWORDS = Set.of("true", "false", "null", "none");
@@ -163,9 +166,12 @@ final class ListItems {
         String text = Objects.requireNonNullElse(element.group("double"), element.group("single"))
                 .strip();
         if (element.group("colon") instanceof String colon && colon.endsWith(":")) {
-            return readKey(text);
+            return Stream.of(readKey(text));
         }
-        return Stream.of(new Reading(text, isKeyword(text) ? Origin.GUESS : Origin.ELEMENT));
+        return Stream.concat(
+                Stream.of(new Reading(text, isKeyword(text) ? Origin.GUESS : Origin.ELEMENT)),
+                Stream.ofNullable(element.group("colon") != null ? text : element.group("name"))
+                        .map(ListItems::readKey));
     }
 
     private static Stream<Reading> readBareElement(String text, MatchResult element, String collection) {
@@ -176,22 +182,22 @@ final class ListItems {
             return Stream.of(new Reading(text, Origin.PART));
         }
         if (":".equals(element.group("opening"))) {
-            return Stream.concat(readKey(text), Stream.of(new Reading(text, Origin.PART)));
+            return Stream.of(readKey(text), new Reading(text, Origin.PART));
         }
         List<String> words = SPACE.splitToList(text);
-        return Stream.concat(
+        Stream<Reading> items = Stream.concat(
                         Stream.of(text), words.stream().allMatch(DIGIT::matchesAnyOf) ? words.stream() : Stream.of())
                 .flatMap(item -> readMember(item, Origin.ELEMENT));
+        return Stream.concat(
+                items,
+                BARE_KEY.matcher(text)
+                        .results()
+                        .map(match -> readKey(match.group("key").strip())));
     }
 
-    /** A key such as {@code City} cannot be distinguished from a surname, so it is an own value. */
-    private static Stream<Reading> readKey(String key) {
-        if (!FieldKinds.isPropertyName(key)) {
-            return Stream.of(new Reading(key, isCodeOrName(key) ? Origin.ELEMENT : Origin.GUESS));
-        }
-        return NAME.matcher(key).matches() && DIGIT.matchesNoneOf(key)
-                ? Stream.of(new Reading(key, Origin.GUESS))
-                : Stream.of();
+    /** An ID or a full name is data however often it occurs. */
+    private static Reading readKey(String key) {
+        return new Reading(key, !FieldKinds.isPropertyName(key) && isCodeOrName(key) ? Origin.ELEMENT : Origin.KEY);
     }
 
     /** Gives {@code text}, and its value if it has the form {@code name=value}. */

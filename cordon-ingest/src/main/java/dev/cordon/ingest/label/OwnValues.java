@@ -79,13 +79,13 @@ final class OwnValues {
     }
 
     /** Adds a field's current spelling, and a number also without its leading zeros. */
-    void addValue(NormalizedText value, boolean isSubject) {
+    void addValue(NormalizedText value, Reading.Origin origin, boolean isSubject) {
         int tokenCount = value.getTokenCount();
         if (tokenCount == 0) {
             return;
         }
         boolean isNumber = value.isNumber(0, tokenCount);
-        boolean isPart = value.getOrigin() == Reading.Origin.PART;
+        boolean isPart = origin == Reading.Origin.PART;
         // As in the blood group O+.
         boolean hasSign = value.getLength() == 1
                 && !isNumber

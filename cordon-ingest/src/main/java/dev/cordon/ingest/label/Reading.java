@@ -9,6 +9,8 @@ record Reading(String text, Origin origin) {
         ELEMENT,
         /** An item of a list without brackets. */
         ITEM,
+        /** The key of an object. {@link ObjectKeys} decides whether it enters the dictionary. */
+        KEY,
         /** What a value may stand for, but what is too often an ordinary word or date to enter the dictionary. */
         GUESS,
         /**
@@ -25,7 +27,7 @@ record Reading(String text, Origin origin) {
     /** Whether the text stays out of the dictionary. */
     boolean isOwnValueOnly() {
         return switch (origin) {
-            case WHOLE -> false;
+            case WHOLE, KEY -> false;
             case ELEMENT -> !ListItems.isCodeOrName(text) && text.chars().noneMatch(Character::isUpperCase);
             case ITEM -> !ListItems.isCodeOrName(text);
             case GUESS, PART -> true;

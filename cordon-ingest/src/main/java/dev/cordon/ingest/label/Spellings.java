@@ -3,8 +3,10 @@ package dev.cordon.ingest.label;
 import dev.cordon.ingest.label.Reading.Origin;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The texts that undoing notations and, in a labeled value, taking items give in any order, breadth first. */
@@ -20,6 +22,9 @@ final class Spellings {
     private record Spelling(Reading reading, int itemDepth, boolean isMasked) {}
 
     private final Map<String, Origin> originsByText = new HashMap<>();
+    /** Apart from {@link #originsByText}, since a key in lower case enters the dictionary and an equal element does not. */
+    private final Set<String> keyTexts = new HashSet<>();
+
     private final Queue<Spelling> pending = new ArrayDeque<>();
     private final boolean isValue;
     private Spelling current;
@@ -41,9 +46,10 @@ final class Spellings {
         }
         Reading reading = current.reading();
         // A masked text has lost the letter case that decides whether an item enters the dictionary.
+        Origin dictionaryOrigin = reading.origin() == Origin.KEY ? Origin.KEY : Origin.WHOLE;
         Escapes.maskLetters(reading.text(), isValue)
                 .map(masked -> new Reading(
-                        masked, reading.isOwnValueOnly() ? reading.origin().limitTo(Origin.GUESS) : Origin.WHOLE))
+                        masked, reading.isOwnValueOnly() ? reading.origin().limitTo(Origin.GUESS) : dictionaryOrigin))
                 .ifPresent(masked -> addSpelling(new Spelling(masked, current.itemDepth(), true)));
         isIncomplete = isIncomplete || Escapes.isUndecodable(reading.text());
         for (String text : Escapes.listDecodings(reading.text(), isValue)) {
@@ -77,6 +83,9 @@ final class Spellings {
 
     /** A text is produced again if it turns out to have a more certain origin. */
     private boolean isKnown(Reading reading) {
+        if (reading.origin() == Origin.KEY) {
+            return keyTexts.contains(reading.text());
+        }
         return originsByText.get(reading.text()) instanceof Origin origin && origin.compareTo(reading.origin()) <= 0;
     }
 
@@ -84,7 +93,11 @@ final class Spellings {
         if (isKnown(spelling.reading())) {
             return false;
         }
-        originsByText.put(spelling.reading().text(), spelling.reading().origin());
+        if (spelling.reading().origin() == Origin.KEY) {
+            keyTexts.add(spelling.reading().text());
+        } else {
+            originsByText.put(spelling.reading().text(), spelling.reading().origin());
+        }
         return pending.add(spelling);
     }
 

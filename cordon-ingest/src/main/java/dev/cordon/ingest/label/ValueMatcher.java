@@ -124,6 +124,16 @@ final class ValueMatcher {
         }
     }
 
+    /**
+     * Gives the entries of a value that withholds fields and that the code check ignores. They are those of an own value,
+     * with the value's flags on its key within {@link #ANY_SUBJECT}.
+     */
+    static void addFieldOnlyEntries(NormalizedText value, LongConsumer entries) {
+        int identifierFlag = value.isIdentifier(0, value.getTokenCount()) ? Entries.IDENTIFIER : 0;
+        addEntries(value, 0, value.getTokenCount(), Entries.OWN_VALUE | Entries.MARKER, entries);
+        entries.accept(Entries.combineKeys(value.computeKey(), ANY_SUBJECT) | Entries.VALUE | identifierFlag);
+    }
+
     /** The key of a code of {@link #MIN_DIGITS} digits, such as 296.32, with the position of its first separator. */
     static long computeGroupingKey(NormalizedText text, int firstToken, int endToken) {
         return Entries.combineKeys(
@@ -321,6 +331,10 @@ final class ValueMatcher {
             return false;
         }
         hasFoundEntry = true;
+        // An allowed word has no marker, so it does not reach the flags of addFieldOnlyEntries.
+        if ((flags & Entries.MARKER) != 0 && (scope == Scope.PUBLIC || scope == Scope.SCAN)) {
+            flags |= dictionary.getFlags(Entries.combineKeys(key, ANY_SUBJECT));
+        }
         boolean isAmount = text.getLength(firstToken, endToken) < MIN_DIGITS && text.isNumber(firstToken, endToken);
         if (isSubjectValue(key, flags, isAmount)) {
             reason = WithholdingReason.OWN_SUBJECT;

@@ -3,8 +3,8 @@ package dev.cordon.ingest.table;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -28,7 +28,7 @@ final class JsonLinesParser extends LineParser {
     private final int labelColumn;
     private final BitSet seenColumns = new BitSet();
     private final Map<Integer, List<String>> nestedValues = new TreeMap<>();
-    private final ListMultimap<Integer, String> mapKeysByColumn = ArrayListMultimap.create();
+    private final SetMultimap<Integer, String> mapKeysByColumn = LinkedHashMultimap.create();
     private int firstMapKeyField;
     private final Map<Integer, Integer> parentColumnsByField = new HashMap<>();
     private byte[] data = new byte[1024];
@@ -190,19 +190,13 @@ final class JsonLinesParser extends LineParser {
             depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
             if (token.isScalarValue() && token != JsonToken.VALUE_NULL) {
                 values.add(parser.getText());
-            } else if (token == JsonToken.FIELD_NAME
-                    && (column < 0 || column != labelColumn)
-                    && mayBeMapKey(parser.getText())) {
+            } else if (token == JsonToken.FIELD_NAME && (column < 0 || column != labelColumn)) {
                 mapKeysByColumn.put(column, parser.getText());
             }
             if (depth == 0) {
                 return values;
             }
         }
-    }
-
-    private static boolean mayBeMapKey(String name) {
-        return !FieldKinds.isPropertyName(name) || Character.isUpperCase(name.charAt(0));
     }
 
     /** Returns the offset of the appended text. */

@@ -1,0 +1,178 @@
+package dev.cordon.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cordon.ingest.label.AllowedWords;
+import dev.cordon.ingest.label.Dictionary;
+import dev.cordon.ingest.label.Labeler;
+import dev.cordon.ingest.label.ValueCollector;
+import dev.cordon.ingest.policy.PolicyParser;
+import dev.cordon.ingest.table.Records;
+import dev.cordon.ingest.table.TableReader;
+import dev.cordon.protocol.ingest.RecordLabels;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The keys of a labeled object are labeled, and those of a schema stay out of the dictionary. */
+class ObjectKeyTest {
+    private static final String COLUMNS = "columns: {ward: public, note: scan}";
+    private static final String ADDRESS = "{\"City\":\"Salem\",\"unit\":\"Elm\",\"ICD10\":\"Q87.41\"}";
+
+    enum Format {
+        CSV,
+        JSONL;
+
+        String formatRow(String subject, String object, String ward, String note) {
+            return this == CSV
+                    ? "%s,\"%s\",%s,%s\n".formatted(subject, object.replace("\"", "\"\""), ward, note)
+                    : "{\"id\":\"%s\",\"details\":%s,\"ward\":\"%s\",\"note\":\"%s\"}\n"
+                            .formatted(subject, object, ward, note);
+        }
+
+        String generateRows(int firstSubject, int subjectCount, String object) {
+            return IntStream.range(firstSubject, firstSubject + subjectCount)
+                    .mapToObj(subject -> formatRow("P" + subject, object, "ER", "stable"))
+                    .collect(Collectors.joining());
+        }
+
+        Records parseRows(String... rows) throws IOException {
+            return parseFile(
+                    "{format: %s, subject: id, %s}".formatted(name().toLowerCase(Locale.ROOT), COLUMNS),
+                    (this == CSV ? "id,details,ward,note\n" : "") + String.join("", rows));
+        }
+
+        boolean isOtherNoteWithheld(String rows, String note) throws IOException {
+            return isLastRowWithheld(parseRows(rows, formatRow("P999", "{\"x\":1}", "ER", note)));
+        }
+    }
+
+    private static Records parseFile(String policy, String file) throws IOException {
+        return Objects.requireNonNull(new TableReader(
+                        new ByteArrayInputStream(file.getBytes(UTF_8)), PolicyParser.parse(policy), UTF_8, 1 << 20)
+                .readBatch());
+    }
+
+    private static Dictionary collectDictionary(Records records) throws IOException {
+        return ValueCollector.collectDictionary(List.of(records));
+    }
+
+    private static boolean isLastRowWithheld(Records records, String... allowedWords) throws IOException {
+        RecordLabels labels =
+                Labeler.labelRecords(records, new AllowedWords(collectDictionary(records), List.of(allowedWords)));
+        assertThat(labels.getWeightsList().getLast()).isPositive();
+        return labels.getWithheldCountsList().getLast() > 0;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Drevany", "drevany", "DREVANY", "deVries", "Orr-Pell", "zquill42", "müller", "王小明"})
+    void withholdsKeyFromEverySubject(String key) throws IOException {
+        String object = "{\"" + key + "\":\"wife\"}";
+        for (Format format : Format.values()) {
+            String row = format.generateRows(100, 1, object);
+
+            assertThat(format.isOtherNoteWithheld(row, key + " called")).isTrue();
+            assertThat(format.isOtherNoteWithheld(row, "nobody called")).isFalse();
+            assertThat(isLastRowWithheld(format.parseRows(format.formatRow("", object, "with " + key, ""))))
+                    .isTrue();
+            assertThat(isLastRowWithheld(format.parseRows(row, format.formatRow("P100", "{}", "with " + key, ""))))
+                    .isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'drevany': 'wife'}",
+                "{drevany: 'wife'}",
+                "{Pell=son, Drevany=wife}",
+                "{Drevany='wife'}",
+                "{drevany={age=41}}",
+                "{\"drevany\"=>\"wife\"}",
+                "{\"login\": \"drevany\", \"roles\": {\"drevany\": 1}}"
+            })
+    void withholdsKeyInOtherNotations(String object) throws IOException {
+        assertThat(Format.CSV.isOtherNoteWithheld(Format.CSV.generateRows(100, 1, object), "Drevany called"))
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void withholdsRepeatedKeyOfOneSubjectOrOfMinority(Format format) throws IOException {
+        String object = "{\"Drevany\":\"wife\"}";
+        for (String rows : List.of(
+                format.generateRows(100, 1, object).repeat(30),
+                format.generateRows(100, 7, object),
+                format.generateRows(100, 20, object) + format.generateRows(200, 30, ADDRESS))) {
+            assertThat(format.isOtherNoteWithheld(rows, "Drevany called")).isTrue();
+            assertThat(collectDictionary(format.parseRows(rows)).findValuesInConstant("Drevany"))
+                    .isNotEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void treatsSchemaKeyAsOwnValueOnly(Format format) throws IOException {
+        String rows = format.generateRows(100, 8, ADDRESS);
+
+        assertThat(format.isOtherNoteWithheld(rows, "city unit ICD-10")).isFalse();
+        assertThat(collectDictionary(format.parseRows(rows)).findValuesInConstant("City unit ICD10"))
+                .isEmpty();
+        assertThat(isLastRowWithheld(format.parseRows(rows, format.formatRow("P100", ADDRESS, "unit 4", ""))))
+                .isFalse();
+        assertThat(isLastRowWithheld(format.parseRows(rows, format.formatRow("P100", "{}", "ER", "unit 4"))))
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void codeCheckIgnoresLowerCaseKeysAndColumnNames(Format format) throws IOException {
+        Records records = format.parseRows(format.generateRows(100, 1, "{\"value\":1,\"birthDate\":2,\"Ward\":3}"));
+
+        assertThat(collectDictionary(records).findValuesInConstant("value birth_date ward"))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void treatsAllowedKeyAsOwnValueOnly(Format format) throws IOException {
+        String row = format.generateRows(100, 1, ADDRESS);
+
+        assertThat(isLastRowWithheld(format.parseRows(row, format.formatRow("P999", "{}", "ER", "unit")), "unit"))
+                .isFalse();
+        assertThat(isLastRowWithheld(format.parseRows(row, format.formatRow("P100", "{}", "ER", "unit")), "unit"))
+                .isTrue();
+    }
+
+    @Test
+    void countsUnlabeledObjectsTowardSchema() throws IOException {
+        String rows = IntStream.range(100, 120)
+                .mapToObj(subject ->
+                        "P%d,%s,{'Status': %d}\n".formatted(subject, subject == 100 ? "note" : "", subject + 100))
+                .collect(Collectors.joining());
+
+        assertThat(isLastRowWithheld(parseFile(
+                        "{format: csv, subject: id, label_column: labels, columns: {note: scan}}",
+                        "id,labels,note\n" + rows)))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Drevany", "drevany", "Orr", "Zelda Quill", "48213977"})
+    void withholdsKeyOfTruncatedLine(String key) throws IOException {
+        String rows = Format.JSONL.generateRows(100, 20, ADDRESS)
+                + "{\"id\":\"P200\",\"details\":{\"City\":\"Salem\",\"" + key + "\":\"wife\"},\"wa\n";
+
+        assertThat(Format.JSONL.isOtherNoteWithheld(rows, key + " called")).isTrue();
+        assertThat(Format.JSONL.isOtherNoteWithheld(rows, "city details")).isFalse();
+    }
+}
