@@ -126,7 +126,7 @@ final class IngestCommand implements Callable<Integer> {
                     ? sources.listPrunedPaths(new CatalogClient(transport.getCoordinator()).listFilePaths(directory))
                     : List.of();
             Ingester.Result result = ingester.ingestFiles(
-                    sources.getSources(), new Ingester.Options(hold, replace, prune ? directory : ""));
+                    sources.getSources(), new Ingester.Options(hold, replace, prune ? directory : "", inherited));
             prunedPaths.forEach(path -> bar.printLine("Deleted " + path + ": no source has it"));
             for (FileEntry file : result.skipped()) {
                 boolean samePolicy = file.getTable().getPolicyHash().equals(policy.computeHash());

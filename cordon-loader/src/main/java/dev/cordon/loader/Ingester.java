@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +61,19 @@ public final class Ingester implements AutoCloseable {
     private volatile LabelSummary summary = new LabelSummary();
     private volatile boolean hasOutdatedBlocks;
 
-    /** @param prunedDirectory when not empty, the directory whose other files are deleted */
-    public record Options(boolean hold, boolean replace, String prunedDirectory) {}
+    /**
+     * @param prunedDirectory when not empty, the directory whose other files are deleted
+     * @param inherited the policy of the sources if they inherit it; the ingest fails if the dataset's policy changes
+     */
+    public record Options(
+            boolean hold,
+            boolean replace,
+            String prunedDirectory,
+            @Nullable InheritedPolicy inherited) {
+        public Options(boolean hold, boolean replace, String prunedDirectory) {
+            this(hold, replace, prunedDirectory, null);
+        }
+    }
 
     /** @param skipped the existing versions of the files whose content was already there */
     public record Result(List<FileEntry> ingested, List<FileEntry> skipped) {}
@@ -122,6 +134,10 @@ public final class Ingester implements AutoCloseable {
                         options.replace()
                                 ? ExistingFileRule.EXISTING_FILE_RULE_REPLACE_DIFFERENT
                                 : ExistingFileRule.EXISTING_FILE_RULE_SKIP_IDENTICAL);
+        if (options.inherited() instanceof InheritedPolicy inherited) {
+            publication.putExpectedPolicyHashes(
+                    inherited.directory(), inherited.policy().computeHash());
+        }
         // A version that the correction was computed from takes precedence.
         Map<String, Long> expectedVersions = new HashMap<>(existing.getExpectedVersions());
         expectedVersions.putAll(publication.getExpectedVersionsMap());
@@ -170,6 +186,29 @@ public final class Ingester implements AutoCloseable {
     public List<Rescan> relabelFiles(String path, @Nullable Policy policy) throws IOException {
         List<FileEntry> before = listIngestedFiles(path);
         beginOperation(before.stream().map(FileEntry::getPath).toList());
+        List<Rescan> rescans = new ArrayList<>(relabelVersions(before, policy));
+        Set<String> supersededHashes = before.stream()
+                .map(file -> file.getTable().getPolicyHash())
+                .filter(hash -> policy != null && !hash.equals(policy.computeHash()))
+                .collect(Collectors.toSet());
+        // Until the publication, concurrent ingests could add files that inherit a superseded policy.
+        while (!supersededHashes.isEmpty()) {
+            Set<String> relabeledPaths =
+                    rescans.stream().map(rescan -> rescan.after().getPath()).collect(Collectors.toSet());
+            List<FileEntry> added = listIngestedFiles(path).stream()
+                    .filter(file -> supersededHashes.contains(file.getTable().getPolicyHash())
+                            && !relabeledPaths.contains(file.getPath()))
+                    .toList();
+            if (added.isEmpty()) {
+                break;
+            }
+            declareWriter(Lists.transform(added, FileEntry::getPath));
+            rescans.addAll(relabelVersions(added, policy));
+        }
+        return rescans;
+    }
+
+    private List<Rescan> relabelVersions(List<FileEntry> before, @Nullable Policy policy) throws IOException {
         List<Source> sources = new ArrayList<>();
         for (FileEntry file : before) {
             sources.add(Source.openStoredFile(storage, file, policy));
@@ -329,7 +368,9 @@ public final class Ingester implements AutoCloseable {
                                         .equals(Lists.transform(replacement.getBlocksList(), Block::getSanitizedId)))
                 .anyMatch(isOutdated -> isOutdated);
         publishFiles(
-                publication.setExistingFileRule(ExistingFileRule.EXISTING_FILE_RULE_REPLACE_VERSION),
+                publication
+                        .setExistingFileRule(ExistingFileRule.EXISTING_FILE_RULE_REPLACE_VERSION)
+                        .setKeepsHolds(!release),
                 replacements,
                 statePaths);
         return replacements;

@@ -117,8 +117,7 @@ record Publisher(Namespace namespace, BlockIndex blockIndex) {
     }
 
     private void describeHold(FileEntry file, ChangeResult.Builder result) {
-        boolean wasHeld = namespace.findNode(file.getPath()) instanceof FileVersion earlier
-                && earlier.getMetadata().getHeld();
+        boolean wasHeld = isHeld(file.getPath());
         if (namespace.hasLegacyRules() || !file.hasTable() || file.getHeld() == wasHeld) {
             return;
         }
@@ -142,6 +141,13 @@ record Publisher(Namespace namespace, BlockIndex blockIndex) {
                 throw reject(Status.ABORTED, "another command replaced, renamed or deleted %s; repeat this one", path);
             }
         });
+        new TreeMap<>(request.getExpectedPolicyHashesMap()).forEach(this::validatePolicyHash);
+        // SetHeld changes no version.
+        for (FileEntry file : request.getFilesList()) {
+            if (request.getKeepsHolds() && !file.getHeld() && isHeld(file.getPath())) {
+                throw reject(Status.ABORTED, "another command held %s; repeat this one", file.getPath());
+            }
+        }
         request.getSupersededSegmentPathsList().forEach(CatalogPaths::validatePath);
         if (!request.getRequiredSegmentPathsList().stream()
                 .allMatch(path -> namespace.findNode(path) instanceof FileVersion)) {
@@ -153,6 +159,24 @@ record Publisher(Namespace namespace, BlockIndex blockIndex) {
                 && !request.getDictionaryVersion().equals(new DictionaryFiles(namespace).computeVersion())) {
             throw reject(Status.ABORTED, "the dictionary has changed since the files were sanitized");
         }
+    }
+
+    private void validatePolicyHash(String directory, String expectedHash) {
+        if (namespace
+                .streamCurrentFiles(CatalogPaths.validatePath(directory))
+                .map(FileVersion::getMetadata)
+                .anyMatch(file ->
+                        file.hasTable() && !file.getTable().getPolicyHash().equals(expectedHash))) {
+            throw reject(
+                    Status.ABORTED,
+                    "another command changed the policy of the files below %s; repeat this one",
+                    directory);
+        }
+    }
+
+    private boolean isHeld(String path) {
+        return namespace.findNode(path) instanceof FileVersion file
+                && file.getMetadata().getHeld();
     }
 
     void stageFiles(List<FileEntry> files, long timeMillis) {

@@ -220,6 +220,55 @@ class DictionaryChangeTest {
         assertThat(isInDictionary("Cora Concurrent")).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"/inherited/added, day=2", "/inherited/replaced, day=1"})
+    void ingestFailsWhenInheritedPolicyChanges(String dataset, String partition) throws IOException {
+        ingest(dataset + "/day=1/a", NAMES, "name,ward\nOther Person,Aspen Wing\n");
+        List<Source> sources =
+                List.of(createSource(dataset + "/" + partition + "/a", NAMES, "name,ward\nOther Person,Birch Wing\n"));
+
+        try (Ingester ingester = createIngester("sanitizing", () -> relabel(dataset, STRICT))) {
+            Ingester.Options options =
+                    new Ingester.Options(false, true, "", ingester.findInheritedPolicy(dataset + "/" + partition));
+            assertThatThrownBy(() -> ingester.ingestFiles(sources, options))
+                    .hasMessageContaining("changed the policy of the files below " + dataset);
+        }
+
+        assertThat(cluster.catalog.listFiles(dataset))
+                .extracting(file -> file.getTable().getPolicy())
+                .containsExactly(STRICT);
+    }
+
+    @Test
+    void relabelIncludesFileIngestedConcurrentlyUnderEarlierPolicy() throws IOException {
+        ingest("/overlap/a", LAX, "name,ward\nOlga Overlap,x\n");
+
+        try (Ingester ingester = createIngester("sanitizing", () -> {
+            ingest("/overlap/b", LAX, "name,ward\nOtto Overlap,x\n");
+            ingest("/overlap/c", STRICT, "name,ward\nOwen Overlap,x\n");
+        })) {
+            assertThat(ingester.relabelFiles("/overlap", PolicyParser.parse(NAMES)))
+                    .extracting(rescan -> rescan.after().getPath())
+                    .containsExactly("/overlap/a", "/overlap/b");
+        }
+
+        assertThat(cluster.catalog.listFiles("/overlap"))
+                .extracting(file -> file.getTable().getPolicy())
+                .containsExactly(NAMES, NAMES, STRICT);
+    }
+
+    @Test
+    void relabelKeepsConcurrentHold() throws IOException {
+        ingest("/newly-held", NAMES, "name,ward\nHedy Held,x\n");
+
+        try (Ingester ingester = createIngester("sanitizing", () -> cluster.catalog.setHeld("/newly-held", true))) {
+            assertThatThrownBy(() -> ingester.relabelFiles("/newly-held", null))
+                    .isInstanceOf(VersionConflictException.class);
+        }
+
+        assertThat(cluster.catalog.getFile("/newly-held").getHeld()).isTrue();
+    }
+
     @Test
     void aCorrectionKeepsTheValuesOfARunningIngestAndOfADeletedFile() throws IOException {
         String content = "name,ward\nRuth Running,x\n";
