@@ -5,8 +5,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## Possible leaks
 
-- A second header with no known name is found only if it moves a column's shape or its recurring values.
-- Not tried against the fixes: labels under kills and pauses, `relabel` racing `--hold`.
+- Not tried against the fixes: labels under kills and pauses.
 
 ## Possible wrong answers and loss
 

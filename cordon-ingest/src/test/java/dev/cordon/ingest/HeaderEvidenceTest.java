@@ -101,4 +101,18 @@ class HeaderEvidenceTest {
         assertThat(sanitize(policy, firstExport + "pending,Di,North\n13,West,South\n14,Eve,South\n"))
                 .hasSize(6);
     }
+
+    @Test
+    void refusesRenamedHeaderThatReplacesSeveralNumbers() throws IOException {
+        String policy = "{format: csv, default: public, columns: {name: sensitive}%s}";
+        String file = "visit,charge,name,ward\n10,2.50,Ada,East\n11,3.50,Bo,West\n%s\n12,4.50,North,Secret\n";
+        String concatenated = file.formatted("encounter,amount,unit,patient");
+
+        assertThatThrownBy(() -> sanitize(policy.formatted(""), concatenated)).hasMessageContaining("a second header");
+        assertThat(sanitize(policy.formatted(", single_header: true"), concatenated))
+                .hasSize(4);
+        for (String record : List.of("pending,waived,Cy,East", "NA,NA,Cy,South", ",waived,Cy,South")) {
+            assertThat(sanitize(policy.formatted(""), file.formatted(record))).hasSize(4);
+        }
+    }
 }

@@ -91,7 +91,9 @@ final class RepeatedHeaders {
         if (kind == Kind.NONE
                 && !hasNumber
                 && previousStart >= 0
-                && (separatesSwappedColumns(previousStart, record) || precedesMovedValues(record))) {
+                && (separatesSwappedColumns(previousStart, record)
+                        || precedesMovedValues(record)
+                        || replacesSeveralNumbers(previousStart, record))) {
             kind = Kind.DIFFERENT;
         }
         structuredStart = hasNumber || hasStructuredField(record) ? record.getRecordStart() : -1;
@@ -368,6 +370,39 @@ final class RepeatedHeaders {
             }
         }
         return recordCount >= 2;
+    }
+
+    /**
+     * For a table in which a sensitive column and one that may leave both hold words, so that no shape shows their swap:
+     * whether {@code line} has only distinct new words, between records that have several numbers or codes.
+     */
+    private boolean replacesSeveralNumbers(int previousStart, RecordParser line) {
+        if (line.getFieldCount() != schema.getColumnCount()
+                || schema.getPolicy().hasSingleHeader()
+                || hasStructuredField(line)) {
+            return false;
+        }
+        int[] before = readShapes(previousStart);
+        List<Schema.Column> wordColumns = IntStream.range(0, before.length)
+                .filter(column -> !ColumnShapes.isStructured(before[column]))
+                .mapToObj(schema::getColumn)
+                .toList();
+        List<String> fields = listNames(line);
+        boolean isContinuation = new String(
+                        records.bytes(), previousStart, line.getRecordStart() - previousStart, ISO_8859_1)
+                .stripTrailing()
+                .endsWith("\\");
+        return !isContinuation
+                && before.length - wordColumns.size() > 1
+                && IntStream.of(readShapes(line.getRecordEnd()))
+                                .filter(ColumnShapes::isStructured)
+                                .count()
+                        > 1
+                && wordColumns.stream().anyMatch(Schema.Column::isSensitive)
+                && !wordColumns.stream().allMatch(Schema.Column::isSensitive)
+                && !fields.contains("")
+                && Set.copyOf(fields).size() == fields.size()
+                && !sharesValueWithRecord(line, fields);
     }
 
     /** The pairs of a column that may leave, and a sensitive one that has its value in {@code record}. */
