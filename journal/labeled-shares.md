@@ -45,3 +45,18 @@ labeled in one process against the values of all its tables. The shares are of t
 The times are of one run each, for collecting and labeling, on a loaded machine. With the clinic's notes made `sensitive`, so
 that real prose is cut into items, no other table's share rose by more than 0.001 points. The clinic's notes were all withheld
 already, so these figures cannot show how many more free-text fields the parts of labeled values withhold.
+
+## With every object key, and more kinds of item
+
+`ingest --dry-run` printed the same figures before and after for the encounters of the narrow and wide profiles and for every
+clinic table, at 20,000 rows and with each table labeled against its own values.
+
+A generated table of 100,000 subjects had a sensitive address object with four keys, and a relative's name as a key in every tenth
+row. Two of its ten stock notes had the word `city` or `state`. Each time is of one dry run on a loaded machine, before the change for items.
+
+| | Before | After |
+|---|---|---|
+| Withheld notes | 0.0% | 19.8% |
+| Withheld fields of a public column | 0.0% | 0.0% |
+| CPU seconds, CSV | 12.5 | 15.5 |
+| CPU seconds, JSON Lines | 6.7 | 10.4 |

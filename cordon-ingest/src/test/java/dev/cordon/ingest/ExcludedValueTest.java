@@ -148,6 +148,10 @@ class ExcludedValueTest {
             jsonl | {\\\\\\"id\\\\\\":50,\\\\\\"name\\\\\\":\\\\\\"Quillfeather, Tobiah\\\\\\",\\\\\\"mrn\\\\\\":83719230}
             jsonl | {""id"":50,""name"":""Quillfeather, Tobiah"",""mrn"":83719230,""ward"":""North""}
             jsonl | "{""id"":50,""name"":""Quillfeather, Tobiah"",""mrn"":83719230,""ward"":""North""}"
+            jsonl | Row(id=50, name='Quillfeather, Tobiah', mrn=83719230, ward='North')
+            jsonl | {"id": 50, "name": "Quillfeather, Tobiah", "mrn": NumberLong(83719230), "ward": "North"}
+            jsonl | {&quot;name&quot;:&quot;Quillfeather, Tobiah&quot;,&quot;mrn&quot;:83719230}
+            jsonl | {“name”:“Quillfeather, Tobiah”,“mrn”:83719230,“ward”:“North”}
             jsonl | { id: 50, name: 'Quillfeather, Tobiah', mrn: 83719230, ward: 'North' }
             jsonl | {"id"=>50, "name"=>"Quillfeather, Tobiah", "mrn"=>83719230, "ward"=>"North"}
             """)
@@ -183,6 +187,25 @@ class ExcludedValueTest {
                 .dictionary();
 
         assertThat(dictionary.findValuesInConstant(item)).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'id': 50,\n 'mrn': 83719230,\n 'name': 'Zelda Quill'}",
+                "{\n  id: 50,\n  name: 'Zelda Quill',\n  mrn: 83719230\n}",
+                "{:id=>50,\n :name=>\"Zelda Quill\",\n \"mrn\"=>83719230}",
+                "50\tZelda Quill\t83719230"
+            })
+    void labelsMembersOfLinesWithoutOpeningBrace(String lines) throws IOException {
+        String file = "{\"id\":10,\"name\":\"Oswin Pellinore\",\"mrn\":70001210}\n" + lines + "\n";
+
+        Dictionary dictionary = MemoryIngest.ingest("{format: jsonl, columns: {id: public}}", file.getBytes(UTF_8))
+                .dictionary();
+
+        assertThat(List.of("Zelda Quill", "83719230", "name", "mrn"))
+                .filteredOn(text -> !dictionary.findValuesInConstant(text).isEmpty())
+                .containsExactly("Zelda Quill", "83719230");
     }
 
     @Test

@@ -369,7 +369,7 @@ class SpellingTest {
             Row(name='Drevany', mrn=483920) ! chart 483920 ! true ! true
             [73819234 73819777] ! chart 73819777 ! true ! true
             [17 23] ! bed 23 ! true ! false
-            ["Vornquist", "Drevany", "Pel ! met Drevany ! true ! false
+            ["Vornquist", "Drevany", "Pel ! met Drevany ! true ! true
             {"dob":"1952-07-19T00:00:00.000Z"} ! born 1952-07-19 ! true ! true
             ["1944-03-31T23:00:00Z"] ! born 1944-04-01 ! true ! false
             [np.int64(53819234), np.int64(53819777)] ! chart 53819234 ! true ! true
@@ -382,10 +382,10 @@ class SpellingTest {
             3/14/2026 10:22:33 ! in 2026 ! false ! false
             1,234,567.50 ! bed 234 ! false ! false
             {"first": "Ольга", "last": "Жукова"} ! called Жукова ! true ! true
-            ["王小明", "李秀英"] ! called 王小明 ! true ! false
+            ["王小明", "李秀英"] ! called 王小明 ! true ! true
             Παπαδόπουλος;Γεωργίου ! called Γεωργίου ! true ! true
-            ['محمد حسن', 'فاطمة علي'] ! called محمد حسن ! true ! false
-            김민준|이서연 ! called 이서연 ! true ! false
+            ['محمد حسن', 'فاطمة علي'] ! called محمد حسن ! true ! true
+            김민준|이서연 ! called 이서연 ! true ! true
             {имя=Жукова, mrn=483920} ! called Жукова ! true ! true
             {"first": "Nan", "last": "Pellinore"} ! Nan called ! true ! true
             Nan;Tavrenok ! Nan called ! true ! true
@@ -400,6 +400,28 @@ class SpellingTest {
             {"王小明": "son"} ! called 王小明 ! true ! true
             {"van der Drevany": "son"} ! met van der Drevany ! true ! true
             {Zelda Quill: 'wife'} ! met Zelda Quill ! true ! true
+            WrappedArray(Tavrenok, Quillon) ! met Tavrenok ! true ! true
+            List(48213977, 48213911) ! chart 48213977 ! true ! true
+            [Relative(name=Zorvath, mrn=59324088)] ! met Zorvath ! true ! true
+            [Relative(name=Zorvath, mrn=59324088)] ! a relative ! true ! false
+            {mrn -> 60435199} ! chart 60435199 ! true ! true
+            Map(1 -> Drevany) ! met Drevany ! true ! true
+            list(name = "Drevany") ! met Drevany ! true ! true
+            '["Vornquist", "Drevany"]' ! met Drevany ! true ! true
+            "[\\"Vornquist\\", \\"Drevany\\"]" ! met Drevany ! true ! true
+            [48213977, 48213911, 482 ! chart 48213977 ! true ! true
+            [2026-03-14] seen, stable ! on 2026-03-14 ! true ! false
+            4821397/26;4821391/26 ! case 4821397/26 ! true ! true
+            ["5932408/26", "5932411/26"] ! case 5932408/26 ! true ! true
+            QQ 12 34 56 C;QQ 65 43 21 A ! number QQ123456C ! true ! true
+            7/23/1952, 8/24/1953 ! born 8/24/1953 ! true ! true
+            3/14/2026, 10:22 AM ! on 3/14/2026 ! true ! false
+            SW1A 9XZ, EC1A 7QQ ! at SW1A 9XZ ! true ! true
+            12 Drevany St;14 Pellinore Rd ! at 12 Drevany St ! true ! true
+            Zelda de Quillon;van Orrin ! met van Orrin ! true ! true
+            Zelda de Quillon, Tobiah van Orrin ! met Zelda de Quillon ! true ! true
+            wife: Zelda de Quillon; son: Al ! met Zelda de Quillon ! true ! true
+            Eyes: Normal; No acute distress ! no acute distress ! true ! false
             """)
     void labelsTheItemsOfAList(String value, String note, boolean expectedInSubject, boolean expectedElsewhere)
             throws IOException {

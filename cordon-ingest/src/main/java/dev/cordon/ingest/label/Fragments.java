@@ -22,7 +22,8 @@ final class Fragments {
 
     private static final int MAX_JOINED_FIELDS = 16;
     /** A string, which may lack its closing quote, or a bare word. */
-    private static final Pattern JSON_VALUE = Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\\\\?(\")?|[^\"{}\\[\\],]++");
+    private static final Pattern JSON_VALUE =
+            Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\\\\?(\")?|[^\"{}\\[\\],\\t]++");
 
     /** The start of an object whose first name has its quotes escaped by backslashes, or by doubling as in CSV. */
     private static final Pattern ESCAPED_OBJECT =
@@ -31,9 +32,16 @@ final class Fragments {
     /** The start of an object whose first name is not spelled as in JSON. */
     private static final Pattern PRINTED_OBJECT = Pattern.compile("[^{\"]*+\\{\\s*+(?:[^\"\\s]|\"[^\"]*+\"\\s*+=)");
 
-    private static final Pattern PRINTED_TOKEN = Pattern.compile("(?:\\b[bu])?"
-            + "(?:'(?<single>(?:[^'\\\\]++|\\\\.)*+)'(?!\\w)|\"(?<double>(?:[^\"\\\\]++|\\\\.)*+)\")(?<colon>\\s*+(?::|=>))?"
-            + "|(?<=[{,])\\s*+:?(?<name>[A-Za-z_]\\w*+)\\s*+(?::|=>?)|\\b(?<long>\\d++)L\\b|\\b(?:None|nil)\\b");
+    /** The start of a later line of such an object. An unquoted name is indented, unlike the level of a log line. */
+    private static final Pattern PRINTED_MEMBER =
+            Pattern.compile("(?:\\s*+[bu]?'[^']*+'|\\s++:?\\w++)\\s*+[:=]|\\s*+\"[^\"]*+\"\\s*+=");
+
+    private static final Pattern CONSTRUCTOR = Pattern.compile("\\A\\s*+[\\w.]++\\((?=\\w++=)");
+    private static final Pattern ALTERNATIVE_QUOTE = Pattern.compile("&quot;|&#34;|[“”]");
+    private static final Pattern PRINTED_TOKEN = Pattern.compile(
+            "(?:\\b[bu])?"
+                    + "(?:'(?<single>(?:[^'\\\\]++|\\\\.)*+)'(?!\\w)|\"(?<double>(?:[^\"\\\\]++|\\\\.)*+)\")(?<colon>\\s*+(?::|=>))?"
+                    + "|(?:\\A|(?<=[{,]))\\s*+:?(?<name>[A-Za-z_]\\w*+)\\s*+(?::|=>?)|\\b(?<long>\\d++)L\\b|\\b(?:None|nil)\\b");
     private static final Pattern NAME_END = Pattern.compile("(?<!\\\\)\"[\\s,\"]{0,3}:");
     private static final Pattern BEFORE_NAME = Pattern.compile("(?s).*(?:,(?=\\s*\")|\\{)");
 
@@ -135,6 +143,7 @@ final class Fragments {
             return restoreObject(decoded);
         }
         return PRINTED_OBJECT.matcher(content).lookingAt()
+                        || PRINTED_MEMBER.matcher(line).lookingAt()
                 ? PRINTED_TOKEN.matcher(content).replaceAll(token -> Matcher.quoteReplacement(formatJsonToken(token)))
                 : line;
     }
@@ -154,7 +163,10 @@ final class Fragments {
 
     /** Reads the members of a line that is not valid JSON. It is cut at each name, so a stray quote spoils one member. */
     static List<Fragment> readMembers(String malformedLine, Schema schema) {
-        String line = restoreObject(malformedLine);
+        String quoted = malformedLine.contains("\"")
+                ? malformedLine
+                : ALTERNATIVE_QUOTE.matcher(malformedLine).replaceAll("\"");
+        String line = restoreObject(CONSTRUCTOR.matcher(quoted).replaceFirst("{"));
         List<Fragment> fragments = new ArrayList<>();
         int column = NO_COLUMN;
         int parentColumn = NO_COLUMN;

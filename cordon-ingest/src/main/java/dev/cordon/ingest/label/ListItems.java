@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,6 +26,11 @@ final class ListItems {
 
     private static final Pattern COLLECTION = Pattern.compile("(?s)[\\w.]*+[\\[{(].*[\\]})]");
 
+    private static final Pattern QUOTED_COLLECTION = Pattern.compile("(?s)[\"']++(?<collection>[\\[{].*[\\]}])[\"']++");
+    private static final Pattern TRUNCATED_COLLECTION =
+            Pattern.compile("(?s)[\\w.]*+[\\[{(]++(?:\\s*+[\"'].*|[^\\]})]*+)");
+    private static final Pattern TYPE_AND_PARENTHESIS = Pattern.compile("(?<![\\w.])[\\w.]*+\\(");
+
     /** A string with its type or prefix, or bare text. The suffix marks a member's name, or a collection's type. */
     private static final Pattern ELEMENT = Pattern.compile(
             "(?:(?:(?<name>[\\w.]++)=|[\\w.]*+[(=]|[buN])*+"
@@ -36,13 +40,19 @@ final class ListItems {
     /** The start of a string with an unescaped inner quote, which {@link #ELEMENT} matches as bare text. */
     private static final Pattern QUOTED_PREFIX = Pattern.compile("([\"'])(?<text>[^\"']{3,}+)\\1");
 
-    /** The key at the start of an unquoted element. A colon between digits is part of a time. */
-    private static final Pattern BARE_KEY = Pattern.compile("\\A(?<key>[^=:]++)(?:=|(?<!\\d):|:(?!\\d))");
+    /** An unquoted entry of a map, with any key. A colon between digits is part of a time. */
+    private static final Pattern MAP_ENTRY =
+            Pattern.compile("(?s)\\A(?<key>[^=:]+?)(?:=>?|->|(?<!\\d):|:(?!\\d))(?<value>.*)");
 
     private static final Pattern MEMBER = Pattern.compile("(?sU)\\W*+\\p{L}[\\w ]{0,40}+(?::|=>?)\\s*+(?<value>.+)");
     private static final Set<String> KEYWORDS = Set.of("true", "false", "null", "none");
     private static final Pattern AMOUNT = Pattern.compile("[^\\d,]{0,4}\\d{1,2}(?:,\\d{3})++(?:\\.\\d++)?");
     private static final Pattern NAME = Pattern.compile("\\p{Lu}\\S*+(?:\\s++\\p{Lu}\\S*+){0,8}");
+    /** Several capitalized words, between which particles such as "van der" may stand. */
+    private static final Pattern FULL_NAME =
+            Pattern.compile("\\p{Lu}\\S*+(?:(?:\\s++\\p{Ll}{1,3}){0,2}\\s++\\p{Lu}\\S*+){1,8}");
+
+    private static final Pattern GROUPED_CODE = Pattern.compile("(?=\\D*+\\d)[A-Z\\d /.-]{7,}+");
     private static final Pattern CODE =
             Pattern.compile("(?=.*\\d)(?:(?=.*[A-Za-z])[\\w.-]{3,}+|[\\w.-]{7,}+)|(?=(?:\\D*+\\d){5})[\\w.-]++"
                     + "|(?=(?:\\D*+\\d){9})[\\d ().-]++|[^\\s@]++@\\S++");
@@ -123,15 +133,36 @@ final class ListItems {
 
     /** An item may be a list itself. */
     static Stream<Reading> listItems(String value) {
-        if (!CharMatcher.anyOf("]})").matchesAnyOf(value)
-                || !COLLECTION.matcher(value).matches()) {
+        Matcher quoted = QUOTED_COLLECTION.matcher(value);
+        if (quoted.matches()) {
+            return Stream.concat(
+                    listItems(quoted.group("collection")), splitText(value).flatMap(ListItems::demoteKeyword));
+        }
+        boolean isClosed = CharMatcher.anyOf("]})").matchesAnyOf(value)
+                && COLLECTION.matcher(value).matches();
+        if (!isClosed && !TRUNCATED_COLLECTION.matcher(value).matches()) {
             return splitText(value).flatMap(ListItems::demoteKeyword);
         }
-        Stream<Reading> elements = ELEMENT.matcher(value).results().flatMap(element -> readElement(element, value));
+        Stream<Reading> elements = Stream.concat(
+                ELEMENT.matcher(value).results().flatMap(element -> readElement(element, value)),
+                listParenthesizedElements(value));
         // A list such as "Ng(mother), Al;Wu(father)" also matches COLLECTION.
-        return LIST_SEPARATOR.matchesAnyOf(value) && !value.startsWith("[") && !value.startsWith("{")
+        return !isClosed || (LIST_SEPARATOR.matchesAnyOf(value) && !value.startsWith("[") && !value.startsWith("{"))
                 ? Stream.concat(elements, splitText(value).flatMap(ListItems::demoteKeyword))
                 : elements;
+    }
+
+    /** The unquoted elements of {@code collection} if its parentheses are brackets too, without the names of types. */
+    private static Stream<Reading> listParenthesizedElements(String collection) {
+        if (!collection.contains("(")) {
+            return Stream.of();
+        }
+        String bracketed =
+                TYPE_AND_PARENTHESIS.matcher(collection).replaceAll("[").replace(')', ']');
+        return ELEMENT.matcher(bracketed)
+                .results()
+                .filter(element -> element.group("bare") != null)
+                .flatMap(element -> readElement(element, bracketed));
     }
 
     /** Whether {@code text} is a collection, has a list separator, or has only codes between its commas. */
@@ -190,9 +221,12 @@ final class ListItems {
                 .flatMap(item -> readMember(item, Origin.ELEMENT));
         return Stream.concat(
                 items,
-                BARE_KEY.matcher(text)
+                MAP_ENTRY
+                        .matcher(text)
                         .results()
-                        .map(match -> readKey(match.group("key").strip())));
+                        .flatMap(entry -> Stream.of(
+                                readKey(entry.group("key").strip()),
+                                new Reading(entry.group("value").strip(), Origin.ELEMENT))));
     }
 
     /** An ID or a full name is data however often it occurs. */
@@ -241,12 +275,16 @@ final class ListItems {
         boolean isProse = items.stream().anyMatch(item -> countWords(item) > MAX_PART_WORDS || item.contains(": "));
         return items.stream()
                 .flatMap(item -> readMember(item, Origin.ITEM))
-                .map(item -> isProse
-                                && item.text()
-                                        .chars()
-                                        .allMatch(character -> Character.isLetter(character) || character == '.')
-                        ? new Reading(item.text(), Origin.GUESS)
-                        : item);
+                .map(item -> isProse && isClause(item.text()) ? new Reading(item.text(), Origin.GUESS) : item);
+    }
+
+    /** Whether an {@code item} of prose is one word, is long, has a heading, or is ordinary but for its first letter. */
+    private static boolean isClause(String item) {
+        return item.chars().allMatch(character -> Character.isLetter(character) || character == '.')
+                || (!isCodeOrName(item)
+                        && (countWords(item) > MAX_PART_WORDS
+                                || item.contains(": ")
+                                || isOrdinaryText(item.substring(1))));
     }
 
     private static int countWords(String text) {
@@ -255,13 +293,12 @@ final class ListItems {
 
     /** Commas and spaces also occur within names and addresses, so they make a list only of codes or full names. */
     private static Stream<String> selectItems(List<String> pieces, List<String> words) {
-        Predicate<String> isFullName =
-                piece -> piece.contains(" ") && NAME.matcher(piece).matches();
         if (words.stream().allMatch(word -> word.length() >= MIN_SPACED_CODE_LENGTH && isCode(word))) {
             return words.stream();
         }
         List<String> codes = pieces.stream().filter(ListItems::isCode).toList();
-        if (pieces.stream().allMatch(isFullName)) {
+        if (pieces.stream().allMatch(FULL_NAME.asMatchPredicate())
+                || pieces.stream().allMatch(GROUPED_CODE.asMatchPredicate())) {
             return pieces.stream();
         }
         return 2 * codes.size() >= pieces.size() ? codes.stream() : Stream.of();
@@ -277,7 +314,14 @@ final class ListItems {
                 && CODE.matcher(ENCLOSING.trimFrom(item)).matches();
     }
 
-    static boolean isCodeOrName(String item) {
+    /** Whether {@code item} is no code, and has only letters in lower case and few digits. */
+    static boolean isOrdinaryText(String item) {
+        return item.codePoints().filter(Character::isLetter).allMatch(Character::isLowerCase)
+                && DIGIT.countIn(item) < ValueMatcher.MIN_DIGITS
+                && !isCode(item);
+    }
+
+    private static boolean isCodeOrName(String item) {
         return isCode(item) || NAME.matcher(ENCLOSING.trimFrom(item)).matches();
     }
 }

@@ -28,8 +28,7 @@ record Reading(String text, Origin origin) {
     boolean isOwnValueOnly() {
         return switch (origin) {
             case WHOLE, KEY -> false;
-            case ELEMENT -> !ListItems.isCodeOrName(text) && text.chars().noneMatch(Character::isUpperCase);
-            case ITEM -> !ListItems.isCodeOrName(text);
+            case ELEMENT, ITEM -> ListItems.isOrdinaryText(text);
             case GUESS, PART -> true;
         };
     }
