@@ -151,6 +151,19 @@ class ExternalWriteTest {
     }
 
     @Test
+    void codeWithOneGuardedCallHasNoOtherRestartSite() throws IOException {
+        assertThat(hasSeveralRestartSites(SocketWrites.class)).isFalse();
+        assertThat(hasSeveralRestartSites(FileWrites.class)).isTrue();
+    }
+
+    private static boolean hasSeveralRestartSites(Class<?> jobClass) throws IOException {
+        String name = jobClass.getName().replace('.', '/');
+        try (InputStream bytecode = jobClass.getResourceAsStream("/" + name + ".class")) {
+            return RestartSites.hasSeveralSites(new JobCode(Map.of(name, bytecode.readAllBytes()), List.of()));
+        }
+    }
+
+    @Test
     void queryOfACallableStatementIsAWrite() throws Exception {
         Connection connection = Reflection.newProxy(
                 Connection.class, (_, _, _) -> Reflection.newProxy(CallableStatement.class, (_, _, _) -> null));

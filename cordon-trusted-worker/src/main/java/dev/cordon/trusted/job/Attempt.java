@@ -11,6 +11,7 @@ import dev.cordon.protocol.task.SliceKind;
 import dev.cordon.runtime.hadoop.JobClassLoader;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.hadoop.LocalFileChange;
+import dev.cordon.runtime.hadoop.RestartSites;
 import dev.cordon.storage.hadoop.PendingFiles;
 import dev.cordon.trusted.NodeFaults;
 import dev.cordon.trusted.TaskException;
@@ -221,7 +222,7 @@ public final class Attempt {
         switch (change.kind()) {
             case CREATE_DIRECTORY -> {
                 if (!exists) {
-                    if (!fileChanges.hasOwnPaths()) {
+                    if (mayRestartAfterFirstChange()) {
                         // After a restart, code that finds the directory may skip its files.
                         requireFinalPlan(change.operation());
                     }
@@ -244,6 +245,12 @@ public final class Attempt {
         }
     }
 
+    /** Whether the attempt has changed no local path yet, and another call of the job's code may restart the job. */
+    private boolean mayRestartAfterFirstChange() {
+        return !fileChanges.hasOwnPaths()
+                && RestartSites.hasSeveralSites(resources.getJob().code());
+    }
+
     private void acquireFilePermit(LocalFileChange change) {
         fileChanges.releaseDeletedPaths();
         if (fileChanges.exceedsPermitLimit(change.path())) {
@@ -253,7 +260,7 @@ public final class Attempt {
         // The catalog records paths by split. A restart would fail the job after a generated name, and after
         // a file that the next attempt finds and skips.
         if ((kind.equals(Task.Kind.MAP.name()) && resources.getPlan().getSliceKind() == SliceKind.SLICE_KIND_BLOCK)
-                || (execution.hasInspectedFiles() && !fileChanges.hasOwnPaths())
+                || (execution.hasInspectedFiles() && mayRestartAfterFirstChange())
                 || GENERATED_NAME
                         .matcher(String.valueOf(change.path().getFileName()))
                         .find()) {
