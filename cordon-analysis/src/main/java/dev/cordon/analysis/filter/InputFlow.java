@@ -86,8 +86,7 @@ public final class InputFlow implements Opcodes {
             boolean isProbed) {}
 
     /** {@code testedOrigins} are the constants and settings that are parsed or compared with anything. */
-    public record Result(
-            Collection<Operand> operands, Set<Origin> testedOrigins, List<Emission> emissions, Set<Origin> joinTags) {}
+    public record Result(Collection<Operand> operands, Set<Origin> testedOrigins, List<Emission> emissions) {}
 
     /** A call that emits a value. {@code origins} are those of all that the value holds. */
     public record Emission(JobMethod method, AbstractInsnNode instruction, Set<Origin> origins) {
@@ -141,8 +140,7 @@ public final class InputFlow implements Opcodes {
         flow.propagateOrigins();
         flow.graph.markMerges(flow.operations);
         flow.propagateOrigins();
-        Set<Origin> joinTags = new JoinTags(flow.graph, flow.operations).findTags(flow.emittedValues.values());
-        return new Result(flow.operands.values(), flow.testedOrigins, flow.listEmissions(), joinTags);
+        return new Result(flow.operands.values(), flow.testedOrigins, flow.listEmissions());
     }
 
     private void propagateOrigins() {

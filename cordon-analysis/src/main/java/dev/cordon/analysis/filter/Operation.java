@@ -8,14 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
-import org.objectweb.asm.tree.LookupSwitchInsnNode;
-import org.objectweb.asm.tree.TableSwitchInsnNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
@@ -66,36 +63,6 @@ record Operation(JobMethod method, AbstractInsnNode instruction, List<Set<Abstra
             }
         }
         return !pendingTargets.isEmpty();
-    }
-
-    /** Whether {@code other} is this operation, or follows it on a path without a backward jump or an exception. */
-    boolean reaches(Operation other) {
-        Set<AbstractInsnNode> targets = new HashSet<>();
-        boolean isReached = true;
-        for (AbstractInsnNode later = instruction; later != null; later = later.getNext()) {
-            isReached |= targets.contains(later);
-            if (later.equals(other.instruction())) {
-                return isReached;
-            }
-            if (isReached) {
-                targets.addAll(listJumpTargets(later));
-                // These opcodes are the unconditional jumps, the switches and the returns.
-                int opcode = later.getOpcode();
-                isReached = opcode != Opcodes.ATHROW && (opcode < Opcodes.GOTO || opcode > Opcodes.RETURN);
-            }
-        }
-        return false;
-    }
-
-    private static List<LabelNode> listJumpTargets(AbstractInsnNode instruction) {
-        return switch (instruction) {
-            case JumpInsnNode jump -> List.of(jump.label);
-            case TableSwitchInsnNode table ->
-                Stream.concat(table.labels.stream(), Stream.of(table.dflt)).toList();
-            case LookupSwitchInsnNode lookup ->
-                Stream.concat(lookup.labels.stream(), Stream.of(lookup.dflt)).toList();
-            default -> List.of();
-        };
     }
 
     private static final class Collector extends SourceInterpreter {

@@ -117,7 +117,7 @@ final class OriginGraph implements Opcodes {
     }
 
     /** Returns the origins of each field of {@code object}, if its class is one of the job. */
-    Stream<Set<Origin>> streamFields(Origin object) {
+    private Stream<Set<Origin>> streamFields(Origin object) {
         String type = switch (unwrap(object)) {
             case Allocation(TypeInsnNode creation) -> creation.desc;
             case Allocation(InvokeDynamicInsnNode lambda)

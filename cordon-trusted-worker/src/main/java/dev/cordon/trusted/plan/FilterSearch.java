@@ -25,7 +25,6 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -41,7 +40,6 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import org.jspecify.annotations.Nullable;
@@ -120,28 +118,13 @@ final class FilterSearch implements InputFlow.Schema {
     }
 
     /**
-     * Adds the constants of {@code combiner} to the {@code searches} of a job's mappers. No probe shows which part of a value
-     * it compares. The tag of a join is no operand.
+     * Adds the constants of {@code combiner}. No probe shows which part of a value it compares, so the tag of a join counts
+     * too.
      */
-    static void addCombinerOperands(Collection<FilterSearch> searches, ReducerAnalysis.Decomposed combiner) {
-        Set<List<String>> tags = searches.stream()
-                .flatMap(search -> search.getUnprobedFlow().joinTags().stream())
-                .flatMap(origin -> origin instanceof Origin.Constant(Object text)
-                        ? Stream.of(listWords(text.toString()))
-                        : Stream.empty())
-                .collect(Collectors.toSet());
-        List<ReducerAnalysis.Operand> operands = combiner.operands().stream()
-                .filter(operand -> !(operand.value() instanceof String text
-                        && text.chars().noneMatch(Character::isDigit)
-                        && tags.contains(listWords(text))))
-                .toList();
-        searches.forEach(search -> search.addValueOperands(operands));
-    }
-
-    private void addValueOperands(List<ReducerAnalysis.Operand> operands) {
+    void addCombinerOperands(ReducerAnalysis.Decomposed combiner) {
         for (InputFlow.Emission emission :
                 Iterables.filter(getUnprobedFlow().emissions(), InputFlow.Emission::mayBeSensitive)) {
-            for (ReducerAnalysis.Operand operand : operands) {
+            for (ReducerAnalysis.Operand operand : combiner.operands()) {
                 combinerOperands.add(new InputFlow.Operand(
                         new Origin.Constant(operand.value()),
                         emission.method(),

@@ -134,7 +134,7 @@ final class OffloadPlanner {
 
     /** Call after {@link #addFilters} for all mappers, before the first is probed. */
     void addCombinerFilters(Decomposed combiner) {
-        FilterSearch.addCombinerOperands(unprobedMappers.values(), combiner);
+        unprobedMappers.values().forEach(search -> search.addCombinerOperands(combiner));
     }
 
     /** Runs the mapper with {@code index} on its first sanitized rows, and keeps it as a candidate if nothing objects. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cordon.protocol.task.JobPlan;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -181,37 +182,40 @@ class FilterPrecisionTest {
                 "value.set(fields[0].isEmpty() ? \"HIV,\" + fields[2] : fields[0] + \",\" + fields[2]);",
                 "var text = new StringBuilder(); if (fields[0].isEmpty()) { text.append(\"HIV\"); } else { text.append(fields[0]); }"
                         + " value.set(text.toString());",
+                "value.set(fields[0].isEmpty() ? \"HIV,\" + fields[1] : fields[0] + \",coded\");",
+                "value.set(fields[0] + \",HIV\");",
                 "value.set(Objects.requireNonNullElse(fields[0], \"HIV\"));",
                 "if (fields[0].isEmpty()) { fields[0] = \"HIV\"; } value.set(fields[0]);",
                 "if (fields[0].isEmpty()) { value.set(\"HIV\"); } else { value.set(fields[0]); }",
                 "if (fields[0].isEmpty()) { context.write(new Text(), new Text(\"HIV\")); return; } value.set(fields[0]);"
             })
-    void defaultValueIsNoJoinTag(String statements) throws Exception {
-        JobPlan plan = planTagCount(statements, "HIV");
+    void operandStaysInsideIfTheMapperEmitsIt(String statements) throws Exception {
+        assertOperandStaysInside(statements);
+    }
 
+    @Test
+    void operandStaysInsideIfAnotherMapperEmitsIt() throws Exception {
+        job.addFile("/wards", "{format: csv, default: public}", "name,beds\n" + "north,12\n".repeat(30))
+                .addMapper("WardMapper", "/wards", "", "context.write(new Text(fields[0]), new Text(\"HIV\"));");
+
+        assertOperandStaysInside("value.set(fields[0]);");
+    }
+
+    @Test
+    void joinTagLeavesIfTheValuesHoldOnlyPublicFields() throws Exception {
+        JobPlan plan = planSum("\"STAY,\" + fields[1]", "parts[0].equals(\"STAY\") ? 1 : 0");
+
+        assertThat(SourceJob.parseSentCode(plan).getReducerDecomposed()).isTrue();
+    }
+
+    private void assertOperandStaysInside(String statements) throws Exception {
+        JobPlan plan = planReducer(
+                "Text value = new Text(); %s context.write(new Text(fields[1]), value);".formatted(statements),
+                "parts[0].equals(\"HIV\") ? 1 : 0");
+
+        assertThat(SourceJob.readSentText(plan)).doesNotContain("HIV");
         assertThat(plan.getExplanation().toString()).contains("the reducer may filter on a sensitive column");
         assertThat(plan.hasUntrustedCode()).isFalse();
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "value.set(\"STAY,\" + fields[0]);",
-                "value.set((fields[1].equals(\"ER\") ? \"VISIT\" : \"STAY\") + \",\" + fields[0]);",
-                "value.set(String.join(\",\", \"STAY\", fields[0]));",
-                "value.set(new StringBuilder(\"STAY\").append(',').append(fields[0]).toString());",
-                "value.set(new StringBuilder().append(\"STAY,\").append(fields[0]).toString());",
-                "if (fields[1].equals(\"ER\")) { value.set(\"VISIT,\" + fields[0]); } else { value.set(\"STAY\"); }"
-            })
-    void joinTagLeaves(String statements) throws Exception {
-        assertThat(SourceJob.parseSentCode(planTagCount(statements, "STAY")).getReducerDecomposed())
-                .isTrue();
-    }
-
-    private JobPlan planTagCount(String statements, String tag) throws Exception {
-        return planReducer(
-                "Text value = new Text(); %s context.write(new Text(fields[1]), value);".formatted(statements),
-                "parts[0].equals(\"%s\") ? 1 : 0".formatted(tag));
     }
 
     private JobPlan planSum(String value, String addend) throws Exception {
@@ -234,7 +238,7 @@ class FilterPrecisionTest {
                 """.formatted(addend);
         return job.set("mapred.reducer.new-api", "true")
                 .set("mapreduce.job.reduce.class", "M0$SumReducer")
-                .addMapper("/visits", members, mapBody)
+                .addMapper("M0", "/visits", members, mapBody)
                 .plan();
     }
 }

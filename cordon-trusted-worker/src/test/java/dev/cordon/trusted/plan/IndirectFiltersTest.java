@@ -243,6 +243,7 @@ class IndirectFiltersTest {
             fields[Column.DIAGNOSIS.ordinal()] | text.contains("OPRQ7") | OPRQ7
             fields[0] + ";" + fields[1] | text.split(";")[0].equals("OPRQ7") | OPRQ7
             line | text.startsWith("OPRQ7") | OPRQ7
+            "P:" + fields[0] | text.startsWith("P", 2) | P
             fields[0] | text.charAt(3) == 'Q' | 81
             fields[2] | Long.parseLong(text) / 1000 == 48213 | 48213
             """)
@@ -259,7 +260,7 @@ class IndirectFiltersTest {
             fields[1] | text.startsWith("XQ")
             fields[Column.WARD.ordinal()] | text.equals("ICU")
             fields[0] | !text.isEmpty()
-            "P:" + fields[0] | text.startsWith("P")
+            "P:" + fields[1] | text.startsWith("P")
             """)
     void combinerWithoutASensitiveOperandLeaves(String value, String filter) throws Exception {
         assertThat(SourceJob.parseSentCode(planReducerFilter(value, filter)).getReducerDecomposed())
