@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.stream.Collector;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 
 /**
  * What rewritten job code calls where each virtual machine would make its own choice. An immutable set or map iterates
@@ -39,6 +40,11 @@ public final class PinnedBehavior {
     public static boolean isLevelEnabled(Object logger, String levelName) {
         Objects.requireNonNull(logger);
         return !levelName.equals("DEBUG") && !levelName.equals("TRACE");
+    }
+
+    /** A logger that is off stays so: an untrusted worker runs only logging calls whose formatting has no effect. */
+    public static Logger pinLevel(Logger logger) {
+        return logger.isErrorEnabled() && !logger.isInfoEnabled() ? new PinnedLogger(logger) : logger;
     }
 
     /** Collects the arguments of a call from the top of the stack. */

@@ -127,6 +127,8 @@ public final class PinningRewriter extends ClassVisitor implements Opcodes {
                 if (owner.equals("java/lang/Enum") && name.equals("<init>")) {
                     super.visitVarInsn(ALOAD, 0);
                     callPinned("pinHashCode", "(Ljava/lang/Enum;)V");
+                } else if (owner.equals("org/slf4j/LoggerFactory") && name.equals("getLogger")) {
+                    callPinned("pinLevel", "(Lorg/slf4j/Logger;)Lorg/slf4j/Logger;");
                 }
             } else if (name.equals("of") && !descriptor.startsWith("([")) {
                 super.visitTypeInsn(NEW, "java/util/LinkedList");

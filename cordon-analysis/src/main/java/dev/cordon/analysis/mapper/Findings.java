@@ -25,6 +25,8 @@ final class Findings {
     final Map<Site, Boolean> observingSites = new HashMap<>();
     /** Each creates a ThreadLocal, and stands for the call that gives its initial value. */
     final Set<Site> threadLocalSites = new HashSet<>();
+    /** The calls of loggers, which may or may not format their arguments. */
+    final Set<Site> loggerSites = new LinkedHashSet<>();
     /** The calls of {@code String.intern}, whose result's identity depends on earlier calls. */
     final Set<Site> internSites = new LinkedHashSet<>();
 

@@ -45,6 +45,9 @@ final class LibraryHazards {
 
     void check(Site site, Call call, Set<HeapObject> reached) {
         if (LibraryRules.isLogging(call.owner())) {
+            if (!call.owner().equals("java/io/PrintStream")) {
+                analysis.findings.loggerSites.add(site);
+            }
             return;
         }
         markStoredLambdas(call);

@@ -147,9 +147,16 @@ final class SubjectAnalyzer {
             findings.internSites.forEach(
                     site -> findings.rejectOperation(site, "String.intern, and compares strings with =="));
         }
+        findings.loggerSites.stream()
+                .filter(this::hasCallbackEffects)
+                .toList()
+                .forEach(site -> findings.reject(
+                        site,
+                        "formatting a logged object may have an effect, and an untrusted worker formats no message",
+                        "pass the result of toString to the logger"));
         for (Site creation : findings.threadLocalSites) {
             Set<Site> inside = Site.collectSites(List.of(creation));
-            Predicate<Location> isOwn = location -> location.object != null && inside.contains(location.object.site);
+            Predicate<Location> isOwn = selectAllocatedAt(inside);
             if (!inside.stream()
                     .allMatch(site -> !site.emits
                             && !findings.fileSites.containsKey(site)
@@ -172,6 +179,20 @@ final class SubjectAnalyzer {
                                 && FrameworkCalls.namesTaskSetting(text))) {
             throw new GiveUpException("setup may compute the name of a setting that differs between tasks");
         }
+    }
+
+    private boolean hasCallbackEffects(Site call) {
+        Set<Site> callbackSites = Site.collectSites(call.callbacks.values().stream()
+                .flatMap(callback -> callback.sites.values().stream())
+                .toList());
+        return callbackSites.stream()
+                .anyMatch(site -> site.emits
+                        || analysis.findings.unprovenSites.containsKey(site)
+                        || !site.writes.stream().allMatch(selectAllocatedAt(callbackSites)));
+    }
+
+    private static Predicate<Location> selectAllocatedAt(Set<Site> sites) {
+        return location -> location.object != null && sites.contains(location.object.site);
     }
 
     private List<TrapRewriter.Target> listUnprovenInstructions() {

@@ -6,6 +6,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.cordon.bytecode.LibraryRules;
+import dev.cordon.bytecode.PinnedLogger;
 import dev.cordon.runtime.hadoop.JobClassLoader;
 import dev.cordon.runtime.hadoop.TaskCounters;
 import java.io.IOException;
@@ -221,6 +222,7 @@ public record SetupState(String structureDigest, List<FieldValue> values) {
         private static boolean isHandle(Class<?> type) {
             String name = getName(type);
             return (LibraryRules.isLogging(name) && name.matches(".*(Log|Logger|Adapter|Stream)"))
+                    || type == PinnedLogger.class
                     || name.matches("com/google/gson/(Gson|JsonParser)");
         }
 

@@ -59,10 +59,13 @@ class UnprovenCodeTest {
                 .add("state", jar, JOBS, "UnlistedStateMapper IN OUT")
                 .add("messages", jar, JOBS, "ExceptionMessageMapper IN OUT")
                 .add("levels", jar, JOBS, "LogLevelMapper IN OUT")
+                .add("formatted", jar, JOBS, "LoggedObjectMapper IN OUT")
                 .add("counters", jar, JOBS, "LogLevelMapper IN OUT counters")
                 .run(cordon, input, "/input");
         // The reference could have the same defect, so Hadoop's default level is also stated here.
         assertThat(cordon.run("fs", "-cat", "/expected*/levels/part*").output()).contains("true true true false\t40\n");
+        assertThat(cordon.run("fs", "-cat", "/expected*/formatted/part*").output())
+                .contains("rare formatted 3\t40\n");
         return outputs;
     }
 

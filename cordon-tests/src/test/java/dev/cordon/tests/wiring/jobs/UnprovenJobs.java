@@ -64,6 +64,31 @@ public final class UnprovenJobs {
         }
     }
 
+    public static final class LoggedObjectMapper extends KeyMapper {
+        private static final Logger LOG = LoggerFactory.getLogger(LoggedObjectMapper.class);
+
+        private static final class FormatCounter {
+            int formatCount;
+
+            @Override
+            public String toString() {
+                return "call " + ++formatCount;
+            }
+        }
+
+        @Override
+        String computeKey(String ward) {
+            FormatCounter counter = new FormatCounter();
+            if (ward.equals("rare")) {
+                LOG.debug("{}", counter);
+                LOG.info("{}", counter);
+                LOG.warn("{}", counter);
+                LOG.error("{}", counter);
+            }
+            return ward + " formatted " + counter.formatCount;
+        }
+    }
+
     /** Compiled code may throw exceptions without messages, and a message may name rewritten code. */
     public static final class ExceptionMessageMapper extends KeyMapper {
         private final String[] names = new String[5];
