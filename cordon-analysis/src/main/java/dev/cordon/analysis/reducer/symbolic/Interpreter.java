@@ -180,11 +180,8 @@ final class Interpreter implements Opcodes {
                     ? Terms.ofOpaque("narrow", Type.INT_TYPE, operands.get(2))
                     : operands.get(2);
             Cell element = getElement(opcode - IASTORE, operands.get(0), operands.get(1));
-            if (opcode == AASTORE
-                    && value != Terms.NULL
-                    && !classes.isSubtype(
-                            value.getType().getInternalName(), element.type().getInternalName())) {
-                path.check(Terms.ofOpaque("store", element.type(), memory.takeSnapshot(value)));
+            if (opcode == AASTORE && value != Terms.NULL && !element.type().equals(Terms.OBJECT)) {
+                path.checkArrayStore(value, element.type());
             }
             path.write(element, value);
         } else if (opcode == POP || opcode == POP2) {

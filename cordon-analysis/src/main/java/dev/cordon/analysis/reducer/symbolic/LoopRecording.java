@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -39,6 +40,9 @@ final class LoopRecording {
 
     /** The types to which an iteration casts the content of each cell. */
     final SetMultimap<Cell, Type> castTypes = LinkedHashMultimap.create();
+
+    /** The element types of the arrays in which an iteration stores the content of each local. */
+    final SetMultimap<Cell, Type> elementTypes = LinkedHashMultimap.create();
 
     private final Exploration exploration;
     private final Memory entry;
@@ -187,9 +191,12 @@ final class LoopRecording {
         return new LoopSummary(site, accumulators, exit, checks, positiveCells, skipsFirstValue, retainsValue);
     }
 
-    /** A dereference or a cast of a cell's content is modeled as not throwing, so no content may be known to throw. */
+    /**
+     * A dereference or a cast of a cell's content is modeled as not throwing, so no content may be known to throw. An array
+     * store must be proven not to.
+     */
     private void checkContents(Map<Cell, Term> updates) {
-        for (Cell cell : Sets.union(dereferencedCells, castTypes.keySet())) {
+        for (Cell cell : Sets.union(dereferencedCells, Sets.union(castTypes.keySet(), elementTypes.keySet()))) {
             List<Term> contents = new ArrayList<>(isInValue(cell) ? List.of() : List.of(readInitial(cell)));
             updates.forEach((other, update) -> {
                 if (other.getFamily().equals(cell.getFamily())
@@ -209,10 +216,14 @@ final class LoopRecording {
         if (content == Terms.NULL) {
             return dereferencedCells.contains(cell);
         }
-        return !content.getType().equals(Terms.OBJECT)
-                && castTypes.get(cell).stream()
-                        .anyMatch(type -> !exploration.classes.isSubtype(
-                                content.getType().getInternalName(), type.getInternalName()));
+        Predicate<Type> mayRejectContent =
+                type -> !exploration.classes.isSubtype(content.getType().getInternalName(), type.getInternalName());
+        boolean mayFailStore = content.getKind() == Term.Kind.STATE
+                ? content != cell.toTerm() && elementTypes.containsKey(cell)
+                : elementTypes.get(cell).stream().anyMatch(mayRejectContent);
+        return mayFailStore
+                || (!content.getType().equals(Terms.OBJECT)
+                        && castTypes.get(cell).stream().anyMatch(mayRejectContent));
     }
 
     private boolean isAlwaysEnded() {

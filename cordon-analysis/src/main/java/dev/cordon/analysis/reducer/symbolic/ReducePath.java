@@ -227,6 +227,16 @@ final class ReducePath {
         }
     }
 
+    /** Records that storing {@code value} in an array of {@code elementType} may throw. */
+    void checkArrayStore(Term value, Type elementType) {
+        if (loop != null && value.getKind() == Term.Kind.STATE && value.getDetail() instanceof Cell.Local local) {
+            // The type of such a term is only that of the local's initial value.
+            loop.elementTypes.put(local, elementType);
+        } else if (!exploration.classes.isSubtype(value.getType().getInternalName(), elementType.getInternalName())) {
+            check(Terms.ofOpaque("store", elementType, memory.takeSnapshot(value)));
+        }
+    }
+
     /** Records that evaluating {@code term} may throw, and branches to each handler that would catch that. */
     Term check(Term term) {
         if (memory.phase == Phase.AFTER_LOOP && term.readsState()) {
