@@ -155,6 +155,10 @@ final class Calls {
         }
         path.dereference(receiver);
         String receiverClass = getReceiverClass(call);
+        if (!receiverClass.equals(call.owner()) && LibraryCalls.isImmutable(receiver.getType())) {
+            // The call is bound to the class of a cell's initial content, which its later contents must have too.
+            path.recordCast(receiver, receiver.getType());
+        }
         String modelClass = findModelClass(receiverClass);
         JobMethod method = modelClass != null
                 ? classes.findMethod(

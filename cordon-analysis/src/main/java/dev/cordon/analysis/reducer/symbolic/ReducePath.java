@@ -51,6 +51,9 @@ final class ReducePath {
     private @Nullable Frame peeledFrame;
 
     private int peeledSiteIndex;
+    /** The classes of the immutable objects in that frame's locals before the first iteration, by slot. */
+    private final Map<Integer, Type> peeledLocalTypes = new LinkedHashMap<>();
+
     private Object stepKey = "";
     private int stepStart;
     private int consumedCount;
@@ -604,6 +607,11 @@ final class ReducePath {
         if (exploration.specialization.peelsFirstIteration() && consumedCount == 0) {
             peeledFrame = frame;
             peeledSiteIndex = frame.index;
+            frame.listLiveSlots().stream()
+                    .filter(slot -> frame.getLocal(slot).isReference()
+                            && LibraryCalls.isImmutable(frame.getLocal(slot).getType()))
+                    .forEach(slot ->
+                            peeledLocalTypes.put(slot, frame.getLocal(slot).getType()));
             exploration.assumesFirstValue = true;
             return true;
         }
@@ -618,6 +626,7 @@ final class ReducePath {
         }
         frames.forEach(caller -> refuseResumingHandlers(caller, caller == frame));
         if (peeledFrame != null) {
+            requireSameClasses(frame);
             carryIntegersOfFirstValue(frame);
         }
         LoopRecording entered = exploration.loops.computeIfAbsent(
@@ -637,6 +646,15 @@ final class ReducePath {
         memory.phase = Phase.AFTER_LOOP;
         entered.locals.forEach((slot, cell) -> frame.locals[slot] = Terms.ofOpaque(cell, cell.type()));
         exploration.unorderedCells.forEach(cell -> memory.cells.put(cell, cell.toTerm()));
+    }
+
+    /** The rewritten loop casts a summed local to one class, also before the first iteration. */
+    private void requireSameClasses(Frame frame) {
+        peeledLocalTypes.forEach((slot, type) -> {
+            if (!frame.getLocal(slot).getType().equals(type)) {
+                throw UnprovenException.forUnsupported("assigns objects of several classes to one variable");
+            }
+        });
     }
 
     /** Makes them state at once; as unknown invariants, a test of a counter would repeat the first iteration's writes. */
