@@ -82,6 +82,20 @@ enum CallKind {
                 && operation.instruction().getNext().getOpcode() != Opcodes.POP;
     }
 
+    /** Whether the call gives the message of an exception, which may quote any field. */
+    static boolean readsMessage(String owner, String name) {
+        return isThrowable(owner) && name.matches("get(Localized)?Message|toString");
+    }
+
+    private static boolean isThrowable(String owner) {
+        return owner.matches(".*(Exception|Error|Throwable)");
+    }
+
+    /** Whether the call creates an object that writes to its first argument. */
+    static boolean wrapsOutput(String owner, String name) {
+        return name.equals("<init>") && owner.matches(".*(Writer|OutputStream|Printer|/Formatter)");
+    }
+
     static boolean returnsObject(Handle method) {
         Type type = Type.getReturnType(method.getDesc());
         return type.getSort() >= Type.ARRAY
@@ -93,7 +107,7 @@ enum CallKind {
         if (LibraryRules.isLogging(owner)
                 // The job's own comparison follows this call.
                 || (owner + "." + name).equals("dev/cordon/runtime/date/DateRecorder.recordComparison")
-                || owner.matches(".*(Exception|Error|Throwable)")
+                || isThrowable(owner)
                 || (owner.startsWith("org/apache/hadoop/mapred") && OUTPUT_NAMES.contains(name))) {
             return OUTPUT;
         }

@@ -13,6 +13,7 @@ import dev.cordon.bytecode.LibraryRules;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Decides which columns of the record an index, a name or a delimiter selects. */
 record ColumnSelection(InputFlow.Schema schema) {
@@ -30,12 +31,34 @@ record ColumnSelection(InputFlow.Schema schema) {
     }
 
     /** Whether the row decides at which index the result of a call has an element of its first operand. */
-    static boolean shiftsElements(String owner, String name, List<Set<Origin>> arguments) {
+    static boolean shiftsElements(Operation operation, String owner, String name, List<Set<Origin>> arguments) {
         if (name.matches("copyOfRange|subList|skip")) {
-            return !arguments.isEmpty() && arguments.getFirst().contains(Marker.ROW_DEPENDENT);
+            return !arguments.isEmpty()
+                    && (arguments.getFirst().contains(Marker.ROW_DEPENDENT)
+                            || Operation.isLoopCounter(operation.operands().get(1)));
         }
         return (owner.equals("java/util/stream/Stream") && name.matches("filter|sorted|distinct|dropWhile|flatMap"))
+                || (owner.endsWith("/ArrayUtils") && name.matches("remove.*|insert|addFirst"))
                 || (owner.endsWith("Set") && name.matches("toArray|stream"));
+    }
+
+    /** Whether a call may put another column at an index of its first operand. */
+    static boolean movesElements(String owner, String name, List<Set<Origin>> values) {
+        if (name.matches("reverse|sort|parallelSort|shuffle|rotate|shift|swap|removeIf|removeAll|retainAll")) {
+            return true;
+        }
+        return owner.matches(
+                        "java/util/(concurrent/)?(\\w*(List|Queue|Deque|Iterator|Collections?)|Stack|Vector|Arrays)")
+                && (name.matches("(remove|poll).*|pop|copy")
+                        || (name.equals("fill") && Origins.hasInput(values.getLast())));
+    }
+
+    static boolean isSameConstant(Set<Origin> first, Set<Origin> second) {
+        List<Origin> origins = Stream.concat(first.stream(), second.stream())
+                .map(Origins::unwrap)
+                .distinct()
+                .toList();
+        return origins.size() == 1 && origins.getFirst() instanceof Constant;
     }
 
     Set<Origin> selectColumn(Set<Origin> selectors) {

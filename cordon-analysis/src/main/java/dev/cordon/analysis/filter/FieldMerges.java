@@ -44,7 +44,13 @@ final class FieldMerges implements Opcodes {
     /** Whether {@code store} writes a field at an index or a key that may hold another field in other rows. */
     boolean replacesField(Operation store) {
         if (!isElementStore(store)) {
-            return false;
+            // The index of an appended field depends on which other calls have run.
+            return store.instruction() instanceof MethodInsnNode call
+                    && call.owner.startsWith("java/util/")
+                    && call.name.matches("(add|offer).*|push")
+                    && store.operands().size() == 2
+                    && Origins.hasInput(getOperand(store, 1))
+                    && !getOperand(store, 1).contains(Marker.MULTI_COLUMN);
         }
         Set<Origin> value = getOperand(store, 2);
         if (!Origins.hasInput(value)) {

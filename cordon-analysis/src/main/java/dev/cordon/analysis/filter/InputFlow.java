@@ -113,6 +113,9 @@ public final class InputFlow implements Opcodes {
 
     private final Set<AbstractInsnNode> stringElementReads = new HashSet<>();
     private final Map<List<Object>, Operand> operands = new LinkedHashMap<>();
+    /** The calls that change the content of the input's {@code Text}. */
+    private final Set<Operation> lineWrites = new HashSet<>();
+
     private final Set<Origin> testedOrigins = new HashSet<>();
     private final Map<Operation, Set<Origin>> emittedValues = new HashMap<>();
 
@@ -196,7 +199,7 @@ public final class InputFlow implements Opcodes {
     private void applyOperation(Operation operation) {
         AbstractInsnNode instruction = operation.instruction();
         List<Set<Origin>> values = operation.operands().stream()
-                .map(sources -> graph.collectOrigins(operation.method(), sources))
+                .map(sources -> readOperand(operation, sources))
                 .toList();
         int opcode = instruction.getOpcode();
         Set<Origin> result = switch (instruction) {
@@ -240,6 +243,14 @@ public final class InputFlow implements Opcodes {
         }
     }
 
+    private Set<Origin> readOperand(Operation operation, Set<AbstractInsnNode> sources) {
+        Set<Origin> value = graph.collectOrigins(operation.method(), sources);
+        if (value.contains(Marker.LINE) && lineWrites.stream().anyMatch(operation::mayFollow)) {
+            value.addAll(Origins.UNKNOWN_COLUMN);
+        }
+        return value;
+    }
+
     /** A new array or lambda does not, since its content and its result have their own origins. */
     private static boolean inheritsDependences(AbstractInsnNode instruction) {
         return switch (instruction) {
@@ -259,6 +270,10 @@ public final class InputFlow implements Opcodes {
         int opcode = operation.instruction().getOpcode();
         if (opcode >= ICONST_M1 && opcode <= ICONST_5) {
             return markUnprobed(operation.instruction(), Set.of(new Constant(opcode - ICONST_0)));
+        }
+        if (opcode == MULTIANEWARRAY) {
+            // The allocation also stands for the nested arrays.
+            graph.addOrigins(new Content(operation.instruction()), Set.of(new Allocation(operation.instruction())));
         }
         if (opcode == NEW || opcode == NEWARRAY || opcode == ANEWARRAY || opcode == MULTIANEWARRAY) {
             return Set.of(new Allocation(operation.instruction()));
@@ -389,6 +404,17 @@ public final class InputFlow implements Opcodes {
         if (name.equals("getCurrentValue")) {
             return Set.of(Marker.LINE, Marker.ROW_DEPENDENT);
         }
+        if (CallKind.readsMessage(owner, name)) {
+            return Origins.UNKNOWN_COLUMN;
+        }
+        if (values.size() > 1 && CallKind.wrapsOutput(owner, name)) {
+            graph.addContent(values.get(1), values.getFirst());
+        }
+        if (owner.equals("org/apache/hadoop/io/Text")
+                && name.matches("set|append|readFields")
+                && values.getFirst().contains(Marker.LINE)) {
+            lineWrites.add(operation);
+        }
         if (values.size() > 1 && hierarchy.isSubtype(owner, "org/apache/hadoop/conf/Configuration")) {
             return readSetting(operation, method, values);
         }
@@ -430,8 +456,11 @@ public final class InputFlow implements Opcodes {
         if (name.matches("arraycopy|reset") && values.size() > 1) {
             boolean isCopy = name.equals("arraycopy");
             graph.addContent(values.get(isCopy ? 2 : 0), isCopy ? flattened.getFirst() : selectInput(flattened.get(1)));
+            if (isCopy && !ColumnSelection.isSameConstant(values.get(1), values.get(3))) {
+                graph.markReordered(values.get(2));
+            }
         }
-        if (name.matches("reverse|sort|parallelSort|shuffle|rotate|shift|swap|removeIf|removeAll|retainAll")) {
+        if (ColumnSelection.movesElements(owner, name, flattened)) {
             graph.markReordered(values.getFirst());
         }
         // The result holds only those constants of a stream's earlier elements that the lambda returns.
@@ -500,7 +529,7 @@ public final class InputFlow implements Opcodes {
             }
         }
         Set<Origin> result = derive(sources);
-        if (first.contains(Marker.MULTI_COLUMN) && ColumnSelection.shiftsElements(owner, name, arguments)) {
+        if (first.contains(Marker.MULTI_COLUMN) && ColumnSelection.shiftsElements(operation, owner, name, arguments)) {
             result.add(Marker.ROW_SELECTED);
         }
         if (CallKind.selectsElement(name, arguments.size())) {
@@ -587,6 +616,10 @@ public final class InputFlow implements Opcodes {
                         graph.flatten(values.stream().flatMap(Set::stream).collect(Collectors.toSet()));
                 // A library does not pass a function to itself.
                 values.forEach(value -> value.stream().filter(Origins::isLambda).forEach(elements::remove));
+                // Reading an element would remove UNPROBED from a container that only a skipped call passes.
+                if (hasInput(elements) && !isProbed.test(operation.instruction())) {
+                    elements.add(Marker.ROW_SELECTED);
+                }
                 arguments = markUnprobed(operation.instruction(), elements);
             }
             int captureCount =

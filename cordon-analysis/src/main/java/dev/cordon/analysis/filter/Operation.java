@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
@@ -63,6 +64,19 @@ record Operation(JobMethod method, AbstractInsnNode instruction, List<Set<Abstra
             }
         }
         return !pendingTargets.isEmpty();
+    }
+
+    /**
+     * Whether this operation may run after {@code other} for one record. The callees of a {@code map} method do not count if
+     * {@code other} is in it, since their call sites do.
+     */
+    boolean mayFollow(Operation other) {
+        boolean isInMap = other.method.node().name.equals("map");
+        if (!method.equals(other.method)) {
+            return !isInMap;
+        }
+        InsnList instructions = method.node().instructions;
+        return other.isInLoop() || instructions.indexOf(instruction) > instructions.indexOf(other.instruction);
     }
 
     private static final class Collector extends SourceInterpreter {

@@ -87,7 +87,8 @@ final class OriginGraph implements Opcodes {
         }
         assignmentsByNode.forEach((node, assignments) -> {
             if (node instanceof Slot slot && slot.index() >= 0) {
-                if (assignments.size() > 1 && !Origins.hasObject(getOrigins(node))) {
+                if (assignments.size() > 1
+                        && (!Origins.hasObject(getOrigins(node)) || hasDifferentObjects(assignments))) {
                     addOrigins(node, Set.of(Marker.CALLER_DEPENDENT));
                 }
             } else if (merges.mergesFields(assignments)) {
@@ -97,6 +98,16 @@ final class OriginGraph implements Opcodes {
                 addOrigins(node, Set.of(Marker.ROW_DEPENDENT));
             }
         });
+    }
+
+    /** Whether the {@code assignments} pass different containers, one of which holds a part of the record. */
+    private boolean hasDifferentObjects(Map<Operation, Integer> assignments) {
+        List<Set<Origin>> values = assignments.entrySet().stream()
+                .map(entry -> collectOrigins(
+                        entry.getKey().method(), entry.getKey().operands().get(entry.getValue())))
+                .toList();
+        return values.stream().map(this::flatten).anyMatch(Origins::hasInput)
+                && values.stream().map(Origins::selectObjects).distinct().count() > 1;
     }
 
     /** Records that an index into {@code container} no longer identifies a column. */

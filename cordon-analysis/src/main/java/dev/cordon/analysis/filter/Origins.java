@@ -16,6 +16,10 @@ final class Origins {
     /** The markers of a part of the record that may be any of its columns. */
     static final Set<Origin> ANY_COLUMN = Set.of(Marker.UNRESOLVED, Marker.MULTI_COLUMN, Marker.ROW_DEPENDENT);
 
+    /** The markers of a text that the analysis does not follow. No probe shows its column. */
+    static final Set<Origin> UNKNOWN_COLUMN =
+            Set.of(Marker.UNRESOLVED, Marker.ROW_SELECTED, Marker.ROW_DEPENDENT, Marker.COMPUTED);
+
     /** A probe shows the column in its own rows. With one of these, other rows may have another column. */
     private static final Set<Origin> UNPROVEN_MARKERS =
             Set.of(Marker.LINE, Marker.UNPROBED, Marker.MULTI_COLUMN, Marker.ROW_SELECTED, Marker.CALLER_DEPENDENT);
@@ -32,6 +36,13 @@ final class Origins {
 
     static boolean hasObject(Set<Origin> value) {
         return value.stream().anyMatch(origin -> unwrap(origin) instanceof Origin.Allocation);
+    }
+
+    static Set<Origin> selectObjects(Set<Origin> value) {
+        return value.stream()
+                .map(Origins::unwrap)
+                .filter(Origin.Allocation.class::isInstance)
+                .collect(Collectors.toSet());
     }
 
     static boolean isDependence(Origin origin) {

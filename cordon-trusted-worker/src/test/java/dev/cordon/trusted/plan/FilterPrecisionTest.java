@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cordon.protocol.task.JobPlan;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,6 +87,71 @@ class FilterPrecisionTest {
 
         assertThat(SourceJob.readSentText(job.addMapper("/visits", "", body).plan()))
                 .doesNotContain("OPRQ7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "skips = hasCode(ward.split(\";\")) || (isRare && hasCode(code.split(\";\")));",
+                "skips = hasCode(ward) || (isRare && hasCode(code));",
+                "skips = hasCode(List.of(ward)) || (isRare && hasCode(List.of(code)));",
+                "Predicate<String[]> test = codes -> codes[0].matches(\"OPRQ7.*\");"
+                        + " skips = test.test(ward.split(\";\")) || (isRare && test.test(code.split(\";\")));",
+                "var codes = new ArrayList<String>(); if (!isRare) { codes.add(ward); } codes.add(code);"
+                        + " skips = hasCode(codes);",
+                "var codes = new ArrayList<>(List.of(ward, code)); if (isRare) { codes.remove(0); }"
+                        + " skips = hasCode(codes.toArray(new String[0]));",
+                "var codes = new LinkedList<>(List.of(ward, code)); if (isRare) { codes.poll(); } skips = hasCode(codes);",
+                "String[] codes = new String[1]; System.arraycopy(fields, isRare ? 0 : 1, codes, 0, 1);"
+                        + " skips = hasCode(codes);",
+                "String[] codes = Arrays.copyOfRange(fields, 1, 2); if (isRare) { Arrays.fill(codes, code); }"
+                        + " skips = hasCode(codes);",
+                "for (int index = 1; index >= (isRare ? 0 : 1); index--) {"
+                        + " skips = hasCode(Arrays.copyOfRange(fields, index, 2)); }",
+                "if (isRare) { String[][] table = new String[2][2]; table[0][0] = code; skips = hasCode(table[0]); }",
+                "if (isRare) { var text = new StringWriter(); new PrintWriter(text).print(code);"
+                        + " skips = hasCode(text.toString()); }",
+                "try { if (isRare) { throw new IllegalStateException(code); } } catch (IllegalStateException e) {"
+                        + " skips = hasCode(e.getMessage()); }",
+                "if (isRare) { line.set(\",\" + code); skips = hasCode(line.toString().split(\",\")[1]); }"
+            })
+    void operandStaysInsideIfARareRowMovesTheSensitiveField(String statements, @TempDir Path directory)
+            throws Exception {
+        String members = PARSER + """
+                static boolean hasCode(String... codes) {
+                    return codes[0].matches("OPRQ7.*");
+                }
+
+                static boolean hasCode(List<String> codes) {
+                    return codes.get(0).matches("OPRQ7.*");
+                }
+                """;
+        String body = """
+                String code = %s;
+                String ward = fields[1];
+                boolean isRare = ward.length() == 4;
+                boolean skips = false;
+                %s
+                if (!skips) {
+                    count(context, ward);
+                }
+                """;
+        for (String code : List.of("fields[0]", "parseLine(line.toString()).get(0)")) {
+            createJob(directory);
+            JobPlan plan = job.addMapper("/visits", members, body.formatted(code, statements))
+                    .plan();
+
+            assertThat(SourceJob.readSentText(plan)).as(code).doesNotContain("OPRQ7");
+        }
+    }
+
+    @Test
+    void filterOnAPublicColumnLeavesIfTheInputTextIsReusedAfterwards() throws Exception {
+        String body =
+                "if (!fields[1].matches(\"XQ.*\")) { line.set(fields[0]); context.write(new Text(fields[1]), line); }";
+
+        assertThat(SourceJob.readSentText(job.addMapper("/visits", "", body).plan()))
+                .contains("XQ.*");
     }
 
     @ParameterizedTest
