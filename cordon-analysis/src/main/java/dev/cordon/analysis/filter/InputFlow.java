@@ -301,14 +301,31 @@ public final class InputFlow implements Opcodes {
         } else if (opcode >= I2L && opcode <= I2S) {
             return values.getFirst();
         } else if (opcode >= IADD && opcode <= IINC) {
-            Set<Origin> number =
-                    derive(values.stream().map(Origins::selectInput).toList());
-            values.forEach(value -> value.stream()
-                    .filter(origin -> unwrap(origin) instanceof Setting)
-                    .forEach(number::add));
-            return number;
+            return applyArithmetic(operation, values);
         }
         return Set.of(Marker.COMPUTED);
+    }
+
+    private Set<Origin> applyArithmetic(Operation operation, List<Set<Origin>> values) {
+        if (Arithmetic.computesDifference(operation.instruction().getOpcode())) {
+            addOffsets(operation, values);
+        }
+        Set<Origin> number = derive(values.stream().map(Origins::selectInput).toList());
+        // A factor or a divisor of a field is no operand.
+        Predicate<Origin> isKept =
+                hasInput(number) ? origin -> unwrap(origin) instanceof Setting : Origins::mayBeIdentifier;
+        values.forEach(value -> value.stream().filter(isKept).forEach(number::add));
+        return number;
+    }
+
+    /** The difference between a field and a number compares them. */
+    private void addOffsets(Operation operation, List<Set<Origin>> values) {
+        List<Set<Origin>> terms = values.stream()
+                .map(value -> Sets.filter(
+                        value,
+                        origin -> origin instanceof Marker || (!hasInput(value) && Origins.mayBeIdentifier(origin))))
+                .toList();
+        addOperands(operation, terms, CallKind.COMPARISON, true);
     }
 
     /** A switch over strings has the hash codes of its cases as its keys, and then compares the strings. */
@@ -492,6 +509,9 @@ public final class InputFlow implements Opcodes {
             }
             case COMBINATION -> {
                 sources.addAll(arguments);
+                if (owner.startsWith("java/math/") && name.matches("add|subtract")) {
+                    addOffsets(operation, flattened);
+                }
                 if (name.matches("set.*|add") && CallKind.mayMutateOperands(owner, name)) {
                     arguments.forEach(argument -> graph.addContent(values.getFirst(), argument));
                 }

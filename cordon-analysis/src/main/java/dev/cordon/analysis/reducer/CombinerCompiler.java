@@ -2,6 +2,7 @@ package dev.cordon.analysis.reducer;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import dev.cordon.analysis.filter.Arithmetic;
 import dev.cordon.analysis.reducer.CombinerLayout.Distinct;
 import dev.cordon.analysis.reducer.symbolic.Ordering;
 import dev.cordon.analysis.reducer.symbolic.Term;
@@ -83,7 +84,7 @@ final class CombinerCompiler {
                 listOperands(Iterables.concat(plan.checks, numbers, objects)));
     }
 
-    /** Returns every string in {@code terms}, and the numbers that a test or a call other than arithmetic is given. */
+    /** Returns every string in {@code terms}, and the numbers that a test, a difference or a call other than arithmetic is given. */
     private static Set<ReducerAnalysis.Operand> listOperands(Iterable<Term> terms) {
         Set<ReducerAnalysis.Operand> operands = new HashSet<>();
         for (Term root : terms) {
@@ -94,6 +95,11 @@ final class CombinerCompiler {
                     addNumbers(term.getArgument(0), !EQUALITY_MASKS.contains(term.getDetail()), operands);
                 } else if (term.getKind() == Term.Kind.CALL && !isArithmeticCall(term)) {
                     addNumbers(term, false, operands);
+                } else if (term.getKind() == Term.Kind.OPERATION
+                        && Arithmetic.computesDifference((int) term.getDetail())) {
+                    term.getArguments().stream()
+                            .filter(Term::isConstant)
+                            .forEach(offset -> operands.add(new ReducerAnalysis.Operand(offset.getDetail(), false)));
                 }
             }
         }

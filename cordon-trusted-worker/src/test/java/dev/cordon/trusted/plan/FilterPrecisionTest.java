@@ -172,6 +172,7 @@ class FilterPrecisionTest {
             strings = {
                 "Math.round(Double.parseDouble(parts[1]) - 48213) == 0 ? 1 : 0",
                 "Math.max(0, 1 - Math.abs(Long.parseLong(parts[1]) - 48213))",
+                "Math.abs(Long.parseLong(parts[1]) - 48213)",
                 "Long.valueOf(parts[1]).equals(48213L) ? 1 : 0",
                 "new java.math.BigDecimal(parts[1]).compareTo(java.math.BigDecimal.valueOf(48213)) == 0 ? 1 : 0"
             })

@@ -120,6 +120,10 @@ class IndirectFiltersTest {
             Integer.parseInt(fields[2].substring(0, 3)) == 219 | 219
             Integer.parseInt(fields[2]) / 100000 == 482 | 482
             Integer.parseInt(fields[2].substring(0, 3)) >= 290 | 290
+            Math.abs(Long.parseLong(fields[2]) - 48219977L) <= 5 | 48219977
+            (Integer.parseInt(fields[2]) ^ 48219977) == 0 | 48219977
+            Long.parseLong(fields[2]) / 100 == Math.abs(48219977L) / 100 | 48219977
+            new java.math.BigDecimal(fields[2]).subtract(new java.math.BigDecimal(48219977)).signum() == 0 | 48219977
             """)
     void shortCodeThatIsComparedWithASensitiveColumnStaysInside(String filter, String code) throws Exception {
         assertThat(listSentConstants(planFilter("BURN", "skips = %s;".formatted(filter))))
