@@ -8,4 +8,4 @@
   can be instead, also not on another path. A constant that is the whole value is a tag only if the mapper tags each value that may be sensitive.
 - **Test:** `FilterPrecisionTest.defaultValueIsNoJoinTag` and `joinTagLeaves`.
 - **Cost:** A job whose reducer compares its values with such a default maps inside.
-- **Limit:** See `bug-join-tag-position-is-ignored.md`.
+- **Later:** This fix was incomplete, and `JoinTags` is deleted; see `bug-join-tag-position-is-ignored.md`.

@@ -6,7 +6,7 @@
 - **Cause:** `FilterSearch` searched only the mappers. The combiner was checked against the dictionary and their operands.
 - **Fix:** `CombinerCompiler` lists the combiner's strings and compared numbers, and `InputFlow` lists what each emitted value
   may hold. If that may be a sensitive field, the constants are operands, and no probe clears them unless its rows show them.
-  The tag of a join is exempt; see `bug-default-value-counts-as-join-tag.md`.
+  The tag of a join was exempt until `bug-join-tag-position-is-ignored.md`.
 - **Test:** `IndirectFiltersTest.operandOfAReducerStaysInside` and `combinerWithoutASensitiveOperandLeaves`. All 6 cases of the
   first failed without the fix.
 - **Cost:** Such a job maps inside. No job of the wide or the clinic night does for this reason.

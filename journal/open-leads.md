@@ -6,6 +6,8 @@ What the fixes left undone, and what testers suspected without a script. Develop
 ## Possible leaks
 
 - Not tried against the fixes: labels under kills and pauses.
+- From reading the search for filter operands: it does not follow `between` of a sensitive date and a constant, a loop that copies only some
+  fields to a list, a branch that selects one of two arrays, or a concatenated exception.
 
 ## Possible wrong answers and loss
 
@@ -19,8 +21,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## Seen once by testers
 
-- A driver's `addDeprecation` reaches tasks on the reference only. A `toString` that is passed to SLF4J runs on the cluster only:
-  the level is `error` on the reference, `info` on trusted workers and `off` on untrusted ones. It matters if `toString` has an effect.
+- A driver's `addDeprecation` reaches tasks on the reference only.
 - A mapper that formats the clock in `setup` got a sample mismatch attributed to an honest worker.
 - `batch --reference` can lose a driver's zone when its threads run jobs concurrently. The reference's tasks share one
   working directory, and its `rename` replaces an existing file.
