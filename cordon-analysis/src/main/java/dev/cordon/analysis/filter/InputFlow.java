@@ -307,14 +307,20 @@ public final class InputFlow implements Opcodes {
     }
 
     private Set<Origin> applyArithmetic(Operation operation, List<Set<Origin>> values) {
-        if (Arithmetic.computesDifference(operation.instruction().getOpcode())) {
+        boolean isDifference =
+                Arithmetic.computesDifference(operation.instruction().getOpcode());
+        if (isDifference) {
             addOffsets(operation, values);
         }
         Set<Origin> number = derive(values.stream().map(Origins::selectInput).toList());
-        // A factor or a divisor of a field is no operand.
-        Predicate<Origin> isKept =
-                hasInput(number) ? origin -> unwrap(origin) instanceof Setting : Origins::mayBeIdentifier;
-        values.forEach(value -> value.stream().filter(isKept).forEach(number::add));
+        for (int index = 0; index < values.size(); index++) {
+            // A factor, a divisor or a mask is no operand.
+            boolean keepsConstants = !hasInput(number) && (index == 0 || isDifference);
+            values.get(index).stream()
+                    .filter(origin ->
+                            keepsConstants ? Origins.mayBeIdentifier(origin) : unwrap(origin) instanceof Setting)
+                    .forEach(number::add);
+        }
         return number;
     }
 

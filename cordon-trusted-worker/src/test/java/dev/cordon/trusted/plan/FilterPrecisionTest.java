@@ -146,6 +146,30 @@ class FilterPrecisionTest {
     }
 
     @Test
+    void totalInTheMapperLeaves() throws Exception {
+        String members = """
+                final Map<String, Long> totals = new HashMap<>();
+                int valueIndex;
+
+                protected void setup(Context context) {
+                    valueIndex = context.getConfiguration().getInt("value.index", 0);
+                }
+
+                protected void cleanup(Context context) throws IOException, InterruptedException {
+                    context.write(new Text("totals"), new Text(totals.toString()));
+                }
+                """;
+        JobPlan plan = job.set("value.index", "2")
+                .addMapper(
+                        "/visits",
+                        members,
+                        "totals.merge(fields[1], (long) Double.parseDouble(fields[valueIndex]), Long::sum);")
+                .plan();
+
+        assertThat(plan.hasUntrustedCode()).as("%s", plan.getExplanation()).isTrue();
+    }
+
+    @Test
     void filterOnAPublicColumnLeavesIfTheInputTextIsReusedAfterwards() throws Exception {
         String body =
                 "if (!fields[1].matches(\"XQ.*\")) { line.set(fields[0]); context.write(new Text(fields[1]), line); }";
