@@ -7,4 +7,5 @@
   without a field keeps such numbers.
 - **Test:** The last four cases of `IndirectFiltersTest.shortCodeThatIsComparedWithASensitiveColumnStaysInside`, which failed
   without the fix.
+- **Regression:** A first version kept bit masks too, and so five replayed mappers inside; `totalInTheMapperLeaves` failed on it.
 - **Cost:** A mapper that adds such a number to a sensitive field stays inside. `lost-offloading.md` lists the measured jobs.

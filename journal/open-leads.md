@@ -30,6 +30,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## Availability and lesser promises
 
+- After `policy allow beers`, `explain` still listed that word for the pattern `beers?` of the clinic's `SocialHistoryDocumentation`.
 - A kill or timeout calls neither `abortJob` nor `abortTask`. `addDeprecation` and `setLoginUser` are shared between drivers.
 - A change has no audit record if its coordinator and its client both die.
 
