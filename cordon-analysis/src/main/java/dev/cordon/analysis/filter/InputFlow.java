@@ -99,15 +99,12 @@ public final class InputFlow implements Opcodes {
         }
     }
 
-    private static final String LAMBDA_FACTORY = "java/lang/invoke/LambdaMetafactory";
-
     private final ClassHierarchy hierarchy;
     private final OriginGraph graph;
     private final ColumnSelection columns;
     private final Predicate<AbstractInsnNode> isProbed;
     private final List<Operation> operations = new ArrayList<>();
-    private final Map<String, List<JobMethod>> methodsBySignature = new HashMap<>();
-    private final Map<String, List<JobMethod>> callbacksByType = new HashMap<>();
+    private final CallTargets callTargets;
     /** A switch hashes its string before it reaches any case, which a withheld field does not allow. */
     private final Set<Set<AbstractInsnNode>> hashedValues = new HashSet<>();
 
@@ -126,6 +123,7 @@ public final class InputFlow implements Opcodes {
             Predicate<AbstractInsnNode> isProbed) {
         graph = new OriginGraph(hierarchy, laterMethods);
         this.hierarchy = hierarchy;
+        callTargets = new CallTargets(hierarchy);
         columns = new ColumnSelection(schema);
         this.isProbed = isProbed;
     }
@@ -171,9 +169,7 @@ public final class InputFlow implements Opcodes {
     }
 
     private void addMethod(JobMethod method) throws AnalyzerException {
-        methodsBySignature
-                .computeIfAbsent(method.node().name + method.node().desc, _ -> new ArrayList<>())
-                .add(method);
+        callTargets.addMethod(method);
         if (method.node().name.equals("map")
                 && !method.hasAccess(ACC_STATIC)
                 && Type.getArgumentCount(method.node().desc) >= 3) {
@@ -232,7 +228,7 @@ public final class InputFlow implements Opcodes {
             default -> applyInstruction(operation, values);
         };
         graph.addOrigins(instruction, result);
-        if (inheritsDependences(instruction)) {
+        if (operation.inheritsDependences()) {
             graph.addOrigins(instruction, selectDependences(values));
         }
         // An operand from another branch may select another column.
@@ -249,17 +245,6 @@ public final class InputFlow implements Opcodes {
             value.addAll(Origins.UNKNOWN_COLUMN);
         }
         return value;
-    }
-
-    /** A new array or lambda does not, since its content and its result have their own origins. */
-    private static boolean inheritsDependences(AbstractInsnNode instruction) {
-        return switch (instruction) {
-            case MethodInsnNode _ -> false;
-            // Such a field may hold the index or the name of a column.
-            case FieldInsnNode field -> field.desc.matches("[BSI]|Ljava/lang/(String|Integer);");
-            case InvokeDynamicInsnNode dynamic -> !dynamic.bsm.getOwner().equals(LAMBDA_FACTORY);
-            default -> instruction.getOpcode() != ANEWARRAY;
-        };
     }
 
     private boolean isUnprobed(AbstractInsnNode instruction) {
@@ -301,37 +286,12 @@ public final class InputFlow implements Opcodes {
         } else if (opcode >= I2L && opcode <= I2S) {
             return values.getFirst();
         } else if (opcode >= IADD && opcode <= IINC) {
-            return applyArithmetic(operation, values);
+            if (Arithmetic.computesDifference(opcode)) {
+                addOperands(operation, Arithmetic.selectOffsets(values), CallKind.COMPARISON, true);
+            }
+            return Arithmetic.deriveResult(opcode, values);
         }
         return Set.of(Marker.COMPUTED);
-    }
-
-    private Set<Origin> applyArithmetic(Operation operation, List<Set<Origin>> values) {
-        boolean isDifference =
-                Arithmetic.computesDifference(operation.instruction().getOpcode());
-        if (isDifference) {
-            addOffsets(operation, values);
-        }
-        Set<Origin> number = derive(values.stream().map(Origins::selectInput).toList());
-        for (int index = 0; index < values.size(); index++) {
-            // A factor, a divisor or a mask is no operand.
-            boolean keepsConstants = !hasInput(number) && (index == 0 || isDifference);
-            values.get(index).stream()
-                    .filter(origin ->
-                            keepsConstants ? Origins.mayBeIdentifier(origin) : unwrap(origin) instanceof Setting)
-                    .forEach(number::add);
-        }
-        return number;
-    }
-
-    /** The difference between a field and a number compares them. */
-    private void addOffsets(Operation operation, List<Set<Origin>> values) {
-        List<Set<Origin>> terms = values.stream()
-                .map(value -> Sets.filter(
-                        value,
-                        origin -> origin instanceof Marker || (!hasInput(value) && Origins.mayBeIdentifier(origin))))
-                .toList();
-        addOperands(operation, terms, CallKind.COMPARISON, true);
     }
 
     /** A switch over strings has the hash codes of its cases as its keys, and then compares the strings. */
@@ -369,9 +329,9 @@ public final class InputFlow implements Opcodes {
     }
 
     private Set<Origin> callDynamic(Operation operation, InvokeDynamicInsnNode dynamic, List<Set<Origin>> values) {
-        if (dynamic.bsm.getOwner().equals(LAMBDA_FACTORY)) {
+        if (dynamic.bsm.getOwner().equals(Operation.LAMBDA_FACTORY)) {
             values.forEach(value -> graph.addOrigins(new Capture(dynamic), value));
-            for (JobMethod target : listTargets((Handle) dynamic.bsmArgs[1])) {
+            for (JobMethod target : callTargets.listTargets((Handle) dynamic.bsmArgs[1])) {
                 for (int index = 0; index < values.size(); index++) {
                     graph.addOrigins(new Slot(target, index), values.get(index));
                 }
@@ -397,7 +357,7 @@ public final class InputFlow implements Opcodes {
     private Set<Origin> callMethod(Operation operation, MethodInsnNode call, List<Set<Origin>> values) {
         Set<Origin> result = new HashSet<>();
         boolean isVirtual = call.getOpcode() == INVOKEVIRTUAL || call.getOpcode() == INVOKEINTERFACE;
-        for (JobMethod target : listTargets(call.owner, call.name, call.desc, isVirtual)) {
+        for (JobMethod target : callTargets.listTargets(call.owner, call.name, call.desc, isVirtual)) {
             // A library type stands for too many classes; its overrides run as callbacks of the objects at hand.
             if (hierarchy.isAnalyzed(call.owner)) {
                 for (int index = 0; index < values.size(); index++) {
@@ -516,7 +476,7 @@ public final class InputFlow implements Opcodes {
             case COMBINATION -> {
                 sources.addAll(arguments);
                 if (owner.startsWith("java/math/") && name.matches("add|subtract")) {
-                    addOffsets(operation, flattened);
+                    addOperands(operation, Arithmetic.selectOffsets(flattened), CallKind.COMPARISON, true);
                 }
                 if (name.matches("set.*|add") && CallKind.mayMutateOperands(owner, name)) {
                     arguments.forEach(argument -> graph.addContent(values.getFirst(), argument));
@@ -635,8 +595,8 @@ public final class InputFlow implements Opcodes {
                 continue;
             }
             List<JobMethod> targets = creation instanceof InvokeDynamicInsnNode lambda
-                    ? listTargets((Handle) lambda.bsmArgs[1])
-                    : listCallbacks(((TypeInsnNode) creation).desc);
+                    ? callTargets.listTargets((Handle) lambda.bsmArgs[1])
+                    : callTargets.listCallbacks(((TypeInsnNode) creation).desc);
             if (arguments == null && (!targets.isEmpty() || creation instanceof InvokeDynamicInsnNode)) {
                 Set<Origin> elements =
                         graph.flatten(values.stream().flatMap(Set::stream).collect(Collectors.toSet()));
@@ -680,36 +640,6 @@ public final class InputFlow implements Opcodes {
             }
         }
         return method.getDesc().endsWith(")Z") ? Set.of() : derive(List.of(graph.flatten(captured), arguments));
-    }
-
-    private List<JobMethod> listCallbacks(String type) {
-        return callbacksByType.computeIfAbsent(
-                type,
-                _ -> methodsBySignature.values().stream()
-                        .flatMap(List::stream)
-                        .filter(method -> !method.hasAccess(ACC_STATIC)
-                                && !method.node().name.matches("<init>|write|readFields")
-                                && hierarchy.isSubtype(type, method.owner())
-                                && hierarchy.mayBeCalledByLibrary(method.node().name, method.node().desc))
-                        .toList());
-    }
-
-    private List<JobMethod> listTargets(Handle handle) {
-        return hierarchy.isAnalyzed(handle.getOwner())
-                ? listTargets(
-                        handle.getOwner(),
-                        handle.getName(),
-                        handle.getDesc(),
-                        handle.getTag() == H_INVOKEVIRTUAL || handle.getTag() == H_INVOKEINTERFACE)
-                : List.of();
-    }
-
-    private List<JobMethod> listTargets(String owner, String name, String descriptor, boolean isVirtual) {
-        JobMethod resolved = hierarchy.findAnalyzedMethod(owner, name, descriptor);
-        return methodsBySignature.getOrDefault(name + descriptor, List.of()).stream()
-                .filter(method -> (resolved != null && method.owner().equals(resolved.owner()))
-                        || (isVirtual && hierarchy.isSubtype(method.owner(), owner)))
-                .toList();
     }
 
     private void addOperands(Operation operation, List<Set<Origin>> values, CallKind kind, boolean isNumeric) {

@@ -11,9 +11,12 @@ import java.util.function.Predicate;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
@@ -24,6 +27,8 @@ import org.objectweb.asm.tree.analysis.SourceValue;
 
 /** An instruction, and for each operand the instructions and parameters that may give it. */
 record Operation(JobMethod method, AbstractInsnNode instruction, List<Set<AbstractInsnNode>> operands) {
+    static final String LAMBDA_FACTORY = "java/lang/invoke/LambdaMetafactory";
+
     /** Stands for a parameter in {@code operands}. The receiver has the index 0. */
     static final class Parameter extends LabelNode {
         final int index;
@@ -51,6 +56,17 @@ record Operation(JobMethod method, AbstractInsnNode instruction, List<Set<Abstra
 
     static boolean isLoopCounter(Set<AbstractInsnNode> sources) {
         return sources.stream().anyMatch(source -> source.getOpcode() == Opcodes.IINC);
+    }
+
+    /** A new array or lambda does not, since its content and its result have their own origins. */
+    boolean inheritsDependences() {
+        return switch (instruction) {
+            case MethodInsnNode _ -> false;
+            // Such a field may hold the index or the name of a column.
+            case FieldInsnNode field -> field.desc.matches("[BSI]|Ljava/lang/(String|Integer);");
+            case InvokeDynamicInsnNode dynamic -> !dynamic.bsm.getOwner().equals(LAMBDA_FACTORY);
+            default -> instruction.getOpcode() != Opcodes.ANEWARRAY;
+        };
     }
 
     /** Whether a later instruction jumps to this one or to an earlier one. */

@@ -51,9 +51,7 @@ final class ReducePath {
     private @Nullable Frame peeledFrame;
 
     private int peeledSiteIndex;
-    /** The classes of the immutable objects in that frame's locals before the first iteration, by slot. */
-    private final Map<Integer, Type> peeledLocalTypes = new LinkedHashMap<>();
-
+    private final LocalTypes peeledLocalTypes = new LocalTypes();
     private Object stepKey = "";
     private int stepStart;
     private int consumedCount;
@@ -230,10 +228,9 @@ final class ReducePath {
         }
     }
 
-    /** Records that storing {@code value} in an array of {@code elementType} may throw. */
+    /** Records that storing {@code value} may throw. The term of a local has only the type of its initial value. */
     void checkArrayStore(Term value, Type elementType) {
         if (loop != null && value.getKind() == Term.Kind.STATE && value.getDetail() instanceof Cell.Local local) {
-            // The type of such a term is only that of the local's initial value.
             loop.elementTypes.put(local, elementType);
         } else if (!exploration.classes.isSubtype(value.getType().getInternalName(), elementType.getInternalName())) {
             check(Terms.ofOpaque("store", elementType, memory.takeSnapshot(value)));
@@ -607,11 +604,7 @@ final class ReducePath {
         if (exploration.specialization.peelsFirstIteration() && consumedCount == 0) {
             peeledFrame = frame;
             peeledSiteIndex = frame.index;
-            frame.listLiveSlots().stream()
-                    .filter(slot -> frame.getLocal(slot).isReference()
-                            && LibraryCalls.isImmutable(frame.getLocal(slot).getType()))
-                    .forEach(slot ->
-                            peeledLocalTypes.put(slot, frame.getLocal(slot).getType()));
+            peeledLocalTypes.recordTypes(frame);
             exploration.assumesFirstValue = true;
             return true;
         }
@@ -626,7 +619,7 @@ final class ReducePath {
         }
         frames.forEach(caller -> refuseResumingHandlers(caller, caller == frame));
         if (peeledFrame != null) {
-            requireSameClasses(frame);
+            peeledLocalTypes.requireSameTypes(frame);
             carryIntegersOfFirstValue(frame);
         }
         LoopRecording entered = exploration.loops.computeIfAbsent(
@@ -646,15 +639,6 @@ final class ReducePath {
         memory.phase = Phase.AFTER_LOOP;
         entered.locals.forEach((slot, cell) -> frame.locals[slot] = Terms.ofOpaque(cell, cell.type()));
         exploration.unorderedCells.forEach(cell -> memory.cells.put(cell, cell.toTerm()));
-    }
-
-    /** The rewritten loop casts a summed local to one class, also before the first iteration. */
-    private void requireSameClasses(Frame frame) {
-        peeledLocalTypes.forEach((slot, type) -> {
-            if (!frame.getLocal(slot).getType().equals(type)) {
-                throw UnprovenException.forUnsupported("assigns objects of several classes to one variable");
-            }
-        });
     }
 
     /** Makes them state at once; as unknown invariants, a test of a counter would repeat the first iteration's writes. */
