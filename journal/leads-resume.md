@@ -32,7 +32,11 @@ manual allows a rerun of a job whose output is gone, but here the resume's own c
 | A method near 64 KB no longer fits after `AccessRewriter` | Fixed: the large methods of such a class are not observed, and count as a subprocess. |
 | A driver that deletes its output first runs its job in each resume | Kept, unless new versions would recall a driver whose input the run has consumed. To skip it would trade a needless job for a stale result after a read that is not observed. |
 | A driver that only lists files, as for an index, is called again after a later driver has archived them | **Not fixed**, and not reproduced. Only opened files and the input of jobs count as input. |
-| A failed driver without a job exports archived input to a local file or a database again | **Not fixed**, and not reproduced. Only its cluster files and its jobs' tables are protected. |
+| A failed driver without a job exports archived input to a database again | **Not fixed**, and not reproduced. Only its files and its jobs' tables are protected. |
+| A failed driver without a job adds to a file of totals that it reads and rewrites, and keeps its input | **Not fixed**, and not reproduced. That file cannot be told from a log. |
+| A driver lists consumed input itself, and writes the result to a new name, such as a timestamp | **Not fixed**, and not reproduced. The earlier result stays, but the new one looks like remaining work. |
+| A driver first moves files one by one to an existing directory, deletes its output, and gives its job only the files that it has just moved | **Not fixed**, and not reproduced. The resume deletes the output before it refuses the empty job. The input stays. |
+| A failed task's move of its input stays, and the resumed job does not read that file | **Not fixed**, and not reproduced. It cannot be told from the quarantine of a bad file. |
 | Tasks' reads outside the cluster, and the calls of `-libjars` classes in a driver | **Not fixed.** A resume cannot tell whether a table has changed without running the job, and Hadoop's own loader defines those classes. |
 
 The tests of the fixes are `ResumeTest.skippedDriverSeesWhatOnlyHadoopReadsAndSkippedJobKeepsItsId` and `ExitRewriterTest`.

@@ -143,8 +143,8 @@ class CommandLineTest {
 
         CommandResult result = cordon.run("explain", jar, DRIVER, "-Dupload=" + source, "/words.txt", "/unused");
 
-        assertThat(source).exists();
-        result.assertFailure(1, "refuses to remove the local path");
+        assertThat(source).hasContent("a");
+        result.assertFailure(1, "refuses to remove the local path " + source);
     }
 
     @Test

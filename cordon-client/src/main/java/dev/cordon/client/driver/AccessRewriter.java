@@ -86,10 +86,11 @@ final class AccessRewriter extends BufferedMethod {
             Type type = operands.get(index);
             code.insert(new VarInsnNode(type.getOpcode(ISTORE), local));
             reloads.add(new VarInsnNode(type.getOpcode(ILOAD), local));
-            if (type.getSort() >= Type.ARRAY) {
+            if (type.getSort() >= Type.ARRAY || type.getSort() == Type.BOOLEAN) {
                 code.add(new InsnNode(DUP));
                 code.add(new IntInsnNode(SIPUSH, index));
-                code.add(new VarInsnNode(ALOAD, local));
+                code.add(new VarInsnNode(type.getOpcode(ILOAD), local));
+                addBoxing(code, type);
                 code.add(new InsnNode(AASTORE));
             }
             if (deleteSourceIndex == index) {
@@ -108,15 +109,7 @@ final class AccessRewriter extends BufferedMethod {
         Type result = Type.getReturnType(call.desc);
         InsnList code = new InsnList();
         code.add(new InsnNode(result.getSize() == 2 ? DUP2 : DUP));
-        if (result.getSort() < Type.ARRAY) {
-            String box = switch (result.getSort()) {
-                case Type.BOOLEAN -> "java/lang/Boolean";
-                case Type.LONG -> "java/lang/Long";
-                default -> "java/lang/Integer";
-            };
-            code.add(new MethodInsnNode(
-                    INVOKESTATIC, box, "valueOf", Type.getMethodDescriptor(Type.getObjectType(box), result), false));
-        }
+        addBoxing(code, result);
         code.add(new VarInsnNode(ALOAD, firstFreeLocal));
         code.add(
                 call.desc.startsWith("(Ljava/lang/String;")
@@ -124,6 +117,18 @@ final class AccessRewriter extends BufferedMethod {
                         : new InsnNode(ACONST_NULL));
         code.add(createCall("afterSqlCall", "(Ljava/lang/Object;Ljava/lang/Object;Ljava/lang/String;)V"));
         return code;
+    }
+
+    private static void addBoxing(InsnList code, Type type) {
+        if (type.getSort() < Type.ARRAY) {
+            String box = switch (type.getSort()) {
+                case Type.BOOLEAN -> "java/lang/Boolean";
+                case Type.LONG -> "java/lang/Long";
+                default -> "java/lang/Integer";
+            };
+            code.add(new MethodInsnNode(
+                    INVOKESTATIC, box, "valueOf", Type.getMethodDescriptor(Type.getObjectType(box), type), false));
+        }
     }
 
     private static MethodInsnNode createCall(String name, String descriptor) {

@@ -2,6 +2,7 @@ package dev.cordon.client.driver;
 
 import dev.cordon.protocol.catalog.PathDepth;
 import java.io.File;
+import java.io.IOException;
 import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.http.HttpRequest;
@@ -21,6 +22,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.RawLocalFileSystem;
@@ -65,6 +68,15 @@ public final class DriverCalls {
             Pattern.compile("(?i).*(write|output|print|create|delete|mkdir|append|store|touch|toLocal).*");
     private static final Pattern REMOVING_NAME =
             Pattern.compile("(?i).*\\.(\\w*delete|cleanDirectory|rename|move(?!FromLocal|ToLocal))\\w*");
+    /** These discard the content of their last path, unless they are told to append. */
+    private static final Pattern OVERWRITING_METHOD =
+            Pattern.compile("java/(io/(File(Writer|OutputStream)|Print(Writer|Stream))|util/Formatter)\\.<init>"
+                    + "|(java|com/(google|fasterxml)|org/apache)/.*\\.((write|copy|move|rename)\\w*"
+                    + "|(new|open)\\w*(Writer|OutputStream)|as\\w+Sink|create|truncate)");
+
+    private static final Pattern READING_METHOD = Pattern.compile(
+            ".*((Reader|InputStream|Scanner|(RandomAccess|Zip)File)\\.<init>|\\.((read|copy|parse|load)\\w*|lines|lineIterator|open"
+                    + "|(new|open)\\w*(Reader|InputStream|Channel)|as\\w+Source|toByteArray|toString))");
     private static final Pattern COPYING_NAME = Pattern.compile("(?i).*\\.(copy|move|rename).*");
     private static final Pattern LISTING_NAME = Pattern.compile("(?i).*(\\.list|DirectoryStream).*");
     private static final Pattern WALKING_NAME =
@@ -115,10 +127,13 @@ public final class DriverCalls {
         findAccesses(WALKER.getCallerClass()).ifPresent(ExternalAccesses::recordCommand);
     }
 
-    /** {@code method} is OWNER.NAME. {@code operands} start with the receiver, and are null for primitive values. */
-    public static void beforeCall(String method, @Nullable Object[] operands) throws SQLException {
+    /** {@code method} is OWNER.NAME. {@code operands} start with the receiver, and are null for primitives other than booleans. */
+    public static void beforeCall(String method, @Nullable Object[] operands) throws IOException, SQLException {
         Class<?> caller = WALKER.getCallerClass();
-        findDryRunGuard(caller).ifPresent(guard -> checkCall(guard, method, Arrays.asList(operands)));
+        if (DriverClassLoader.find(caller.getClassLoader()).orElse(null) instanceof DriverClassLoader loader
+                && !LIBRARY_CLASS.matcher(caller.getName()).matches()) {
+            checkCall(loader.getEnvironment(), method, Arrays.asList(operands));
+        }
         if (findAccesses(caller).orElse(null) instanceof ExternalAccesses accesses) {
             recordCall(accesses, method, Arrays.asList(operands));
         }
@@ -150,14 +165,109 @@ public final class DriverCalls {
                 .flatMap(loader -> loader.getEnvironment().findDryRunGuard());
     }
 
-    static void checkCall(DryRunGuard guard, String method, List<@Nullable Object> operands) {
+    /** {@code signature} is OWNER.NAME with the descriptor appended. */
+    static boolean mayDiscardFile(String signature) {
+        String method = signature.substring(0, signature.indexOf('('));
+        return (PATH_TYPE.matcher(signature).find() || method.startsWith("java/io/"))
+                && (REMOVING_NAME.matcher(method).matches()
+                        || OVERWRITING_METHOD.matcher(method).matches());
+    }
+
+    static void checkCall(DriverEnvironment environment, String method, List<@Nullable Object> operands)
+            throws IOException {
+        Optional<DryRunGuard> guard = environment.findDryRunGuard();
         if (SQL_METHOD.matcher(method).matches()) {
-            findSql(method, operands).ifPresent(guard::checkSql);
-        } else if (REMOVING_NAME.matcher(method).matches()) {
-            listLocalPaths(method, operands).stream().limit(1).forEach(guard::checkRemoval);
-        } else if (WRITING_NAME.matcher(method).matches() || method.contains(".copy")) {
-            listLocalPaths(method, operands).forEach(guard::recordWrite);
+            guard.ifPresent(dryRun -> findSql(method, operands).ifPresent(dryRun::checkSql));
+            return;
         }
+        List<String> paths = listLocalPaths(method, operands);
+        if (paths.isEmpty()) {
+            return;
+        }
+        boolean removes =
+                REMOVING_NAME.matcher(method).matches() || hasOption(operands, StandardOpenOption.DELETE_ON_CLOSE);
+        boolean overwrites = overwritesLastPath(method, operands, paths.size());
+        boolean reads = READING_METHOD.matcher(method).matches()
+                && !(overwrites && paths.size() == 1 && method.contains(".copy"));
+        if (guard.orElse(null) instanceof DryRunGuard dryRun) {
+            if (removes) {
+                dryRun.checkRemoval(paths.getFirst());
+            } else if (reads) {
+                dryRun.recordRead(paths.getFirst());
+            }
+            if (overwrites) {
+                dryRun.checkOverwrite(paths.getLast());
+            } else if (WRITING_NAME.matcher(method).matches()) {
+                paths.forEach(dryRun::recordWrite);
+            }
+        } else if (environment.findLocalFileListener().orElse(null) instanceof LocalFileListener listener) {
+            if (removes) {
+                listener.beforeLocalChange(paths.getFirst());
+                listener.beforeLocalRemoval(paths.getFirst());
+            } else if (reads) {
+                listener.beforeLocalRead(paths.getFirst(), false);
+            }
+            if (overwrites) {
+                listener.beforeLocalChange(paths.getLast());
+            }
+            reportUpload(listener, method, operands);
+        }
+    }
+
+    private static void reportUpload(LocalFileListener listener, String method, List<@Nullable Object> operands)
+            throws IOException {
+        if (method.endsWith("FromLocalFile") || (method.endsWith("/FileUtil.copy") && hasLocalSource(operands))) {
+            boolean deletesSource = method.contains(".move")
+                    || operands.stream()
+                            .filter(Boolean.class::isInstance)
+                            .limit(1)
+                            .anyMatch(Boolean.TRUE::equals);
+            for (String path : listUploadedPaths(operands)) {
+                listener.beforeLocalRead(path, true);
+                if (deletesSource) {
+                    listener.beforeLocalRemoval(path);
+                }
+            }
+        }
+    }
+
+    private static boolean overwritesLastPath(String method, List<@Nullable Object> operands, int localPathCount) {
+        if (!OVERWRITING_METHOD.matcher(method).matches() && operands.stream().noneMatch(DriverCalls::isWriteMode)) {
+            return false;
+        }
+        if (COPYING_NAME.matcher(method).matches()) {
+            return !method.contains("FromLocal") && localPathCount > (hasLocalSource(operands) ? 1 : 0);
+        }
+        // Hadoop's boolean parameters select overwriting, and the others appending.
+        return !hasOption(operands, StandardOpenOption.APPEND)
+                && (method.startsWith("org/apache/hadoop/") || !operands.contains(true));
+    }
+
+    /** Compares names, since libraries have enums of their own. */
+    private static boolean hasOption(List<@Nullable Object> operands, StandardOpenOption expected) {
+        return operands.stream()
+                .flatMap(operand -> operand instanceof Object[] options
+                        ? Arrays.stream(options)
+                        : operand instanceof Set<?> options ? options.stream() : Stream.empty())
+                .anyMatch(option ->
+                        option instanceof Enum<?> constant && constant.name().equals(expected.name()));
+    }
+
+    private static List<String> listUploadedPaths(List<@Nullable Object> operands) {
+        return IntStream.range(0, operands.size())
+                .mapToObj(index -> listLocalPaths("copyFromLocalFile", operands.subList(index, index + 1)))
+                .filter(paths -> !paths.isEmpty())
+                .findFirst()
+                .orElse(List.of());
+    }
+
+    private static boolean hasLocalSource(List<@Nullable Object> operands) {
+        Object source = operands.getFirst();
+        return source instanceof File || source instanceof Path || isLocalFileSystem(source);
+    }
+
+    private static boolean isLocalFileSystem(@Nullable Object operand) {
+        return operand instanceof LocalFileSystem || operand instanceof RawLocalFileSystem;
     }
 
     private static Optional<String> findText(List<@Nullable Object> operands) {
@@ -300,9 +410,7 @@ public final class DriverCalls {
             return List.of(name);
         }
         boolean isLocalCall = LOCAL_PATH_METHOD.matcher(method).matches()
-                || operands.stream()
-                        .anyMatch(
-                                operand -> operand instanceof LocalFileSystem || operand instanceof RawLocalFileSystem);
+                || operands.stream().anyMatch(DriverCalls::isLocalFileSystem);
         List<String> paths = new ArrayList<>();
         for (Object operand : operands) {
             for (Object element : operand instanceof Object[] array ? array : new Object[] {operand}) {

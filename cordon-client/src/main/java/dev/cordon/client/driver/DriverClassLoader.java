@@ -46,6 +46,7 @@ public final class DriverClassLoader extends PackageLoader implements DefaultRes
         BundledServices.loadSharedCodecs();
         Map<String, String> settings = BundledServices.createSettings(this, ZstdCodec.class.getName());
         settings.putAll(environment.getSiteSettings());
+        environment.findDryRunGuard().ifPresent(_ -> settings.putAll(DryRunFileSystem.SITE_SETTINGS));
         resources = new HadoopResources(settings);
     }
 

@@ -1,9 +1,15 @@
 package dev.cordon.client.driver;
 
+import static java.nio.file.Files.readAttributes;
+
 import com.google.common.collect.Streams;
 import com.google.common.io.Files;
 import dev.cordon.jvm.SqlStatements;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -12,34 +18,71 @@ import java.util.concurrent.ConcurrentHashMap;
  * stored. Thread-safe.
  */
 public final class DryRunGuard {
+    private final FileTime startTime;
     private final Set<File> createdFiles = ConcurrentHashMap.newKeySet();
+    private final Set<File> readFiles = ConcurrentHashMap.newKeySet();
     private volatile boolean hasDroppedWrite;
+
+    public DryRunGuard(Instant startTime) {
+        this.startTime = FileTime.from(startTime);
+    }
 
     public void recordDroppedWrite() {
         hasDroppedWrite = true;
     }
 
+    void recordRead(String path) {
+        readFiles.add(normalizePath(path));
+    }
+
     /** Precedes a write of the local file {@code path}. */
     void recordWrite(String path) {
-        File file = new File(path).getAbsoluteFile();
+        File file = normalizePath(path);
         if (file.length() == 0 && !file.isDirectory()) {
             createdFiles.add(file);
         }
     }
 
-    /** Precedes the deletion or the move of the local file or directory {@code path}. */
-    void checkRemoval(String path) {
-        File file = new File(path).getAbsoluteFile();
-        if (hasDroppedWrite
-                && Streams.stream(Files.fileTraverser().breadthFirst(file)).anyMatch(this::isEarlierFile)) {
-            throw new IllegalStateException(
-                    "explain has dropped the driver's writes to the cluster, so it refuses to remove the local path "
-                            + path);
+    /** Precedes a write that discards the content of {@code path}. A file that the driver only writes, such as a log, is no input. */
+    void checkOverwrite(String path) {
+        recordWrite(path);
+        File file = normalizePath(path);
+        if (readFiles.contains(file) && isEarlierFile(file)) {
+            throw createRefusal("overwrite", path);
         }
     }
 
+    /** Precedes the deletion or the move of the local file or directory {@code path}. Its upload may yet follow, from a copy. */
+    void checkRemoval(String path) {
+        if (Streams.stream(Files.fileTraverser().breadthFirst(normalizePath(path)))
+                .anyMatch(this::isEarlierFile)) {
+            throw createRefusal("remove", path);
+        }
+    }
+
+    private static IllegalStateException createRefusal(String operation, String path) {
+        return new IllegalStateException("explain drops the driver's writes to the cluster, so it refuses to "
+                + operation + " the local path " + path);
+    }
+
+    /** A new file whose write was not observed may have replaced an earlier one, as the output of {@code gzip} does. */
     private boolean isEarlierFile(File file) {
-        return file.exists() && !file.isDirectory() && !createdFiles.contains(file);
+        if (!file.isFile() || createdFiles.contains(file)) {
+            return false;
+        }
+        try {
+            return (hasDroppedWrite && file.length() > 0)
+                    || readAttributes(file.toPath(), BasicFileAttributes.class)
+                                    .creationTime()
+                                    .compareTo(startTime)
+                            < 0;
+        } catch (IOException e) {
+            return true;
+        }
+    }
+
+    private static File normalizePath(String path) {
+        return new File(Files.simplifyPath(new File(path).getAbsolutePath()));
     }
 
     /** Precedes the preparation or execution of {@code text}. */

@@ -1,12 +1,17 @@
 package dev.cordon.client.driver;
 
+import dev.cordon.jvm.ConstantPool;
 import dev.cordon.jvm.DefaultResources;
+import dev.cordon.jvm.MethodReferences;
 import dev.cordon.jvm.ProcessStateRewriter;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.ClassNode;
 
 /** Redirects calls and method references that would end the JVM to {@link DriverExit}. */
 final class ExitRewriter extends MethodVisitor {
@@ -18,7 +23,8 @@ final class ExitRewriter extends MethodVisitor {
         super(Opcodes.ASM9, next);
     }
 
-    static byte[] rewrite(byte[] bytecode) {
+    static byte[] rewrite(byte[] original) {
+        byte[] bytecode = addBridges(original);
         try {
             return rewrite(bytecode, Integer.MAX_VALUE);
         } catch (MethodTooLargeException e) {
@@ -32,6 +38,18 @@ final class ExitRewriter extends MethodVisitor {
                 next -> new StateLockRewriter(new AccessRewriter(
                         new HandlerBypass(new ExitRewriter(DefaultResources.redirectCalls(next))),
                         maxObservedInstructionCount)));
+    }
+
+    private static byte[] addBridges(byte[] bytecode) {
+        if (!ConstantPool.listStrings(bytecode).contains("java/lang/invoke/LambdaMetafactory")) {
+            return bytecode;
+        }
+        ClassNode node = new ClassNode();
+        new ClassReader(bytecode).accept(node, 0);
+        MethodReferences.addBridges(node, DriverCalls::mayDiscardFile);
+        ClassWriter writer = new ClassWriter(0);
+        node.accept(writer);
+        return writer.toByteArray();
     }
 
     @Override

@@ -11,11 +11,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -59,18 +61,17 @@ final class CallHistory {
 
     /**
      * The input files of the driver that it or a later driver has moved, deleted or replaced, and that nobody has provided again.
-     * A further call would not compute what the earlier ones did.
+     * A further call would not compute what the earlier ones did. The values are the versions that were read.
      */
-    SortedSet<String> listConsumedInputs(String driverName, Set<String> upstreamNames) throws IOException {
+    SortedMap<String, Long> listConsumedInputs(String driverName, Set<String> upstreamNames) throws IOException {
         List<DriverCall> ownCalls = listCalls(driverName);
         List<DriverCall> laterCalls = listLaterCalls(driverName, upstreamNames);
         Set<String> laterNames =
                 laterCalls.stream().map(DriverCall::getDriverName).collect(Collectors.toSet());
-        Set<String> ownOutputs = ownCalls.stream()
-                .flatMap(call -> call.getOutputPathsList().stream())
-                .collect(Collectors.toSet());
         Map<String, List<PathChange>> changesByPath = new HashMap<>();
         Map<String, Long> versionsByPath = new HashMap<>();
+        Set<Long> ownVersions = new HashSet<>();
+        Set<String> unrecordedOutputs = new HashSet<>();
         Set<String> rewrittenTrees = new TreeSet<>();
         for (DriverCall call : calls) {
             boolean isOwn = call.getDriverName().equals(driverName);
@@ -78,13 +79,25 @@ final class CallHistory {
                 rewrittenTrees.addAll(call.getOutputPathsList());
                 continue;
             }
+            Set<String> earlierOutputs = ownCalls.stream()
+                    .filter(own -> own.getCallId() < call.getCallId())
+                    .flatMap(own -> own.getOutputPathsList().stream())
+                    .collect(Collectors.toSet());
+            if (isOwn) {
+                call.getChangesList().stream()
+                        .filter(change -> change.getNewState() > 0)
+                        .forEach(change -> ownVersions.add(change.getNewState()));
+                if (!call.getEnded()) {
+                    unrecordedOutputs.addAll(call.getOutputPathsList());
+                }
+            }
             for (PathChange change : isOwn ? call.getReplacedInputsList() : call.getChangesList()) {
                 String path = change.getPath();
                 if (isWithin(path, rewrittenTrees)) {
                     continue;
                 }
                 changesByPath.computeIfAbsent(path, _ -> new ArrayList<>()).add(change);
-                boolean isOwnIntermediate = change.getNewState() == ABSENT && isWithin(path, ownOutputs);
+                boolean isOwnIntermediate = change.getNewState() == ABSENT && isWithin(path, earlierOutputs);
                 if (isOwn
                         ? !isOwnIntermediate
                         : ownCalls.stream().anyMatch(own -> hasRead(own, change.getOldState()))) {
@@ -92,18 +105,28 @@ final class CallHistory {
                 }
             }
         }
-        SortedSet<String> consumedPaths = new TreeSet<>();
+        SortedMap<String, Long> consumedInputs = new TreeMap<>();
         for (Map.Entry<String, Long> input : versionsByPath.entrySet()) {
             long state = cluster.readState(input.getKey());
             if (state != input.getValue()
                     && (state == ABSENT
+                            || ownVersions.contains(state)
+                            || isWithin(input.getKey(), unrecordedOutputs)
                             || changesByPath.getOrDefault(input.getKey(), List.of()).stream()
                                     .anyMatch(change ->
                                             change.getNewState() == state || change.getNewState() == UNKNOWN))) {
-                consumedPaths.add(input.getKey());
+                consumedInputs.put(input.getKey(), input.getValue());
             }
         }
-        return consumedPaths;
+        return consumedInputs;
+    }
+
+    /** Whether all {@code consumedPaths} are still where the driver moved them before it read them, so that it can read them again. */
+    static boolean areRelocated(Set<String> consumedPaths, List<DriverCall> ownCalls) {
+        return ownCalls.stream()
+                .flatMap(call -> call.getRelocatedPathsList().stream())
+                .collect(Collectors.toSet())
+                .containsAll(consumedPaths);
     }
 
     /** Whether the file with {@code version} was an input of {@code call}. */

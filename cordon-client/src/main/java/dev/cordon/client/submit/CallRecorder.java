@@ -34,8 +34,21 @@ final class CallRecorder {
     private final Map<String, Long> oldStatesByPath = new HashMap<>();
 
     private final Set<Long> drainedJobIds = new HashSet<>();
+    /** The first path of each earlier file that the call has changed, until it reads that file at another path. */
+    private final Map<Long, String> oldPathsByVersion = new HashMap<>();
+    /** The first paths of the files that the call has read after it moved them. */
+    private final Set<String> movedInputPaths = new HashSet<>();
+    /** The sources and targets of the renames that {@link DriverCall#getRelocatedPathsList} describes. */
+    private final Set<String> relocatedTrees = new HashSet<>();
+
+    private final Map<Long, String> outputPathsByVersion = new HashMap<>();
+    private final DriverCall.Builder localRemovals = DriverCall.newBuilder();
+    private final Set<String> localPaths = new HashSet<>();
+    private final Set<String> unstoredLocalPaths = new HashSet<>();
+
     private boolean hasPartialRecords;
     private boolean hasReplacedInput;
+    private boolean hasDeletedPath;
 
     CallRecorder(CallJournal journal, PathStates cluster, DriverInputs inputs, String driverName) {
         this.journal = journal;
@@ -48,7 +61,8 @@ final class CallRecorder {
     }
 
     /** Supersedes an earlier call's end, which must not count again while a job of this call may still commit. */
-    synchronized void recordStart() throws IOException {
+    synchronized void recordStart(boolean hasConsumedInput) throws IOException {
+        hasReplacedInput = hasConsumedInput;
         writePartialRecord(identity.toBuilder());
     }
 
@@ -62,6 +76,7 @@ final class CallRecorder {
         states.forEach((entryPath, state) -> {
             if (!isWithin(entryPath, writtenTrees) && oldStatesByPath.putIfAbsent(entryPath, state) == null) {
                 record.addChanges(createChange(entryPath, state, UNKNOWN));
+                oldPathsByVersion.put(state, entryPath);
             }
         });
         if (writtenTrees.add(path)) {
@@ -73,11 +88,62 @@ final class CallRecorder {
                     .forEach(
                             file -> record.addReplacedInputs(createChange(file.getPath(), file.getVersion(), UNKNOWN)));
         }
+        storeChanges(record);
+    }
+
+    /** Once an input is replaced, each written path may hold a result that cannot be computed again. */
+    private void storeChanges(DriverCall.Builder record) throws IOException {
         hasReplacedInput |= record.getReplacedInputsCount() > 0;
         if (record.getChangesCount() + record.getReplacedInputsCount() > 0
-                || (hasReplacedInput && !unstoredTrees.isEmpty())) {
-            writePartialRecord(record.addAllWrittenPaths(unstoredTrees).addAllOutputPaths(outputPaths));
+                || (hasReplacedInput && unstoredTrees.size() + unstoredLocalPaths.size() > 0)) {
+            writePartialRecord(record.addAllWrittenPaths(unstoredTrees)
+                    .addAllOutputPaths(outputPaths)
+                    .addAllLocalPaths(unstoredLocalPaths));
             unstoredTrees.clear();
+            unstoredLocalPaths.clear();
+        }
+    }
+
+    /** Precedes a read of {@code files} by the driver or a job. */
+    synchronized void recordReads(List<InputFile> files) throws IOException {
+        DriverCall.Builder record = identity.toBuilder();
+        for (InputFile file : files) {
+            if (oldPathsByVersion.get(file.getVersion()) instanceof String oldPath && !oldPath.equals(file.getPath())) {
+                oldPathsByVersion.remove(file.getVersion());
+                movedInputPaths.add(oldPath);
+                addMovedInput(record, oldPath, UNKNOWN);
+            }
+        }
+        storeChanges(record);
+    }
+
+    private void addMovedInput(DriverCall.Builder record, String oldPath, long newState) {
+        record.addReplacedInputs(createChange(oldPath, oldStatesByPath.getOrDefault(oldPath, ABSENT), newState));
+        if (isWithin(oldPath, relocatedTrees)) {
+            record.addRelocatedPaths(oldPath);
+        }
+    }
+
+    synchronized void recordDeletion() {
+        hasDeletedPath = true;
+    }
+
+    /** Precedes the removal of the local input {@code absolutePath}. A further call would repeat a deletion, which may then reach the upload. */
+    synchronized void recordLocalRemoval(String absolutePath, boolean isUploaded) throws IOException {
+        String path = LocalInputs.PREFIX + absolutePath;
+        DriverCall removal = DriverCall.newBuilder()
+                .addReplacedInputs(createChange(path, LocalInputs.VERSION, ABSENT))
+                .addAllRelocatedPaths(isUploaded && !hasDeletedPath ? List.of(path) : List.of())
+                .build();
+        localRemovals.mergeFrom(removal);
+        storeChanges(identity.toBuilder().mergeFrom(removal));
+    }
+
+    /** Precedes a change of the absolute local {@code path}. */
+    synchronized void recordLocalChange(String path) throws IOException {
+        if (localPaths.add(path)) {
+            unstoredLocalPaths.add(path);
+            storeChanges(identity.toBuilder());
         }
     }
 
@@ -105,9 +171,22 @@ final class CallRecorder {
         outputPaths.remove(path);
     }
 
-    synchronized void recordRename(String source, String target) {
-        if (isWithin(source, outputPaths)) {
+    /** Precedes {@link #recordWrite} for {@code source} and {@code target}. */
+    synchronized void recordRename(String source, String target) throws IOException {
+        if (relocatedTrees.size() == writtenTrees.size()
+                && listAncestors(target).stream().noneMatch(oldStatesByPath::containsKey)) {
+            relocatedTrees.addAll(List.of(source, target));
+        }
+        if (PathStates.findTree(source, outputPaths).orElse(null) instanceof String outputPath) {
             outputPaths.add(target);
+            DriverCall.Builder record = identity.toBuilder();
+            for (long state :
+                    cluster.readStates(source, PathDepth.PATH_DEPTH_TREE).values()) {
+                if (state > 0 && outputPathsByVersion.putIfAbsent(state, outputPath) == null) {
+                    record.putOutputPathsByVersion(state, outputPath);
+                }
+            }
+            writePartialRecord(record);
         }
     }
 
@@ -130,7 +209,8 @@ final class CallRecorder {
     }
 
     /** {@code completion} is empty if the call has failed. */
-    synchronized void recordEnd(ByteString completion, Map<Long, Boolean> removalsByJobId) throws IOException {
+    synchronized void recordEnd(ByteString completion, Map<Long, Boolean> removalsByJobId, List<Long> succeededJobIds)
+            throws IOException {
         inputs.getOldStatesByTaskPath().forEach((path, state) -> {
             if (!isWithin(path, writtenTrees)) {
                 oldStatesByPath.putIfAbsent(path, state);
@@ -146,10 +226,14 @@ final class CallRecorder {
             }
         }
         DriverCall.Builder record = identity.toBuilder()
+                .mergeFrom(localRemovals.build())
                 .setEnded(true)
                 .setCompletion(completion)
                 .putAllRemovalsByJobId(removalsByJobId)
                 .addAllDrainedJobIds(drainedJobIds)
+                .addAllSucceededJobIds(succeededJobIds)
+                .putAllOutputPathsByVersion(outputPathsByVersion)
+                .addAllLocalPaths(localPaths)
                 .addAllWrittenPaths(writtenTrees)
                 .addAllOutputPaths(outputPaths);
         for (String path : Sets.union(oldStatesByPath.keySet(), newStates.keySet())) {
@@ -167,6 +251,7 @@ final class CallRecorder {
                 record.addReplacedInputs(createChange(file.getPath(), file.getVersion(), newState));
             }
         }
+        movedInputPaths.forEach(path -> addMovedInput(record, path, newStates.getOrDefault(path, ABSENT)));
         addVersionBounds(record, inputFiles);
         journal.writeRecord(record);
         if (hasPartialRecords) {

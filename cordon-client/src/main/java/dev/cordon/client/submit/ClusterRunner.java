@@ -9,7 +9,7 @@ import dev.cordon.client.driver.DriverResult;
 import dev.cordon.client.driver.DriverRunner;
 import dev.cordon.protocol.catalog.RunClient;
 import dev.cordon.protocol.job.JobReport;
-import dev.cordon.protocol.run.DriverCall;
+import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.transport.Failures;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.StorageClient;
@@ -20,7 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedSet;
+import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.fs.FileSystem;
@@ -46,6 +46,7 @@ public final class ClusterRunner implements DriverRunner {
     private final AtomicInteger activePollCount = new AtomicInteger();
     private final CallJournal journal;
     private final PathStates pathStates;
+    private final InterruptedCalls interruptedCalls;
     private boolean hasRecordedInterruptedCalls;
     private volatile Map<String, Driver> driversByName = Map.of();
 
@@ -68,30 +69,34 @@ public final class ClusterRunner implements DriverRunner {
         splits = new SplitCache(storage.catalog());
         journal = new CallJournal(files, options);
         pathStates = PathStates.fromCatalog(storage.catalog());
+        interruptedCalls = new InterruptedCalls(journal, storage.catalog(), this::waitForJob);
     }
 
     /** Succeeds only when the driver exits with status 0 and every job that it submitted has committed. */
     @Override
     public DriverResult run(Driver driver) throws InterruptedException {
         try {
-            CallHistory history = new CallHistory(listCalls(), pathStates);
+            InterruptedCalls.PendingJobs earlierJobs = waitForEarlierJobs(driver);
+            CallHistory history = new CallHistory(journal.listCalls(), pathStates);
             ResumePlanner planner = new ResumePlanner(history, driversByName, this::computeDriverKey);
             if (planner.canSkip(driver)) {
                 return DriverResult.SUCCESS;
             }
-            SortedSet<String> consumedPaths = planner.listConsumedInputs(driver);
+            SortedMap<String, Long> consumedInputs = history.listConsumedInputs(driver.name(), driver.upstreamNames());
             ConsumedInputGuard guard = new ConsumedInputGuard(
-                    consumedPaths,
+                    consumedInputs,
                     history.listCalls(driver.name()),
                     history.listLaterCalls(driver.name(), driver.upstreamNames()),
-                    pathStates);
-            if (planner.hasSucceeded(driver) && !consumedPaths.isEmpty()) {
+                    pathStates,
+                    earlierJobs);
+            if (planner.hasSucceeded(driver)
+                    && !planner.listConsumedInputs(driver).isEmpty()) {
                 throw guard.refuse(
                         "its code, its arguments or something else that it used has changed since it succeeded");
             }
             DriverSession session = new DriverSession(this, driver, guard, history.listCalls(driver.name()));
             if (history.findLastCall(driver.name()).isPresent()) {
-                session.getRecorder().orElseThrow().recordStart();
+                session.getRecorder().orElseThrow().recordStart(!consumedInputs.isEmpty());
             }
             DriverResult result = session.finish(driver.run(session));
             return result.exitStatus() == Failures.EXIT_UNAVAILABLE ? result : recordEnd(session, result);
@@ -100,25 +105,36 @@ public final class ClusterRunner implements DriverRunner {
         }
     }
 
-    private List<DriverCall> listCalls() throws IOException {
+    /** Returns the running jobs of earlier commands that may yet change the input of {@code driver}: its own and its dependents'. */
+    private InterruptedCalls.PendingJobs waitForEarlierJobs(Driver driver) throws IOException {
         synchronized (journal) {
             if (options.mode() == RunOptions.Mode.RESUME && !hasRecordedInterruptedCalls) {
-                InterruptedCalls.recordTaskChanges(journal, jobs.listJobs(options.runId()), storage.catalog());
+                interruptedCalls.recordTaskChanges(jobs.listJobs(options.runId()));
                 hasRecordedInterruptedCalls = true;
             }
-            return journal.listCalls();
         }
+        return interruptedCalls.waitForConsumingJobs(name -> name.equals(driver.name())
+                || (driversByName.get(name) instanceof Driver other
+                        && other.upstreamNames().contains(driver.name())));
+    }
+
+    InterruptedCalls getInterruptedCalls() {
+        return interruptedCalls;
     }
 
     private static DriverResult recordEnd(DriverSession session, DriverResult result) {
         try {
             if (session.getRecorder().orElse(null) instanceof CallRecorder recorder) {
-                for (JobReport job : session.getReports().values()) {
+                List<JobReport> succeededJobs = session.getReports().values().stream()
+                        .filter(job -> job.getState() == JobState.JOB_STATE_SUCCEEDED)
+                        .toList();
+                for (JobReport job : succeededJobs) {
                     session.getInputs().recordTaskAccesses(job);
                 }
                 recorder.recordEnd(
                         result.isSuccess() ? DriverCompletions.encodeCompletion(session) : ByteString.EMPTY,
-                        session.getExternalAccesses().getReloadGuard().listRemovals());
+                        session.getExternalAccesses().getReloadGuard().listRemovals(),
+                        succeededJobs.stream().map(JobReport::getId).toList());
             }
             return result;
         } catch (IOException e) {

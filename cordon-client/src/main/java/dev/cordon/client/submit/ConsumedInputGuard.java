@@ -1,88 +1,216 @@
 package dev.cordon.client.submit;
 
+import static dev.cordon.client.submit.PathStates.ABSENT;
+import static dev.cordon.client.submit.PathStates.findTree;
+import static dev.cordon.client.submit.PathStates.isWithin;
+import static dev.cordon.client.submit.PathStates.listAncestors;
+
 import com.google.common.collect.Iterables;
-import dev.cordon.protocol.InputManifest;
+import com.google.common.collect.Streams;
+import com.google.common.io.Files;
+import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.job.InputFile;
+import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.run.DriverCall;
+import dev.cordon.protocol.run.PathChange;
+import java.io.File;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
+import java.util.SortedMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restricts a driver that failed after the run had moved, deleted or replaced its input. It may continue with the remaining
- * work, but not replace a result of that input, nor compute it again from what is left. Thread-safe.
+ * Restricts a further call of a driver after the run has moved, deleted or replaced its input. It may continue with the remaining
+ * work, but not destroy any file that an earlier call left, nor compute a result again from what remains. Thread-safe.
  */
 final class ConsumedInputGuard {
-    private final SortedSet<String> consumedPaths;
-    private final Set<String> protectedTrees = new HashSet<>();
+    private final SortedMap<String, Long> consumedInputs;
+    private final List<DriverCall> ownCalls;
+    private final PathStates cluster;
+    private final InterruptedCalls.PendingJobs earlierJobs;
+    /** Whether all input is where the earlier calls read it, so that their results can be computed again. */
+    private final boolean isRepeatable;
+
+    private final Set<String> ownTrees = new HashSet<>();
+    private final Set<String> ownOutputs = new HashSet<>();
     private final Set<String> writtenTrees = new HashSet<>();
     private final Set<String> consumedAncestors = new HashSet<>();
-    private final PathStates cluster;
+    /** Of these, the earlier calls have moved, deleted or replaced the original content. */
+    private final Set<String> changedAncestors = new HashSet<>();
+
+    private final Set<Long> resultVersions = new HashSet<>();
+    private final Set<String> intermediateTrees = new HashSet<>();
+    private final Set<String> localPaths = new HashSet<>();
+    /** The first path of each file that an earlier call may have moved in order to read it, until this call reads it. */
+    private final Map<Long, String> oldPathsByVersion = new HashMap<>();
+
+    private final Map<Long, String> outputPathsByVersion = new HashMap<>();
     private @Nullable IOException refusal;
 
+    /** {@code consumedInputs} is a result of {@link CallHistory#listConsumedInputs}. The calls are listed latest first. */
     ConsumedInputGuard(
-            SortedSet<String> consumedPaths,
+            SortedMap<String, Long> consumedInputs,
             List<DriverCall> ownCalls,
             List<DriverCall> laterCalls,
-            PathStates cluster) {
-        this.consumedPaths = consumedPaths;
+            PathStates cluster,
+            InterruptedCalls.PendingJobs earlierJobs)
+            throws IOException {
+        this.consumedInputs = consumedInputs;
+        this.ownCalls = ownCalls;
         this.cluster = cluster;
-        if (!consumedPaths.isEmpty()) {
-            ownCalls.forEach(call -> protectedTrees.addAll(call.getOutputPathsList()));
-            if (protectedTrees.isEmpty()) {
-                // The results of a driver without a job's output are its own files.
-                ownCalls.forEach(call -> protectedTrees.addAll(call.getWrittenPathsList()));
+        this.earlierJobs = earlierJobs;
+        isRepeatable = CallHistory.areRelocated(consumedInputs.keySet(), ownCalls);
+        ownCalls.forEach(this::addOutputs);
+        ownCalls.stream().takeWhile(call -> call.getCompletion().isEmpty()).forEach(this::addMovedFiles);
+        consumedInputs.forEach((path, version) -> {
+            consumedAncestors.addAll(listAncestors(path));
+            oldPathsByVersion.put(version, path);
+        });
+        if (!isRepeatable) {
+            ownTrees.addAll(ownOutputs);
+            for (DriverCall call : ownCalls) {
+                ownTrees.addAll(call.getWrittenPathsList());
+                localPaths.addAll(call.getLocalPathsList());
+                call.getChangesList().stream()
+                        .filter(change -> change.getOldState() > 0)
+                        .forEach(change -> changedAncestors.addAll(listAncestors(change.getPath())));
             }
+            for (String tree : ownTrees) {
+                resultVersions.addAll(
+                        cluster.readStates(tree, PathDepth.PATH_DEPTH_TREE).values());
+            }
+            resultVersions.remove(PathStates.DIRECTORY);
             Iterables.concat(ownCalls, laterCalls).forEach(call -> writtenTrees.addAll(call.getWrittenPathsList()));
-            consumedPaths.forEach(path -> consumedAncestors.addAll(PathStates.listAncestors(path)));
+        }
+    }
+
+    private void addOutputs(DriverCall call) {
+        Set<String> outputs = Set.copyOf(call.getOutputPathsList());
+        ownOutputs.addAll(outputs);
+        for (PathChange change : call.getChangesList()) {
+            findTree(change.getPath(), outputs)
+                    .ifPresent(output -> outputPathsByVersion.put(change.getNewState(), output));
+        }
+        outputPathsByVersion.putAll(call.getOutputPathsByVersionMap());
+    }
+
+    /** A job's output that was moved and not read is a backup. */
+    private void addMovedFiles(DriverCall call) {
+        Set<String> paths =
+                call.getChangesList().stream().map(PathChange::getPath).collect(Collectors.toSet());
+        for (PathChange change : call.getChangesList()) {
+            if (change.getOldState() > 0
+                    && listAncestors(change.getPath()).stream()
+                            .noneMatch(tree -> ownOutputs.contains(tree) || paths.contains(tree + "/_SUCCESS"))) {
+                oldPathsByVersion.put(change.getOldState(), change.getPath());
+            }
         }
     }
 
     /** Precedes the deletion or replacement of anything at or below {@code path}. */
     synchronized void checkWrite(String path) throws IOException {
-        for (String tree : List.copyOf(protectedTrees)) {
-            boolean isInside = PathStates.isWithin(path, Set.of(tree));
-            if (isInside || PathStates.isWithin(tree, Set.of(path))) {
-                if (cluster.readState(isInside ? path : tree) != PathStates.ABSENT) {
-                    throw refuse("it would replace its earlier output " + tree);
-                }
-                if (!isInside || path.equals(tree)) {
-                    protectedTrees.remove(tree);
-                }
+        earlierJobs.checkInputsUnchanged();
+        if (resultVersions.isEmpty() && oldPathsByVersion.isEmpty()) {
+            return;
+        }
+        for (Map.Entry<String, Long> file :
+                cluster.readStates(path, PathDepth.PATH_DEPTH_TREE).entrySet()) {
+            if (oldPathsByVersion.get(file.getValue()) instanceof String oldPath
+                    && (consumedInputs.containsKey(oldPath) || cluster.readState(oldPath) == ABSENT)) {
+                throw refuse(oldPath, "it would delete that file, which is now " + file.getKey());
             }
+            if (resultVersions.contains(file.getValue()) && !isWithin(file.getKey(), intermediateTrees)) {
+                throw refuse("it would replace its earlier output " + file.getKey());
+            }
+        }
+    }
+
+    /** Precedes a rename. A second rotation of a directory would move the result of the first. */
+    synchronized void checkRename(String source, String target) throws IOException {
+        if ((consumedAncestors.contains(source) || changedAncestors.contains(source))
+                && (cluster.readState(source) != ABSENT || cluster.readState(target) == ABSENT)) {
+            throw refuse("it would move " + source + " again");
+        }
+    }
+
+    /** Precedes the deletion or replacement of the absolute local {@code path}. */
+    synchronized void checkLocalChange(String path) throws IOException {
+        earlierJobs.checkInputsUnchanged();
+        if (!localPaths.isEmpty()
+                && Streams.stream(Files.fileTraverser().breadthFirst(new File(path)))
+                        .anyMatch(file -> file.isFile() && file.length() > 0 && isWithin(file.getPath(), localPaths))) {
+            throw refuse("it would replace its earlier local output " + path);
         }
     }
 
     /** Precedes the deletion of rows that an earlier job may have written to a database. */
     synchronized void checkDeletion() throws IOException {
-        if (!consumedPaths.isEmpty()) {
+        if (!isRepeatable) {
             throw refuse("it would delete the rows that its earlier job wrote");
         }
     }
 
+    /** The driver may delete a moved input once it has read it. */
+    synchronized void recordReads(List<InputFile> files) {
+        files.forEach(file -> oldPathsByVersion.remove(file.getVersion()));
+    }
+
     /** Precedes a submission. An earlier output that a job reads is an intermediate result, which the driver may delete. */
-    synchronized void checkJob(InputManifest manifest) throws IOException {
-        if (consumedPaths.isEmpty()) {
+    synchronized void checkJob(JobSpec spec, List<InputFile> files) throws IOException {
+        earlierJobs.checkInputsUnchanged();
+        String outputPath = spec.getOutputPath();
+        Predicate<InputFile> isOwnResult = file -> outputPath.equals(outputPathsByVersion.get(file.getVersion()));
+        if (files.stream().filter(isOwnResult).findFirst().orElse(null) instanceof InputFile result
+                && files.stream()
+                        .filter(isOwnResult.negate())
+                        .anyMatch(file -> wasRead(file) || !ownCalls.stream().allMatch(DriverCall::getEnded))) {
+            throw refuse(result.getPath(), "its job would add the same input to its earlier result again");
+        }
+        if (consumedInputs.isEmpty()) {
             return;
         }
-        List<String> paths =
-                manifest.getFiles().stream().map(InputFile::getPath).toList();
-        if (paths.isEmpty() || paths.stream().anyMatch(this::isReplacement)) {
+        if (files.isEmpty() || (!isRepeatable && hasOtherInput(spec, files))) {
             throw refuse("its job would not read the input that the earlier one did");
         }
-        paths.forEach(path -> PathStates.listAncestors(path).forEach(protectedTrees::remove));
+        files.forEach(file -> findTree(file.getPath(), ownTrees).ifPresent(intermediateTrees::add));
+    }
+
+    private boolean hasOtherInput(JobSpec spec, List<InputFile> files) {
+        Set<Long> consumedVersions = Set.copyOf(consumedInputs.values());
+        if (files.stream()
+                .anyMatch(file -> !consumedVersions.contains(file.getVersion()) && isReplacement(file.getPath()))) {
+            return true;
+        }
+        return !files.stream()
+                        .map(InputFile::getVersion)
+                        .collect(Collectors.toSet())
+                        .containsAll(consumedVersions)
+                && (consumedAncestors.stream().anyMatch(new InputPatterns(spec.getSettingsMap())::matchesPath)
+                        || (ownOutputs.contains(spec.getOutputPath())
+                                && files.stream().allMatch(this::wasRead)));
+    }
+
+    private boolean wasRead(InputFile file) {
+        return ownCalls.stream().anyMatch(call -> CallHistory.hasRead(call, file.getVersion()));
     }
 
     /** Whether the run has written the file {@code path} at, beside or in the tree of a consumed input, as with running totals. */
     private boolean isReplacement(String path) {
-        List<String> ancestors = PathStates.listAncestors(path);
-        return consumedPaths.contains(path)
+        List<String> ancestors = listAncestors(path);
+        return consumedInputs.containsKey(path)
                 || (writtenTrees.contains(path) && consumedAncestors.contains(ancestors.get(1)))
                 || ancestors.stream().anyMatch(tree -> writtenTrees.contains(tree) && consumedAncestors.contains(tree));
+    }
+
+    InterruptedCalls.PendingJobs getEarlierJobs() {
+        return earlierJobs;
     }
 
     /** A driver that has caught a refusal fails nevertheless. */
@@ -91,9 +219,13 @@ final class ConsumedInputGuard {
     }
 
     /** Returns the exception to throw. {@code reason} says what is wrong with a further call. */
-    synchronized IOException refuse(String reason) {
-        refusal = new IOException("This run has moved, deleted or replaced the driver's input " + consumedPaths.first()
-                + ", and " + reason + "; restore that input, or leave the driver out of the manifest");
+    IOException refuse(String reason) {
+        return refuse(consumedInputs.firstKey(), reason);
+    }
+
+    private synchronized IOException refuse(String inputPath, String reason) {
+        refusal = new IOException("This run has moved, deleted or replaced the driver's input " + inputPath + ", and "
+                + reason + "; restore that input, or leave the driver out of the manifest");
         return refusal;
     }
 }

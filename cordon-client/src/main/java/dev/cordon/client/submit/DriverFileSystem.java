@@ -193,6 +193,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
             return true;
         }
         recordWrite(path);
+        session.getRecorder().ifPresent(CallRecorder::recordDeletion);
         session.getKnowledge().recordDeletion(getAbsolutePath(path));
         return isExplaining() || call(() -> getCluster().delete(makeQualified(path), recursive));
     }

@@ -10,7 +10,6 @@ import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.InputFile;
 import dev.cordon.protocol.job.JobReport;
-import dev.cordon.protocol.job.JobState;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.PathDigests;
 import java.io.FileNotFoundException;
@@ -53,6 +52,8 @@ final class DriverInputs {
 
     /** The trees whose content the driver or its jobs have computed. */
     private final Set<String> producedTrees = ConcurrentHashMap.newKeySet();
+
+    private final Set<String> jobOutputTrees = ConcurrentHashMap.newKeySet();
 
     private final Set<InputFile> openedFiles = ConcurrentHashMap.newKeySet();
 
@@ -110,12 +111,10 @@ final class DriverInputs {
         return state;
     }
 
-    /** Call for the jobs in the order of their submission. The changes of a job that has failed are undone. */
+    /** Call for the succeeded jobs in the order of their submission. */
     void recordTaskAccesses(JobReport job) throws IOException {
         for (PathState state : catalog.listJobPathStates(job.getId())) {
-            if (state.hasOldState()
-                    && job.getState() != JobState.JOB_STATE_FAILED
-                    && job.getState() != JobState.JOB_STATE_KILLED) {
+            if (state.hasOldState()) {
                 oldStatesByTaskPath.putIfAbsent(state.getPath(), state.getOldState());
             }
             if (state.getWritten()) {
@@ -172,6 +171,11 @@ final class DriverInputs {
         producedTrees.add(path);
     }
 
+    /** A job is about to create the directory {@code path}. */
+    void recordJobOutput(String path) {
+        jobOutputTrees.add(path);
+    }
+
     void recordRename(String source, String target) {
         if (isWithin(source, producedTrees)) {
             producedTrees.add(target);
@@ -196,7 +200,8 @@ final class DriverInputs {
         return Stream.concat(
                         openedFiles.stream()
                                 .filter(file -> (!inputsByJob.isEmpty() && openedInputFiles.contains(file))
-                                        || !isWithin(file.getPath(), producedTrees)),
+                                        || !isWithin(file.getPath(), producedTrees)
+                                        || isWithin(file.getPath(), jobOutputTrees)),
                         inputsByJob.values().stream()
                                 .flatMap(input -> input.manifest.getFiles().stream()
                                         .filter(file -> !isWithin(file.getPath(), input.producedTrees))))

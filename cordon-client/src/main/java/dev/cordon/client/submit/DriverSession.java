@@ -10,11 +10,13 @@ import dev.cordon.client.driver.DriverExit;
 import dev.cordon.client.driver.DriverResult;
 import dev.cordon.client.driver.DryRunGuard;
 import dev.cordon.client.driver.ExternalAccesses;
+import dev.cordon.client.driver.LocalFileListener;
 import dev.cordon.client.driver.ReloadGuard;
 import dev.cordon.protocol.InputManifest;
 import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.job.InputFile;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
@@ -26,7 +28,6 @@ import dev.cordon.protocol.transport.Failures;
 import dev.cordon.storage.StorageClient;
 import dev.cordon.storage.VersionConflictException;
 import dev.cordon.storage.hadoop.AccessListener;
-import dev.cordon.storage.hadoop.ClusterFileContext;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import dev.cordon.storage.hadoop.PendingFiles;
 import dev.cordon.storage.hadoop.ReadSet;
@@ -36,6 +37,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -62,26 +64,6 @@ import org.jspecify.annotations.Nullable;
 final class DriverSession implements DriverEnvironment, AccessListener {
     static final String FRAMEWORK_NAME = "cordon";
 
-    /** A poll waits on the coordinator, and returns as soon as its job ends, so Hadoop need not sleep between polls. */
-    static final Map<String, String> SITE_SETTINGS = Map.of(
-            "mapreduce.framework.name",
-            FRAMEWORK_NAME,
-            "fs.defaultFS",
-            DriverFileSystem.ROOT_URI.toString(),
-            "fs.cordon.impl",
-            DriverFileSystem.class.getName(),
-            ClusterFileContext.SETTING,
-            ClusterFileContext.class.getName(),
-            // Hadoop's cache is shared by the whole JVM, and a DriverFileSystem belongs to one driver.
-            "fs.cordon.impl.disable.cache",
-            "true",
-            "mapreduce.client.completion.pollinterval",
-            "1",
-            "mapreduce.client.progressmonitor.pollinterval",
-            "1",
-            "mapreduce.client.libjars.wildcard",
-            "false");
-
     private static final int MAX_SUBMISSION_ATTEMPTS = 10;
     /** Shorter than the start of another command, so a driver's loop of statements need not ask each time. */
     private static final long OWNERSHIP_CHECK_INTERVAL_NANOS = 200_000_000;
@@ -95,7 +77,8 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     private final ConsumedInputGuard guard;
     private final DriverKnowledge knowledge;
     private final ReadSet readSet;
-    private final DryRunGuard dryRunGuard = new DryRunGuard();
+    private final DryRunGuard dryRunGuard = new DryRunGuard(Instant.now());
+    private final Optional<LocalFileListener> localInputs;
     private final StagingArea staging = new StagingArea();
     private final Map<String, Long> versionsByPath = new ConcurrentHashMap<>();
     private final Map<JobID, JobReport> reports =
@@ -144,6 +127,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         readSet = new ReadSet(runner.getStorage().catalog());
         inputs = new DriverInputs(runner.getStorage().catalog(), versionsByPath);
         recorder = runner.createRecorder(driver, inputs);
+        localInputs = recorder.map(calls -> new LocalInputs(calls, guard));
         workingDirectory = files.getHomeDirectory();
         // Hadoop's own classes read the files of options such as -conf.
         for (String argument : driver.arguments()) {
@@ -170,7 +154,19 @@ final class DriverSession implements DriverEnvironment, AccessListener {
 
     @Override
     public Map<String, String> getSiteSettings() {
-        return SITE_SETTINGS;
+        return SiteSettings.VALUES_BY_NAME;
+    }
+
+    @Override
+    public Optional<LocalFileListener> findLocalFileListener() {
+        return localInputs.filter(_ -> !hasEnded);
+    }
+
+    private void recordReads(List<InputFile> inputFiles) throws IOException {
+        if (recorder.isPresent()) {
+            guard.recordReads(inputFiles);
+            recorder.get().recordReads(inputFiles);
+        }
     }
 
     @Override
@@ -269,7 +265,10 @@ final class DriverSession implements DriverEnvironment, AccessListener {
 
     void recordRename(String source, String target) throws IOException {
         hasUnrepeatableChange = true;
-        recorder.ifPresent(calls -> calls.recordRename(source, target));
+        guard.checkRename(source, target);
+        if (recorder.isPresent()) {
+            recorder.get().recordRename(source, target);
+        }
         recordWrite(target);
         recordOwnChange(source);
         inputs.recordRename(source, target);
@@ -450,6 +449,10 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         }
         listingsByJob.values().forEach(listing -> listing.recordFile(file));
         inputs.recordFile(file);
+        recordReads(List.of(InputFile.newBuilder()
+                .setPath(file.getPath())
+                .setVersion(file.getVersion())
+                .build()));
         knowledge.recordDataRead();
     }
 
@@ -516,13 +519,15 @@ final class DriverSession implements DriverEnvironment, AccessListener {
             runner.getListener().onExplanation(driver, spec, runner.getJobs().explainJob(spec));
             exitDriver(driverConfiguration);
         }
-        guard.checkJob(manifest);
+        guard.checkJob(spec, manifest.getFiles());
+        recordReads(manifest.getFiles());
         inputs.recordJobInput(jobId, manifest);
         String outputPath = spec.getOutputPath();
         if (!outputPath.isEmpty()) {
             if (spec.getOutputRule() != OutputRule.OUTPUT_RULE_ADD
                     && spec.getOutputRule() != OutputRule.OUTPUT_RULE_ACCEPT) {
                 guard.checkWrite(outputPath);
+                inputs.recordJobOutput(outputPath);
                 recorder.ifPresent(calls -> calls.recordOutput(outputPath));
             }
             recordChange(outputPath);
@@ -535,6 +540,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
             if (spec.getAllowsRepetition() && !report.getAdopted()) {
                 external.getReloadGuard().recordRepetition(spec.getOutputTable());
             }
+            guard.getEarlierJobs().recordAdoption(report.getId());
             if (report.getAdopted() && report.getState() == JobState.JOB_STATE_RUNNING) {
                 unverifiedSubmissions.put(jobId, new Submission(spec, manifest));
             }
@@ -611,6 +617,9 @@ final class DriverSession implements DriverEnvironment, AccessListener {
                 fileSystem.closeStreams(driverResult.isSuccess());
             }
             DriverResult result = waitForJobs(driverResult);
+            if (result.isSuccess()) {
+                guard.getEarlierJobs().checkInputsUnchanged();
+            }
             for (DriverFileSystem fileSystem : unclosedFileSystems) {
                 fileSystem.deleteMarkedPaths();
             }

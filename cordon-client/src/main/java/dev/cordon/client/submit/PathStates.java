@@ -5,12 +5,14 @@ import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.PathDigests;
+import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Reads the states of cluster paths, as {@link dev.cordon.protocol.run.PathChange} defines them. */
@@ -24,6 +26,9 @@ interface PathStates {
     Map<String, Long> readStates(String path, PathDepth depth) throws IOException;
 
     default long readState(String path) throws IOException {
+        if (path.startsWith(LocalInputs.PREFIX)) {
+            return new File(path.substring(LocalInputs.PREFIX.length())).exists() ? LocalInputs.VERSION : ABSENT;
+        }
         return readStates(path, PathDepth.PATH_DEPTH_STATUS).getOrDefault(path, ABSENT);
     }
 
@@ -64,6 +69,11 @@ interface PathStates {
 
     static boolean isWithin(String path, Set<String> trees) {
         return !trees.isEmpty() && listAncestors(path).stream().anyMatch(trees::contains);
+    }
+
+    /** The innermost of {@code trees} that contains {@code path}. */
+    static Optional<String> findTree(String path, Set<String> trees) {
+        return listAncestors(path).stream().filter(trees::contains).findFirst();
     }
 
     /** The absolute {@code path} itself, then its parent, and so on to the root. */

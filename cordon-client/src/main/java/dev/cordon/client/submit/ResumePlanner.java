@@ -18,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.util.functional.FunctionRaisingIOE;
@@ -28,7 +27,7 @@ final class ResumePlanner {
     private final CallHistory history;
     private final Map<String, Driver> driversByName;
     private final FunctionRaisingIOE<Driver, String> driverKeys;
-    private final Map<String, SortedSet<String>> consumedInputsByDriver = new HashMap<>();
+    private final Map<String, Set<String>> consumedInputsByDriver = new HashMap<>();
     private final Map<String, Boolean> currentStatesByDriver = new HashMap<>();
 
     ResumePlanner(
@@ -38,11 +37,15 @@ final class ResumePlanner {
         this.driverKeys = driverKeys;
     }
 
-    /** See {@link CallHistory#listConsumedInputs}. */
-    SortedSet<String> listConsumedInputs(Driver driver) throws IOException {
-        SortedSet<String> paths = consumedInputsByDriver.get(driver.name());
+    /** See {@link CallHistory#listConsumedInputs}. Empty if the driver can read all of them again. */
+    Set<String> listConsumedInputs(Driver driver) throws IOException {
+        Set<String> paths = consumedInputsByDriver.get(driver.name());
         if (paths == null) {
-            paths = history.listConsumedInputs(driver.name(), driver.upstreamNames());
+            paths = history.listConsumedInputs(driver.name(), driver.upstreamNames())
+                    .keySet();
+            if (CallHistory.areRelocated(paths, history.listCalls(driver.name()))) {
+                paths = Set.of();
+            }
             consumedInputsByDriver.put(driver.name(), paths);
         }
         return paths;

@@ -8,6 +8,7 @@ import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.cordon.client.driver.DriverCalls;
+import dev.cordon.client.driver.DryRunFileSystem;
 import dev.cordon.client.driver.ExternalAccesses;
 import dev.cordon.client.driver.HadoopResources;
 import dev.cordon.client.driver.JobJar;
@@ -241,7 +242,8 @@ final class StagedJob {
         for (Map.Entry<String, String> setting : job) {
             String name = setting.getKey();
             if (!setting.getValue().equals(HadoopResources.getDefault(name))
-                    && !DriverSession.SITE_SETTINGS.containsKey(name)
+                    && !SiteSettings.VALUES_BY_NAME.containsKey(name)
+                    && !setting.getValue().equals(DryRunFileSystem.SITE_SETTINGS.get(name))
                     && CLIENT_SETTINGS.stream()
                             .noneMatch(
                                     client -> client.endsWith(".") ? name.startsWith(client) : name.equals(client))) {

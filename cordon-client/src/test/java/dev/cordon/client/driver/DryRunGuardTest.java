@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DryRunGuardTest {
-    private final DryRunGuard guard = new DryRunGuard();
+    private final DryRunGuard guard = new DryRunGuard(Instant.EPOCH);
 
     @Test
     void refusesOnlySqlThatMayChangeRows() {
@@ -44,7 +47,18 @@ class DryRunGuardTest {
         Path earlier = Files.writeString(directory.resolve("earlier"), "a");
         Path temporary = Files.createTempDirectory(directory, "lookup");
         Path copy = temporary.resolve("copy");
-        DriverCalls.checkCall(guard, "java/nio/file/Files.copy", List.of(earlier, copy));
+        DriverEnvironment environment = new DriverEnvironment() {
+            @Override
+            public Map<String, String> getSiteSettings() {
+                return Map.of();
+            }
+
+            @Override
+            public Optional<DryRunGuard> findDryRunGuard() {
+                return Optional.of(guard);
+            }
+        };
+        DriverCalls.checkCall(environment, "java/nio/file/Files.copy", List.of(earlier, copy));
         Files.copy(earlier, copy);
         guard.recordDroppedWrite();
 

@@ -452,10 +452,12 @@ public final class Catalog {
         return jobs.needsRecord(read);
     }
 
-    /** Empty unless the job has succeeded, since the writes of any other are undone. */
+    /** Empty unless the job runs or has succeeded, since the writes of any other are undone. */
     public List<PathState> listPathStates(long jobId) {
         StoredJob job = jobs.getJob(jobId);
-        return job.getReport().getState() == JobState.JOB_STATE_SUCCEEDED ? job.getPathStatesList() : List.of();
+        return job.getReport().getState() == JobState.JOB_STATE_SUCCEEDED || jobs.isRunning(jobId)
+                ? jobs.listPathStates(job)
+                : List.of();
     }
 
     public long getChangeStamp(String path) {

@@ -281,7 +281,7 @@ final class JobTable {
         }
     }
 
-    private List<PathState> listPathStates(StoredJob job) {
+    List<PathState> listPathStates(StoredJob job) {
         long jobId = job.getReport().getId();
         return isRunning(jobId) ? getPins(jobId).accesses.listStates(namespace, jobId) : job.getPathStatesList();
     }

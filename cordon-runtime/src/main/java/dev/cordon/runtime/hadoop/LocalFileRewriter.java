@@ -1,6 +1,7 @@
 package dev.cordon.runtime.hadoop;
 
 import dev.cordon.jvm.ConstantPool;
+import dev.cordon.jvm.MethodReferences;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.objectweb.asm.ClassReader;

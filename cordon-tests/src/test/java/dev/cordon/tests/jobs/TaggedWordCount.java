@@ -3,7 +3,12 @@ package dev.cordon.tests.jobs;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configured;
+import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.FsShell;
@@ -46,6 +51,27 @@ public final class TaggedWordCount extends Configured implements Tool {
     /** Tries each way to move a file to the cluster. */
     private void moveLocalFile(String source) throws Exception {
         FileSystem files = FileSystem.get(getConf());
+        File file = new File(source);
+        List<Callable<?>> removals = List.of(
+                file::delete,
+                () -> file.renameTo(new File(source + ".staged")),
+                Executors.callable(file::deleteOnExit),
+                () -> new FsShell(getConf())
+                        .run(new String[] {"-rm", file.toURI().toString()}),
+                () -> FileContext.getFileContext(getConf())
+                        .util()
+                        .copy(new Path(file.toURI()), new Path("/moved"), true, true),
+                () -> Files.write(file.toPath(), new byte[0]));
+        for (Callable<?> removal : removals) {
+            try {
+                removal.call();
+            } catch (IOException | IllegalStateException e) {
+                System.out.println(e.getMessage());
+            }
+        }
+        File temporary = Files.createTempDirectory("upload").toFile();
+        Stream.of(Files.copy(file.toPath(), temporary.toPath().resolve("copy")).toFile(), temporary)
+                .forEach(File::delete);
         files.moveFromLocalFile(new Path[] {new Path(source)}, new Path("/moved"));
         FileUtil.copy(new File(source), files, new Path("/moved"), true, getConf());
         new FsShell(getConf()).run(new String[] {"-moveFromLocal", source, "/moved"});

@@ -34,8 +34,8 @@ abstract class ResumeFixture {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        try (FileSystem jar =
-                FileSystems.newFileSystem(TestJars.writeJar(directory.resolve("jobs.jar"), ResumeJobs.class))) {
+        try (FileSystem jar = FileSystems.newFileSystem(
+                TestJars.writeJar(directory.resolve("jobs.jar"), ResumeJobs.class, FileSteps.class))) {
             Files.copy(
                     DATABASE_LIBRARY, Files.createDirectory(jar.getPath("lib")).resolve("h2.jar"));
         }
@@ -85,6 +85,11 @@ abstract class ResumeFixture {
     static String describeJob(String name, String arguments, String... after) {
         return "- {name: %s, jar: jobs.jar, class: %s, args: [%s], after: %s}\n"
                 .formatted(name, ResumeJobs.class.getName(), arguments, List.of(after));
+    }
+
+    static String describeSteps(String root, String steps) {
+        return "- {name: %s, jar: jobs.jar, class: %s, args: [%s, %s]}\n"
+                .formatted(Path.of(root).getFileName(), FileSteps.class.getName(), root, steps);
     }
 
     static Path writeManifest(String... jobs) throws IOException {

@@ -1,19 +1,29 @@
 package dev.cordon.tests.nightly;
 
+import static dev.cordon.tests.Waits.waitUntil;
+import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import dev.cordon.client.JobClient;
+import dev.cordon.protocol.transport.Transport;
+import dev.cordon.storage.CatalogClient;
 import dev.cordon.tests.CommandResult;
 import dev.cordon.tests.TestCluster;
+import dev.cordon.tests.TestCluster.RunningCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Resumes runs after changes of their code, settings and input. */
 class ResumeTest extends ResumeFixture {
@@ -119,6 +129,111 @@ class ResumeTest extends ResumeFixture {
         runWithDay(3, "batch", "--resume", runId, manifest);
         assertThat(readOutput("/expanded/out/expanded")).isEqualTo("LAB\t2\n");
         assertThat(cordon.downloadTree("/expanded/ids")).hasSize(3);
+    }
+
+    @Test
+    void driverThatChangesFilesFinishesOrIsRefusedWithoutAChange() throws IOException {
+        Map<String, String> refusedSteps = Map.ofEntries(
+                entry(
+                        "merged",
+                        "job inbox totals parts, merge parts all, delete parts, move-files inbox archived, fail"),
+                entry("globbed", "job *o*/*t* parts, delete all, copy parts all, delete parts, delete inbox, fail"),
+                entry("merged-first", "merge inbox out/all, delete inbox, mkdir inbox, job out report, fail"),
+                entry("merged-locally", "merge inbox, move-files inbox archived, fail"),
+                entry("rotated", "delete previous, rename totals previous, job previous inbox totals, fail"),
+                entry("rotated-once", "rename totals previous, job previous inbox totals, delete previous, fail"),
+                entry(
+                        "copied",
+                        "delete previous, copy totals previous, delete totals, job previous inbox totals, fail"),
+                entry("swapped", "job totals inbox new, delete totals, rename new totals, fail"),
+                entry("first-night", "mkdir sums, job sums inbox new, delete sums, rename new sums, fail"),
+                entry("claimed", "delete out, delete work, rename inbox work, mkdir inbox, job work out, fail"),
+                entry("uploaded", "delete work, upload work, delete out, job work totals out, fail"),
+                entry("unread", "delete work, rename inbox work, mkdir inbox, fail, job work out"));
+        Map<String, String> finishingSteps = Map.of(
+                "appended",
+                "upload work, delete out, job work totals out, fail",
+                "chain",
+                "delete parts, job inbox totals parts, delete out, job parts out, delete parts, fail",
+                "published",
+                "job inbox totals new, delete old, rename out old, rename new out, fail",
+                "collected",
+                "move-files inbox totals, delete out, job totals out, fail",
+                "claimed-once",
+                "unless work rename inbox work, delete out, job work totals out, fail, delete work",
+                "continued",
+                "unless parts job inbox parts, move-files inbox archived, fail, job parts totals out, delete parts");
+        List<String> jobs = new ArrayList<>();
+        for (Map.Entry<String, String> steps : Iterables.concat(refusedSteps.entrySet(), finishingSteps.entrySet())) {
+            String root = (refusedSteps.containsKey(steps.getKey()) ? "steps/refused/" : "steps/") + steps.getKey();
+            Files.writeString(
+                    Files.createDirectories(directory.resolve(root + "/inbox")).resolve("today"), "a\n");
+            Files.writeString(
+                    Files.createDirectories(directory.resolve(root + "/totals")).resolve("initial"), "b\nc\n");
+            Files.writeString(
+                    Files.createDirectories(directory.resolve(root + "/local")).resolve("upload"), "d\n");
+            jobs.add(describeSteps("/" + root, steps.getValue()));
+        }
+        cordon.run("fs", "-put", "steps", "/steps").assertSuccess();
+        Path manifest = writeManifest(jobs.toArray(String[]::new));
+        Path failure = Files.createFile(directory.resolve("fails"));
+        String runId = getRunId(cordon.run("batch", manifest));
+        Files.delete(failure);
+        Map<String, String> expected = cordon.downloadTree("/steps/refused");
+
+        CommandResult resume = cordon.run("batch", "--resume", runId, manifest);
+
+        assertThat(cordon.downloadTree("/steps/refused")).isEqualTo(expected);
+        assertThat(directory.resolve("merged-locally.txt")).hasContent("a");
+        assertThat(refusedSteps.keySet())
+                .allSatisfy(name ->
+                        assertThat(resume.errors()).containsPattern("driver's input \\S*/steps/refused/" + name + "/"));
+        Map<String, String> files = cordon.downloadTree("/steps");
+        assertThat(finishingSteps.keySet()).allSatisfy(name -> {
+            assertThat(resume.errors()).doesNotContain("driver's input /steps/" + name + "/");
+            assertThat(files.get(name + "/out/part-r-00000")).hasLineCount(3);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void jobThatArchivesItsInputAfterItsDriverFailedKeepsItsOutput(boolean movesDuringCall) throws Exception {
+        String name = "outlived-" + movesDuringCall;
+        putFile(name + "/inbox/today", "a\n");
+        Path manifest = writeManifest(describeSteps("/" + name, "gate, delete out, submit-archiver inbox out, fail"));
+        Gate moveGate = closeGate(name + "-move");
+        Gate endGate = closeGate(name + "-end");
+        Path failure = Files.createFile(directory.resolve("fails"));
+        String runId = getRunId(cordon.run("batch", manifest));
+        Files.delete(failure);
+        Gate driverGate = closeGate(name + "-driver");
+        if (!movesDuringCall) {
+            moveGate.open();
+            endGate.open();
+            waitUntil(() -> listStates(runId).contains("SUCCEEDED"));
+        }
+
+        RunningCommand resume = cordon.startCommand("batch", "--resume", runId, manifest);
+        driverGate.waitUntilReached(resume);
+        if (movesDuringCall) {
+            moveGate.open();
+            endGate.waitUntilReached(resume);
+            try (Transport transport = Transport.open(cordon.getCluster().getDirectory())) {
+                long jobId = new JobClient(transport.getCoordinator())
+                        .listJobs(runId)
+                        .getFirst()
+                        .getId();
+                assertThat(new CatalogClient(transport.getCoordinator()).listJobPathStates(jobId))
+                        .as("the changes of the running job")
+                        .anyMatch(state -> state.getOldState() > 0);
+            }
+            endGate.open();
+        }
+        driverGate.open();
+
+        resume.result().join().assertFailure(1, "input /" + name + "/inbox/today");
+        cordon.run("batch", "--resume", runId, manifest).assertFailure(1, "restore that input");
+        assertThat(readOutput("/" + name + "/out")).isEqualTo("0\ta\n");
     }
 
     private static CommandResult runWithDay(int day, Object... arguments) throws IOException {

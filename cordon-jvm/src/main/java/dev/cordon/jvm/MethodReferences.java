@@ -1,4 +1,4 @@
-package dev.cordon.runtime.hadoop;
+package dev.cordon.jvm;
 
 import java.lang.invoke.MethodType;
 import java.lang.invoke.SerializedLambda;
@@ -30,7 +30,7 @@ public final class MethodReferences implements Opcodes {
     private MethodReferences() {}
 
     /** {@code isSelected} tests OWNER.NAME with the descriptor appended. */
-    static void addBridges(ClassNode node, Predicate<String> isSelected) {
+    public static void addBridges(ClassNode node, Predicate<String> isSelected) {
         for (MethodNode method : List.copyOf(node.methods)) {
             for (AbstractInsnNode instruction : method.instructions) {
                 if (instruction instanceof InvokeDynamicInsnNode site

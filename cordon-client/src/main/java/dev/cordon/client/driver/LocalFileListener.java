@@ -1,0 +1,15 @@
+package dev.cordon.client.driver;
+
+import java.io.IOException;
+
+/** Is told of the calls by which a driver's own classes use local files. */
+public interface LocalFileListener {
+    /** Precedes the driver's deletion, move or replacement of the local file or directory {@code path}, and throws to prevent it. */
+    void beforeLocalChange(String path) throws IOException;
+
+    /** Precedes a read of the local {@code path}; with {@code isUpload}, a copy to the cluster by Hadoop. */
+    void beforeLocalRead(String path, boolean isUpload);
+
+    /** Precedes the deletion or the move of the local {@code path}. */
+    void beforeLocalRemoval(String path) throws IOException;
+}

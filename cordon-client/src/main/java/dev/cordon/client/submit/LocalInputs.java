@@ -1,0 +1,57 @@
+package dev.cordon.client.submit;
+
+import com.google.common.io.Files;
+import dev.cordon.client.driver.LocalFileListener;
+import java.io.File;
+import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Guards and records a call's local changes. An input is a file that existed before the call, and that it has read. Thread-safe. */
+final class LocalInputs implements LocalFileListener {
+    /** Precedes a local path in a call's record. */
+    static final String PREFIX = "file:";
+    /** The state of any local file that exists. */
+    static final long VERSION = Long.MAX_VALUE;
+
+    private final long startMillis = System.currentTimeMillis();
+    private final Set<String> readTrees = ConcurrentHashMap.newKeySet();
+    private final Set<String> uploadedTrees = ConcurrentHashMap.newKeySet();
+    private final CallRecorder recorder;
+    private final ConsumedInputGuard guard;
+
+    LocalInputs(CallRecorder recorder, ConsumedInputGuard guard) {
+        this.recorder = recorder;
+        this.guard = guard;
+    }
+
+    private static String resolvePath(String path) {
+        return Files.simplifyPath(new File(path).getAbsolutePath());
+    }
+
+    @Override
+    public void beforeLocalChange(String path) throws IOException {
+        guard.checkLocalChange(resolvePath(path));
+        recorder.recordLocalChange(resolvePath(path));
+    }
+
+    @Override
+    public void beforeLocalRead(String path, boolean isUpload) {
+        readTrees.add(resolvePath(path));
+        if (isUpload) {
+            uploadedTrees.add(resolvePath(path));
+        }
+    }
+
+    @Override
+    public void beforeLocalRemoval(String path) throws IOException {
+        for (File file : Files.fileTraverser().breadthFirst(new File(resolvePath(path)))) {
+            if (PathStates.isWithin(file.getPath(), readTrees)
+                    && file.isFile()
+                    && file.length() > 0
+                    && file.lastModified() < startMillis) {
+                recorder.recordLocalRemoval(file.getPath(), PathStates.isWithin(file.getPath(), uploadedTrees));
+            }
+        }
+    }
+}

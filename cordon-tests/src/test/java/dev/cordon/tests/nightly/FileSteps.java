@@ -1,0 +1,104 @@
+package dev.cordon.tests.nightly;
+
+import java.io.File;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.util.Arrays;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FileUtil;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.io.LongWritable;
+import org.apache.hadoop.io.Text;
+import org.apache.hadoop.mapreduce.Job;
+import org.apache.hadoop.mapreduce.Mapper;
+import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
+import org.apache.hadoop.mapreduce.lib.input.FileSplit;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
+
+/** A driver whose jobs keep each input row. Arguments: ROOT STEP..., where a step is an operation and paths below ROOT. */
+public final class FileSteps {
+    private FileSteps() {}
+
+    /** Moves its input file between two gates. */
+    public static final class ArchivingMapper extends Mapper<LongWritable, Text, LongWritable, Text> {
+        @Override
+        protected void cleanup(Context context) throws IOException, InterruptedException {
+            Configuration configuration = context.getConfiguration();
+            Path source = ((FileSplit) context.getInputSplit()).getPath();
+            ResumeJobs.passGate(configuration.get("gate.prefix") + "-move-gate");
+            FileSystem.get(configuration).rename(source, source.getParent().suffix("-archived"));
+            ResumeJobs.passGate(configuration.get("gate.prefix") + "-end-gate");
+        }
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        for (int index = 1; index < arguments.length; index++) {
+            runStep(new Path(arguments[0]), arguments[index].split(" "));
+        }
+    }
+
+    private static void runStep(Path root, String... words) throws Exception {
+        FileSystem files = FileSystem.get(new Configuration());
+        Path[] paths =
+                Arrays.stream(words).skip(1).map(word -> new Path(root, word)).toArray(Path[]::new);
+        String localPrefix = new File(root.getName()).getAbsolutePath();
+        switch (words[0]) {
+            case "unless" -> {
+                if (!files.exists(paths[0])) {
+                    runStep(root, Arrays.copyOfRange(words, 2, words.length));
+                }
+            }
+            case "delete" -> files.delete(paths[0], true);
+            case "mkdir" -> files.mkdirs(paths[0]);
+            case "rename" -> files.rename(paths[0], paths[1]);
+            case "copy" -> FileUtil.copy(files, paths[0], files, paths[1], false, files.getConf());
+            case "move-files" -> {
+                for (FileStatus file : files.listStatus(paths[0])) {
+                    files.rename(file.getPath(), paths[1]);
+                }
+            }
+            case "merge" -> {
+                try (OutputStream output =
+                        paths.length > 1 ? files.create(paths[1]) : new FileOutputStream(localPrefix + ".txt")) {
+                    for (FileStatus file : files.listStatus(paths[0])) {
+                        try (InputStream input = files.open(file.getPath())) {
+                            input.transferTo(output);
+                        }
+                    }
+                }
+            }
+            case "upload" -> {
+                files.mkdirs(paths[0]);
+                for (FileStatus file : FileSystem.getLocal(files.getConf()).listStatus(new Path("." + root, "local"))) {
+                    files.moveFromLocalFile(file.getPath(), paths[0]);
+                }
+            }
+            case "gate" -> ResumeJobs.passGate(localPrefix + "-driver-gate");
+            case "fail" -> {
+                if (Files.exists(java.nio.file.Path.of("fails"))) {
+                    throw new IOException("The driver fails");
+                }
+            }
+            case "job", "submit-archiver" -> {
+                Job job = Job.getInstance();
+                job.setJarByClass(FileSteps.class);
+                job.setNumReduceTasks(words[0].equals("job") ? 1 : 0);
+                FileInputFormat.setInputPaths(job, Arrays.copyOf(paths, paths.length - 1));
+                FileOutputFormat.setOutputPath(job, paths[paths.length - 1]);
+                if (!words[0].equals("job")) {
+                    job.getConfiguration().set("gate.prefix", localPrefix);
+                    job.setMapperClass(ArchivingMapper.class);
+                    job.submit();
+                } else if (!job.waitForCompletion(false)) {
+                    throw new IOException("The job failed");
+                }
+            }
+            default -> throw new IllegalArgumentException(words[0]);
+        }
+    }
+}
