@@ -5,7 +5,8 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## Possible leaks
 
-- Not tried against the fixes: labels under kills and pauses.
+- Labels under faults were tried only briefly: no copy left after 12 ingests, each with a worker or coordinator killed or paused
+  1 to 3 s after its start. Faults during a `relabel` or a withdrawal were not tried.
 - From reading the search for filter operands: it does not follow `between` of a sensitive date and a constant, a loop that copies only some
   fields to a list, a branch that selects one of two arrays, or a concatenated exception.
 
