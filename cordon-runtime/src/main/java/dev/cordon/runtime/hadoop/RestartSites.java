@@ -55,9 +55,9 @@ public final class RestartSites {
         };
     }
 
-    /** Hadoop's MapReduce classes take the paths of a job's input and output, which are in the cluster. */
+    /** An exit fails the job. Hadoop's MapReduce classes take the paths of a job's input and output, which are in the cluster. */
     private static boolean mayRestartJob(String owner, String name, String descriptor) {
-        return ProcessStateGuard.findEffect(owner, name) != null
+        return (ProcessStateGuard.findEffect(owner, name) != null && !name.matches("exit|halt"))
                 || (name.equals("start") && descriptor.equals("()V"))
                 || owner.equals("java/sql/DriverManager")
                 || LocalFileRewriter.usesSocket(owner, name)

@@ -152,8 +152,18 @@ class ExternalWriteTest {
 
     @Test
     void codeWithOneGuardedCallHasNoOtherRestartSite() throws IOException {
-        assertThat(hasSeveralRestartSites(SocketWrites.class)).isFalse();
+        assertThat(hasSeveralRestartSites(ExitingWrites.class)).isFalse();
         assertThat(hasSeveralRestartSites(FileWrites.class)).isTrue();
+    }
+
+    /** Job code. */
+    public static final class ExitingWrites {
+        private ExitingWrites() {}
+
+        public static void main(String[] arguments) throws IOException {
+            Files.writeString(Path.of(arguments[0]), "done");
+            System.exit(0);
+        }
     }
 
     private static boolean hasSeveralRestartSites(Class<?> jobClass) throws IOException {
