@@ -5,6 +5,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## Possible leaks
 
+- A catalog that is empty by mistake accepts ingests if two workers have new disks and no worker with an earlier disk runs.
 - Labels under faults were tried only briefly: no copy left after 12 ingests, each with a worker or coordinator killed or paused
   1 to 3 s after its start. Faults during a `relabel` or a withdrawal were not tried.
 - From reading the search for filter operands: it does not follow `between` of a sensitive date and a constant, a loop that copies only some
@@ -31,6 +32,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## Availability and lesser promises
 
+- A catalog that is empty by mistake has the untrusted pool delete its blocks, so they are uploaded again after the restore.
 - After `policy allow beers`, `explain` still listed that word for the pattern `beers?` of the clinic's `SocialHistoryDocumentation`.
 - A kill or timeout calls neither `abortJob` nor `abortTask`. `addDeprecation` and `setLoginUser` are shared between drivers.
 - A change has no audit record if its coordinator and its client both die.

@@ -2,6 +2,7 @@ package dev.cordon.cli;
 
 import dev.cordon.protocol.pool.LinkBytes;
 import dev.cordon.protocol.pool.PoolStatus;
+import dev.cordon.protocol.transport.Transport;
 import java.io.IOException;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
@@ -18,6 +19,9 @@ final class LinkCommand extends PoolModeCommand {
 
     @Command(name = "open", description = "Lets traffic cross again.")
     void openLink(@Mixin ClusterOption option) throws IOException {
+        try (Transport transport = option.openTransport()) {
+            LostChanges.holdAffectedFiles(transport);
+        }
         changeMode(option, change -> change.setLinkClosed(false));
     }
 

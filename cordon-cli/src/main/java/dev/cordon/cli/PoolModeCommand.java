@@ -14,7 +14,7 @@ import picocli.CommandLine.Mixin;
 abstract class PoolModeCommand {
     static final String RECOVERY_NOTICE =
             "A restore or a forced recovery closes the link, since the lost changes may have protected data that is"
-                    + " not protected now. Repeat each lost ingest, relabel, hold, purge and 'policy allow --revoke' ('cordon audit --access'"
+                    + " not protected now. Repeat in order each lost ingest, relabel, rename, deletion, hold, purge and 'policy allow --revoke' ('cordon audit --access'"
                     + " lists them), and then run 'cordon link open'.";
 
     /** Each attempt waits a few seconds, and a busy gateway may need several to open its session again. */

@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * What users did through this coordinator, in {@code audit/}. Each {@code record} method returns once its records are
@@ -47,11 +48,19 @@ public final class AccessLog extends RecordLog<AccessRecord> {
 
     private final AuditReplicator replicator;
     private final WorkerCopies workerCopies;
+    private final UnaryOperator<AccessRecord> addCatalogPosition;
 
-    public AccessLog(Path nodeDirectory, AuditReplicator replicator, WorkerCopies workerCopies) throws IOException {
+    /** @param addCatalogPosition see {@link WorkerCopies#addCatalogPosition} */
+    public AccessLog(
+            Path nodeDirectory,
+            AuditReplicator replicator,
+            WorkerCopies workerCopies,
+            UnaryOperator<AccessRecord> addCatalogPosition)
+            throws IOException {
         super(nodeDirectory.resolve("audit"), AccessRecord.parser(), AccessRecord::getTimeMillis);
         this.replicator = replicator;
         this.workerCopies = workerCopies;
+        this.addCatalogPosition = addCatalogPosition;
     }
 
     public GuardedService createService() {
@@ -208,7 +217,7 @@ public final class AccessLog extends RecordLog<AccessRecord> {
         }
         List<AccessRecord> completeRecords = new ArrayList<>();
         try {
-            for (AccessRecord record : records) {
+            for (AccessRecord record : records.stream().map(addCatalogPosition).toList()) {
                 appendRecord(timeMillis -> {
                     AccessRecord complete = record.toBuilder()
                             .setTimeMillis(timeMillis)

@@ -4,6 +4,8 @@ import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cordon.coordinator.catalog.Catalog;
+import dev.cordon.coordinator.raft.ReplicatedCatalog;
 import dev.cordon.protocol.audit.AccessKind;
 import dev.cordon.protocol.audit.AccessRecord;
 import dev.cordon.protocol.audit.AuditCopies;
@@ -53,6 +55,25 @@ public final class WorkerCopies {
         this.incarnationIdSupplier = incarnationIdSupplier;
     }
 
+    /**
+     * Adds the incarnation and the time of {@code catalog} to a record that the workers must store. A rename or a deletion of
+     * ingested files counts, since it decides which files the other changes reach.
+     */
+    public static AccessRecord addCatalogPosition(AccessRecord record, ReplicatedCatalog catalog) {
+        boolean isCopied = switch (record.getKind()) {
+            case ACCESS_KIND_RENAME, ACCESS_KIND_DELETE ->
+                catalog.readLocally(
+                        state -> state.hasIngestedVersion(record.getPathsList().getLast()));
+            default -> COPIED_KINDS.contains(record.getKind());
+        };
+        return isCopied
+                ? record.toBuilder()
+                        .setIncarnationId(catalog.getIncarnationId())
+                        .setCatalogMillis(catalog.readLocally(Catalog::getCatalogMillis))
+                        .build()
+                : record;
+    }
+
     /** Returns when two workers have synced the records, or all have failed to: a purge must work while workers are down. */
     void storeRecords(List<AccessRecord> records) {
         List<Member> workers = new ArrayList<>(transport.getConfig().getMembers(Role.TRUSTED_WORKER));
@@ -60,7 +81,7 @@ public final class WorkerCopies {
         for (AccessRecord record : records) {
             if (record.getKind() == AccessKind.ACCESS_KIND_PRUNE) {
                 sendCopies(AuditCopies.newBuilder().addAccessRecords(record).build(), workers, workers.size());
-            } else if (COPIED_KINDS.contains(record.getKind())) {
+            } else if (!record.getIncarnationId().isEmpty()) {
                 copies.addAccessRecords(record);
             }
         }

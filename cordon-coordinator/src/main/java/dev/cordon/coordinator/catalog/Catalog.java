@@ -342,6 +342,11 @@ public final class Catalog {
         getRecoverySettings().recordIncarnation(incarnationId, catalogMillis);
     }
 
+    /** The catalog time of the last applied record. */
+    public long getCatalogMillis() {
+        return catalogMillis;
+    }
+
     public RecoverySettings getRecoverySettings() {
         return namespace.getRecoverySettings();
     }
@@ -474,6 +479,12 @@ public final class Catalog {
 
     public List<Run> listRuns() {
         return runs.listRuns();
+    }
+
+    /** Whether a current or a retired version at or below {@code path} was ingested. */
+    public boolean hasIngestedVersion(String path) {
+        return namespace.listVersions(path).stream()
+                .anyMatch(file -> file.getMetadata().hasTable());
     }
 
     /** The sanitized blocks of the current and the retired versions at or below {@code path}. */

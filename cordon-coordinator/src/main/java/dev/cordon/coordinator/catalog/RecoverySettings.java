@@ -134,6 +134,7 @@ public final class RecoverySettings {
         if (getValue(DICTIONARY_CHECK).isEmpty()) {
             putValue(DICTIONARY_CHECK, ByteString.copyFromUtf8(Long.toString(lastRecordMillis)));
         }
+        PoolMode mode = getPoolMode();
         // Concatenated messages are parsed as one, in which the later fields win.
         putValue(
                 POOL_MODE,
@@ -141,8 +142,20 @@ public final class RecoverySettings {
                         .concat(PoolMode.newBuilder()
                                 .setLinkClosed(true)
                                 .setIsClosedByRecovery(true)
+                                .setRecoveredCatalogMillis(
+                                        mode.getIsClosedByRecovery()
+                                                ? mode.getRecoveredCatalogMillis()
+                                                : lastRecordMillis)
                                 .build()
                                 .toByteString()));
+    }
+
+    private PoolMode getPoolMode() {
+        try {
+            return PoolMode.parseFrom(getValue(POOL_MODE));
+        } catch (InvalidProtocolBufferException e) {
+            return PoolMode.getDefaultInstance();
+        }
     }
 
     private ByteString getValue(String name) {

@@ -67,7 +67,8 @@ public final class CoordinatorMain {
                 new WorkerCopies(
                         transport,
                         () -> catalog.readLocally(state ->
-                                Iterables.getLast(state.getRecoverySettings().listIncarnationIds(), ""))));
+                                Iterables.getLast(state.getRecoverySettings().listIncarnationIds(), ""))),
+                record -> WorkerCopies.addCatalogPosition(record, catalog));
         RecordLog<LinkAuditRecord> linkLog = AuditCopyEndpoint.openLinkLog(directory);
         AuditRepair auditRepair = new AuditRepair(transport)
                 .addAccessLog(accessLog, Role.COORDINATOR)

@@ -43,6 +43,7 @@ import dev.cordon.protocol.catalog.RenewLeaseResponse;
 import dev.cordon.protocol.catalog.ReplicaCounts;
 import dev.cordon.protocol.catalog.SanitizedIdBatch;
 import dev.cordon.protocol.catalog.TaskAttempt;
+import dev.cordon.protocol.catalog.WorkerStatus;
 import dev.cordon.protocol.catalog.WorkerStatuses;
 import dev.cordon.protocol.cataloglog.JobRead;
 import dev.cordon.protocol.cataloglog.LogRecord;
@@ -208,11 +209,29 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
                                 "Role analyst may not ingest, hold, release or purge files, or change settings")
                         .asRuntimeException();
             }
+            if ((change.hasPublish() || change.hasDeclareIngest()) && !isAllowedForAnalyst(change)) {
+                validateWorkerCatalogs();
+            }
             ChangeResult result =
                     catalog.applyChange(caller.id(), change).join().getChangeResult();
             accessLog.recordChange(caller, change, result);
             return result;
         });
+    }
+
+    /** The coordinators may have started empty by mistake, with a dictionary that lacks every labeled value. */
+    private void validateWorkerCatalogs() {
+        for (WorkerStatus worker :
+                manager.getLeaderState().getWorkers().statuses().values()) {
+            if (worker.getHasOtherCatalog() && !worker.getIsLost()) {
+                throw Status.FAILED_PRECONDITION
+                        .withDescription(
+                                "The disk of " + worker.getWorkerId()
+                                        + " belongs to another catalog, so this catalog's dictionary may lack labeled values."
+                                        + " Restore the catalog from a backup, or, if this catalog is correct, stop that worker")
+                        .asRuntimeException();
+            }
+        }
     }
 
     private static Change decodeChange(Change request) {

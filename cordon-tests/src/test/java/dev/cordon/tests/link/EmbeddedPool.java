@@ -106,7 +106,8 @@ final class EmbeddedPool implements PoolCatalog, UntrustedPool.Listener, AutoClo
                 new AccessLog(
                         coordinatorDirectory,
                         AuditReplicator.create(coordinator),
-                        new WorkerCopies(coordinator, () -> ""))));
+                        new WorkerCopies(coordinator, () -> ""),
+                        record -> record)));
         services.add(PoolEndpoint.createService(pool));
         coordinator.startServer(services);
         startTerm();

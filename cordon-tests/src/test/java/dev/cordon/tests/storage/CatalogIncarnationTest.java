@@ -20,6 +20,7 @@ import dev.cordon.loader.Source;
 import dev.cordon.local.ClusterHealth;
 import dev.cordon.protocol.catalog.ChangeDictionary;
 import dev.cordon.protocol.catalog.ExistingFileRule;
+import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.node.Member;
@@ -160,7 +161,7 @@ class CatalogIncarnationTest {
 
     @Test
     void workersServeNoEmptyCatalog() throws Exception {
-        try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 1, 2)) {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 1, 3)) {
             cluster.writeFile("/file", new byte[1]);
             cluster.stopNode("coordinator-1");
             deleteTree(cluster.getPath("coordinator-1", "catalog"));
@@ -176,6 +177,22 @@ class CatalogIncarnationTest {
                                 .describeRecovery(worker)
                                 .contains("restore the catalog"));
             }
+
+            for (String id : List.of("trusted-2", "trusted-3")) {
+                cluster.stopNode(id);
+                deleteTree(cluster.getPath(id, "blobs"));
+                cluster.startNode(id);
+            }
+            cluster.forgetIncarnation();
+            waitUntil(
+                    "the new disks have joined the empty catalog",
+                    () -> cluster.catalog.listWorkers().stream()
+                            .allMatch(worker -> worker.getWorkerId().equals("trusted-1")
+                                    ? !worker.getRecoveryReason().isEmpty()
+                                    : worker.getState() == NodeState.NODE_STATE_UP));
+            assertThatThrownBy(() -> ingestFiles(cluster, "/notes", 1, _ -> "Name,x\n"))
+                    .hasMessageContaining("disk of trusted-1 belongs to another catalog");
+            assertThat(cluster.catalog.listFilePaths("/notes")).isEmpty();
         }
     }
 

@@ -52,7 +52,9 @@ class RestoreTest {
         stopNodes(List.of("untrusted-1"));
         ingestRow("strict.yaml", "/notes", "Quentin Axel,ICU,sibling of Zebulon Quillfeather");
         ingestRow("loose.yaml", "/relabeled", "Ottoline Vexworth,ER,stable");
+        ingestRow("loose.yaml", "/landing", "Barnaby Thistlewood,ER,stable");
         cordon.run("catalog", "backup", "catalog.backup").assertSuccess();
+        cordon.run("fs", "-mv", "/landing", "/relabeled").assertSuccess();
         protectValues();
         String earlierJobId = runJob(cordon.getCluster().getDirectory(), "MRN0100100");
         assertThat(readJobLog(cordon.getCluster().getDirectory(), earlierJobId)).contains("MRN0100100");
@@ -97,9 +99,11 @@ class RestoreTest {
         protectValues();
         ingestRow("strict.yaml", "/before-opening", "Other Person,BURNS,stable", "--wait");
         assertThat(inspectUntrustedNode()).doesNotContain("BURNS");
-        cordon.run("link", "open").assertSuccess();
+        assertThat(cordon.run("link", "open").assertSuccess().output())
+                .contains("Held 1 file(s) at /landing")
+                .containsOnlyOnce("Held");
         ingestRow("strict.yaml", "/after-opening", "Other Person,RENAL,stable", "--wait");
-        assertThat(inspectUntrustedNode()).contains("RENAL").doesNotContain("Quillfeather", "Vexworth");
+        assertThat(inspectUntrustedNode()).contains("RENAL").doesNotContain("Quillfeather", "Vexworth", "Thistlewood");
         cordon.run("catalog", "check").assertSuccess();
     }
 

@@ -40,6 +40,7 @@ final class CatalogBinding {
     private final Path incarnationFile;
     private final Path boundTimeFile;
     private volatile long boundMillis;
+    private volatile boolean hasOtherCatalog;
     private @Nullable String catalogId;
     private @Nullable String incarnationId;
 
@@ -83,9 +84,12 @@ final class CatalogBinding {
      * @throws IOException when the blobs belong to another catalog, for which they would all be orphans
      */
     synchronized void bindToLeader(WorkerHeartbeatResponse leader) throws IOException {
+        // An equal incarnation proves that only the file is damaged.
+        hasOtherCatalog = catalogId != null
+                && !leader.getCatalogId().equals(catalogId)
+                && !leader.getIncarnationId().equals(incarnationId);
         if (!leader.getCatalogId().equals(catalogId)) {
-            // An equal incarnation proves that only the file is damaged.
-            if (catalogId != null && !leader.getIncarnationId().equals(incarnationId)) {
+            if (hasOtherCatalog) {
                 throw new IOException(catalogIdFile + " names catalog " + catalogId
                         + ", but the coordinators serve catalog " + leader.getCatalogId()
                         + "; restore the catalog from a backup, or empty this worker's blobs directory");
@@ -106,6 +110,10 @@ final class CatalogBinding {
             incarnationId = leader.getIncarnationId();
             incarnation.setId(incarnationId);
         }
+    }
+
+    boolean hasOtherCatalog() {
+        return hasOtherCatalog;
     }
 
     /** See {@code WorkerStatus.bound_millis}. */

@@ -120,6 +120,7 @@ final class ReplicaMaintenance {
                 .setRecoveryReason(reason)
                 .setDiskFault(disk.findFailure().map(Failures::describe).orElse(isDiskFull ? "its disk is full" : ""))
                 .setBoundMillis(binding.getBoundMillis())
+                .setHasOtherCatalog(binding.hasOtherCatalog())
                 .build();
     }
 
