@@ -1,6 +1,7 @@
 package dev.cordon.client.submit;
 
 import dev.cordon.protocol.run.DriverCall;
+import dev.cordon.protocol.transport.ClusterUnavailableException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,25 +9,36 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RemoteIterator;
+import org.apache.hadoop.util.functional.FunctionRaisingIOE;
 
-/** The {@link DriverCall} records of one run, each in a cluster file. Thread-safe. */
+/**
+ * The {@link DriverCall} records of one run, each in a cluster file. The partial records of a call remain after its end, since a
+ * backup of the catalog may name them. Thread-safe.
+ */
 final class CallJournal {
+    private static final String PARTIAL_SUFFIX = ".partial";
+
     private final FileSystem files;
     private final Path directory;
     private final boolean isResume;
+    private final FunctionRaisingIOE<String, Boolean> isLostPath;
     /** Only a resume reads records, so a new run keeps none in memory. */
     private final Map<Long, List<DriverCall>> recordsByCallId = new HashMap<>();
 
     private boolean isLoaded;
     private long lastSequence;
 
-    CallJournal(FileSystem files, RunOptions options) {
+    CallJournal(FileSystem files, RunOptions options, FunctionRaisingIOE<String, Boolean> isLostPath) {
+        this.isLostPath = isLostPath;
         this.files = files;
         directory = new Path(RunOptions.RUNS_DIRECTORY + "/" + options.runId(), "calls");
         isResume = options.mode() == RunOptions.Mode.RESUME;
@@ -61,10 +73,32 @@ final class CallJournal {
         } catch (FileNotFoundException e) {
             return;
         }
+        Set<Path> paths = new HashSet<>();
         while (statuses.hasNext()) {
-            try (InputStream input = files.open(statuses.next().getPath())) {
-                addRecord(DriverCall.parseFrom(input));
+            paths.add(statuses.next().getPath());
+        }
+        Set<Path> supersededDirectories =
+                paths.stream().map(path -> path.suffix(PARTIAL_SUFFIX)).collect(Collectors.toSet());
+        List<DriverCall> records = new ArrayList<>();
+        for (Path path : paths) {
+            if (!supersededDirectories.contains(path.getParent())) {
+                records.add(readRecord(path));
             }
+        }
+        records.forEach(this::addRecord);
+    }
+
+    private DriverCall readRecord(Path path) throws IOException {
+        try (InputStream input = files.open(path)) {
+            return DriverCall.parseFrom(input.readAllBytes());
+        } catch (ClusterUnavailableException e) {
+            String catalogPath = path.toUri().getPath();
+            if (isLostPath.apply(catalogPath)) {
+                throw new IOException(
+                        "The run's record " + catalogPath + " is lost, so a resume could repeat what its drivers have"
+                                + " done; check their effects, and start a new run");
+            }
+            throw e;
         }
     }
 
@@ -93,11 +127,7 @@ final class CallJournal {
         }
     }
 
-    void deletePartialRecords(long callId) throws IOException {
-        files.delete(getPartialDirectory(callId), true);
-    }
-
     private Path getPartialDirectory(long callId) {
-        return new Path(directory, callId + ".partial");
+        return new Path(directory, callId + PARTIAL_SUFFIX);
     }
 }

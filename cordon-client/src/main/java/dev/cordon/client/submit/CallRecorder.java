@@ -46,7 +46,6 @@ final class CallRecorder {
     private final Set<String> localPaths = new HashSet<>();
     private final Set<String> unstoredLocalPaths = new HashSet<>();
 
-    private boolean hasPartialRecords;
     private boolean hasReplacedInput;
     private boolean hasDeletedPath;
 
@@ -63,7 +62,7 @@ final class CallRecorder {
     /** Supersedes an earlier call's end, which must not count again while a job of this call may still commit. */
     synchronized void recordStart(boolean hasConsumedInput) throws IOException {
         hasReplacedInput = hasConsumedInput;
-        writePartialRecord(identity.toBuilder());
+        journal.writeRecord(identity.toBuilder());
     }
 
     /** Precedes a change of anything at or below {@code path}. */
@@ -96,7 +95,7 @@ final class CallRecorder {
         hasReplacedInput |= record.getReplacedInputsCount() > 0;
         if (record.getChangesCount() + record.getReplacedInputsCount() > 0
                 || (hasReplacedInput && unstoredTrees.size() + unstoredLocalPaths.size() > 0)) {
-            writePartialRecord(record.addAllWrittenPaths(unstoredTrees)
+            journal.writeRecord(record.addAllWrittenPaths(unstoredTrees)
                     .addAllOutputPaths(outputPaths)
                     .addAllLocalPaths(unstoredLocalPaths));
             unstoredTrees.clear();
@@ -186,26 +185,21 @@ final class CallRecorder {
                     record.putOutputPathsByVersion(state, outputPath);
                 }
             }
-            writePartialRecord(record);
+            journal.writeRecord(record);
         }
     }
 
     /** Precedes the deletion of database rows that the job {@code jobId} may have written. */
     synchronized void recordRemoval(long jobId) throws IOException {
-        writePartialRecord(identity.toBuilder().putRemovalsByJobId(jobId, false));
+        journal.writeRecord(identity.toBuilder().putRemovalsByJobId(jobId, false));
     }
 
     /** Precedes the move of the database rows of the job {@code jobId} to another table. */
     synchronized void recordDrain(long jobId) throws IOException {
         if (!drainedJobIds.contains(jobId)) {
-            writePartialRecord(identity.toBuilder().addDrainedJobIds(jobId));
+            journal.writeRecord(identity.toBuilder().addDrainedJobIds(jobId));
             drainedJobIds.add(jobId);
         }
-    }
-
-    private void writePartialRecord(DriverCall.Builder record) throws IOException {
-        hasPartialRecords = true;
-        journal.writeRecord(record);
     }
 
     /** {@code completion} is empty if the call has failed. */
@@ -254,9 +248,6 @@ final class CallRecorder {
         movedInputPaths.forEach(path -> addMovedInput(record, path, newStates.getOrDefault(path, ABSENT)));
         addVersionBounds(record, inputFiles);
         journal.writeRecord(record);
-        if (hasPartialRecords) {
-            journal.deletePartialRecords(identity.getCallId());
-        }
     }
 
     private static void addVersionBounds(DriverCall.Builder record, List<InputFile> files) {

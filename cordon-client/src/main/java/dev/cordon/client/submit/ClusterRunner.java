@@ -7,6 +7,7 @@ import dev.cordon.client.JobClient;
 import dev.cordon.client.driver.Driver;
 import dev.cordon.client.driver.DriverResult;
 import dev.cordon.client.driver.DriverRunner;
+import dev.cordon.loader.LostBlobs;
 import dev.cordon.protocol.catalog.RunClient;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobState;
@@ -47,6 +48,7 @@ public final class ClusterRunner implements DriverRunner {
     private final CallJournal journal;
     private final PathStates pathStates;
     private final InterruptedCalls interruptedCalls;
+    private final LostOutputs lostOutputs;
     private boolean hasRecordedInterruptedCalls;
     private volatile Map<String, Driver> driversByName = Map.of();
 
@@ -67,7 +69,13 @@ public final class ClusterRunner implements DriverRunner {
         uploader = new ContentUploader(files, storage.catalog());
         rowLayouts = new RowLayouts(storage.catalog());
         splits = new SplitCache(storage.catalog());
-        journal = new CallJournal(files, options);
+        journal = new CallJournal(
+                files,
+                options,
+                path -> LostBlobs.findLostPath(
+                                transport, storage, List.of(storage.catalog().getFile(path)))
+                        .isPresent());
+        lostOutputs = new LostOutputs(transport, storage);
         pathStates = PathStates.fromCatalog(storage.catalog());
         interruptedCalls = new InterruptedCalls(journal, storage.catalog(), this::waitForJob);
     }
@@ -78,7 +86,7 @@ public final class ClusterRunner implements DriverRunner {
         try {
             InterruptedCalls.PendingJobs earlierJobs = waitForEarlierJobs(driver);
             CallHistory history = new CallHistory(journal.listCalls(), pathStates);
-            ResumePlanner planner = new ResumePlanner(history, driversByName, this::computeDriverKey);
+            ResumePlanner planner = new ResumePlanner(history, driversByName, this::computeDriverKey, lostOutputs);
             if (planner.canSkip(driver)) {
                 return DriverResult.SUCCESS;
             }
@@ -99,7 +107,13 @@ public final class ClusterRunner implements DriverRunner {
                 session.getRecorder().orElseThrow().recordStart(!consumedInputs.isEmpty());
             }
             DriverResult result = session.finish(driver.run(session));
-            return result.exitStatus() == Failures.EXIT_UNAVAILABLE ? result : recordEnd(session, result);
+            if (result.exitStatus() != Failures.EXIT_UNAVAILABLE) {
+                result = recordEnd(session, result);
+            }
+            if (result.isSuccess()) {
+                lostOutputs.checkReplaced(driver.name());
+            }
+            return result;
         } catch (IOException e) {
             return DriverResult.fromException(e);
         }
@@ -109,7 +123,9 @@ public final class ClusterRunner implements DriverRunner {
     private InterruptedCalls.PendingJobs waitForEarlierJobs(Driver driver) throws IOException {
         synchronized (journal) {
             if (options.mode() == RunOptions.Mode.RESUME && !hasRecordedInterruptedCalls) {
-                interruptedCalls.recordTaskChanges(jobs.listJobs(options.runId()));
+                List<JobReport> earlierJobs = jobs.listJobs(options.runId());
+                interruptedCalls.recordTaskChanges(earlierJobs);
+                lostOutputs.addHistory(journal.listCalls(), earlierJobs);
                 hasRecordedInterruptedCalls = true;
             }
         }
@@ -154,6 +170,10 @@ public final class ClusterRunner implements DriverRunner {
         hasher.putUnencodedChars(platform + '\0' + driver.className());
         driver.arguments().forEach(argument -> hasher.putUnencodedChars('\0' + argument));
         return hasher.hash().toString();
+    }
+
+    List<Long> listLostJobIds(Driver driver) throws IOException {
+        return lostOutputs.findLoss(driver.name()).jobIds();
     }
 
     /** Empty outside a run. */

@@ -27,14 +27,19 @@ final class ResumePlanner {
     private final CallHistory history;
     private final Map<String, Driver> driversByName;
     private final FunctionRaisingIOE<Driver, String> driverKeys;
+    private final LostOutputs lostOutputs;
     private final Map<String, Set<String>> consumedInputsByDriver = new HashMap<>();
     private final Map<String, Boolean> currentStatesByDriver = new HashMap<>();
 
     ResumePlanner(
-            CallHistory history, Map<String, Driver> driversByName, FunctionRaisingIOE<Driver, String> driverKeys) {
+            CallHistory history,
+            Map<String, Driver> driversByName,
+            FunctionRaisingIOE<Driver, String> driverKeys,
+            LostOutputs lostOutputs) {
         this.history = history;
         this.driversByName = driversByName;
         this.driverKeys = driverKeys;
+        this.lostOutputs = lostOutputs;
     }
 
     /** See {@link CallHistory#listConsumedInputs}. Empty if the driver can read all of them again. */
@@ -202,7 +207,7 @@ final class ResumePlanner {
                     return false;
                 }
             }
-            return true;
+            return lostOutputs.findLoss(driver.name()).paths().isEmpty();
         }
     }
 }

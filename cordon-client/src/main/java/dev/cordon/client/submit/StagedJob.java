@@ -193,6 +193,7 @@ final class StagedJob {
                     .setAllowsRepetition(requiresRepetition)
                     .setOutputTable(external.getSqlChanges().addPrecedingDeletions(table))
                     .setMaySkipJobs(session.maySkipJobs())
+                    .addAllLostJobIds(session.getRunner().listLostJobIds(session.getDriver()))
                     .setDriverKey(session.getRunner().computeDriverKey(session.getDriver()))
                     .setStageName(session.getDriver().name() + "/" + jobId.getId())
                     .setStageKey(stageKey.hash().toString());

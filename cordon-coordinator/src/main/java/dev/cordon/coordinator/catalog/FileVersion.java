@@ -6,10 +6,13 @@ import com.google.common.collect.Lists;
 import dev.cordon.protocol.cataloglog.RetiredFile;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.files.Table;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.apache.hadoop.util.CrcComposer;
+import org.apache.hadoop.util.DataChecksum;
 
 /** One version of a file. Compared by identity. */
 final class FileVersion implements PathNode {
@@ -56,17 +59,26 @@ final class FileVersion implements PathNode {
         return blocks;
     }
 
-    /** Only an ingested file has a content hash. Others are compared by their blocks' sizes and checksums. */
+    /**
+     * Only an ingested file has a content hash, and the blocks of a file with a table are encoded. Such a file and a raw one
+     * can therefore be compared only by their lengths.
+     */
     boolean hasSameContent(FileVersion other) {
-        return metadata.getContentHash().equals(other.metadata.getContentHash())
-                && (!metadata.getContentHash().isEmpty() || listChecksums().equals(other.listChecksums()));
+        if (!metadata.getContentHash().isEmpty()
+                && !other.metadata.getContentHash().isEmpty()) {
+            return metadata.getContentHash().equals(other.metadata.getContentHash());
+        }
+        return metadata.getLength() == other.metadata.getLength()
+                && (metadata.hasTable()
+                        || other.metadata.hasTable()
+                        || Arrays.equals(computeChecksum(), other.computeChecksum()));
     }
 
-    private List<List<Long>> listChecksums() {
-        return blocks.stream()
-                .map(StoredBlock::toBlock)
-                .map(block -> List.of(block.getStoredBytes(), (long) block.getStoredCrc32C()))
-                .toList();
+    /** The CRC-32C of the concatenated blobs, which does not depend on the block boundaries. */
+    private byte[] computeChecksum() {
+        CrcComposer composer = CrcComposer.newCrcComposer(DataChecksum.Type.CRC32C, 0);
+        blocks.forEach(block -> composer.update(block.toBlock().getStoredCrc32C(), block.getLength()));
+        return composer.digest();
     }
 
     FileEntry getEntry() {

@@ -306,6 +306,7 @@ final class JobTable {
     private boolean isReusable(StoredJob job, JobSpec spec) {
         String outputPath = job.getReport().getOutputPath();
         if (job.getRedacted()
+                || spec.getLostJobIdsList().contains(job.getReport().getId())
                 || !hasSameWork(job, spec)
                 || (spec.getRepeatsSideEffects() && !job.getReport().getSideEffectFree())
                 || (!spec.getClientId().isEmpty() && !TaskAccesses.areCurrent(namespace, listPathStates(job)))) {

@@ -2,6 +2,8 @@ package dev.cordon.coordinator.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
 import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.ClusterSetting;
 import dev.cordon.protocol.catalog.Delete;
@@ -21,6 +23,7 @@ import dev.cordon.protocol.run.DriverStatus;
 import dev.cordon.protocol.run.Run;
 import dev.cordon.storage.BlobNames;
 import io.grpc.Status;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,17 +160,58 @@ class PurgeAndReplaceTest {
     void versionThatABackupNamesOutlastsOnlyAReplacementWithEqualBytes(boolean isEqual) {
         writeFiles("/file");
         FileEntry backedUp = driver.getFile("/file", 0);
-        driver.applyChange(driver.createChange()
-                .setPutSetting(ClusterSetting.newBuilder()
-                        .setName(RecoverySettings.LATEST_BACKUP)
-                        .setValue(RecoverySettings.describeBackup(
-                                driver.catalog.createSnapshot().getFirst().getHeader()))));
+        recordBackup();
         FileEntry.Builder replacement = driver.createFile("/file", "").toBuilder();
         replacement.getBlocksBuilder(0).setStoredCrc32C(isEqual ? 0 : 1);
         driver.replaceFiles(replacement.build());
         driver.advanceHorizonToNow();
 
         assertThat(driver.catalog.isOrphan(backedUp.getBlocks(0).getBlobId())).isEqualTo(!isEqual);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"abcdef, true", "a|bcde|f, true", "abc|deg, false", "def|abc, false", "abc|def|g, false"})
+    void versionThatABackupNamesIsComparedRegardlessOfBlockBoundaries(String blockContents, boolean isKept) {
+        assertThat(isKeptAfterReplacement(createRawFile("abc|def"), createRawFile(blockContents)))
+                .isEqualTo(isKept);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, true", "ab, false"})
+    void rawVersionThatABackupNamesOutlastsAnIngestOfEqualLength(String content, boolean isKept) {
+        assertThat(isKeptAfterReplacement(createRawFile(content), driver.createFile("/file", "ab", "block")))
+                .isEqualTo(isKept);
+    }
+
+    private boolean isKeptAfterReplacement(FileEntry original, FileEntry replacement) {
+        driver.replaceFiles(original);
+        recordBackup();
+        driver.replaceFiles(replacement);
+        driver.advanceHorizonToNow();
+        return !driver.catalog.isOrphan(original.getBlocks(0).getBlobId());
+    }
+
+    private void recordBackup() {
+        driver.applyChange(driver.createChange()
+                .setPutSetting(ClusterSetting.newBuilder()
+                        .setName(RecoverySettings.LATEST_BACKUP)
+                        .setValue(RecoverySettings.describeBackup(
+                                driver.catalog.createSnapshot().getFirst().getHeader()))));
+    }
+
+    /** A vertical bar in {@code blockContents} separates two blocks. */
+    private FileEntry createRawFile(String blockContents) {
+        FileEntry.Builder file = FileEntry.newBuilder().setPath("/file");
+        for (String content : Splitter.on('|').split(blockContents)) {
+            file.setLength(file.getLength() + content.length())
+                    .addBlocks(driver.createFile("/file", "").getBlocks(0).toBuilder()
+                            .setLength(content.length())
+                            .setStoredBytes(content.length())
+                            .setStoredCrc32C(Hashing.crc32c()
+                                    .hashString(content, StandardCharsets.UTF_8)
+                                    .asInt()));
+        }
+        return file.build();
     }
 
     private long submitReader(String readPath, PathDepth depth) {

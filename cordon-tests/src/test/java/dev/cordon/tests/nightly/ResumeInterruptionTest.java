@@ -17,8 +17,11 @@ import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Resumes runs after interruptions, and lets superseded commands and drivers continue. */
@@ -46,6 +49,87 @@ class ResumeInterruptionTest extends ResumeFixture {
 
         resumed.result().join().assertSuccess();
         assertThat(readOutput("/adopted/out/lookup")).isEqualTo("ICU\t70\n");
+    }
+
+    @Test
+    void resumeComputesOutputAgainThatHasLostItsBlobs() throws IOException {
+        createInput("lost");
+        putFile("lost/days/3/visits", "LAB\t1\n");
+        Path manifest = writeManifest(
+                describeJob("reused", "plain, /lost"),
+                describeJob("skipped", "daily, /lost"),
+                describeJob("copying", "-Dcopy.path=/lost/copy, -Doutput.name=copying, plain, /lost"));
+        String runId = getRunId(cordon.run("batch", manifest).assertSuccess());
+        Map<String, String> expected = cordon.downloadTree("/lost");
+        deleteBlobs(List.of("/lost/out/plain", "/lost/out/daily/3", "/lost/copy"), _ -> true);
+
+        cordon.run("batch", "--resume", runId, manifest).assertSuccess();
+
+        assertThat(cordon.downloadTree("/lost")).isEqualTo(expected);
+        assertThat(listStates(runId))
+                .as("four jobs, and the three that are repeated")
+                .hasSize(7);
+    }
+
+    @Test
+    void driverFailsIfItLeavesAnOutputFileWithoutBlobs() throws IOException {
+        createInput("unreadable");
+        Path manifest = writeManifest(describeJob("job", "plain, /unreadable"));
+        String runId = getRunId(cordon.run("batch", manifest).assertSuccess());
+        putFile("unreadable/out/plain/summary", "1\n");
+        deleteBlobs(List.of("/unreadable/out"), path -> path.endsWith("/summary"));
+
+        cordon.run("batch", "--resume", runId, manifest).assertFailure(1, "/unreadable/out/plain/summary");
+    }
+
+    @Test
+    void endedCallKeepsItsPartialRecords() throws IOException {
+        createInput("partial");
+        putFile("partial/out/sum/earlier", "1\n");
+        Path manifest = writeManifest(describeJob("job", "sum, /partial"));
+        String runId = getRunId(cordon.run("batch", manifest).assertSuccess());
+
+        assertThat(deleteBlobs(List.of("/.cordon/runs/" + runId), path -> path.contains(".partial/")))
+                .as("the blobs that a backup during the call names")
+                .isNotEmpty();
+        cordon.run("batch", "--resume", runId, manifest).assertSuccess();
+    }
+
+    @Test
+    void resumeCallsNoDriverIfARecordHasLostItsBlobs() throws IOException {
+        createInput("records");
+        Path manifest = writeManifest(describeJob("job", "sum, /records"));
+        String runId = getRunId(cordon.run("batch", manifest).assertSuccess());
+        String callsDirectory = "/.cordon/runs/" + runId + "/calls";
+        deleteBlobs(List.of(callsDirectory), _ -> true);
+
+        cordon.run("batch", "--resume", runId, manifest).assertFailure(1, callsDirectory);
+
+        assertThat(listStates(runId)).hasSize(1);
+    }
+
+    /** Deletes every replica of the selected files below {@code directories}, and returns the blob IDs. */
+    private static List<String> deleteBlobs(List<String> directories, Predicate<String> isSelectedPath)
+            throws IOException {
+        List<String> blobIds = new ArrayList<>();
+        try (Transport transport = Transport.open(cordon.getCluster().getDirectory())) {
+            CatalogClient catalog = new CatalogClient(transport.getCoordinator());
+            for (String path : directories) {
+                catalog.listStatus(path, true, true).stream()
+                        .filter(status -> isSelectedPath.test(status.getEntry().getPath()))
+                        .flatMap(status -> status.getEntry().getBlocksList().stream())
+                        .forEach(block -> blobIds.add(block.getBlobId()));
+            }
+        }
+        for (String workerId : List.of("trusted-1", "trusted-2")) {
+            try (Stream<Path> files = Files.walk(directory.resolve("cluster/nodes/" + workerId + "/blobs"))) {
+                for (Path replica : files.filter(file -> blobIds.stream().anyMatch(file.toString()::contains))
+                        .toList()) {
+                    Files.delete(replica);
+                }
+            }
+        }
+        return blobIds;
     }
 
     @Test
