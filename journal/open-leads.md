@@ -35,6 +35,10 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - A catalog that is empty by mistake has the untrusted pool delete its blocks, so they are uploaded again after the restore.
 - After `policy allow beers`, `explain` still listed that word for the pattern `beers?` of the clinic's `SocialHistoryDocumentation`.
 - A kill or timeout calls neither `abortJob` nor `abortTask`. `addDeprecation` and `setLoginUser` are shared between drivers.
+- Several running jobs, each within the limits on class files and settings, may together exhaust a worker's or the leader's heap.
+- `MergeScheduler.onSegmentFinished` drops a segment during a commit. By reading, one refused commit cannot hang a job: lost map output
+  voids every reduce task but one that writes outside, and that job fails. A hang would need a commit refused for conflicting writes
+  while a store is lost, and then a second one, during the new merge, refused for a lost replica. Not reproduced.
 - A change has no audit record if its coordinator and its client both die.
 
 ## From reading the availability fixes

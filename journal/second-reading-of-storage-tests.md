@@ -31,3 +31,18 @@ Another developer (a model), who wrote none of these, judged the changes to exis
 | `RestartSimulationTest.voteFromAnOldDiskIsCaught` | Its planted defect is a forced recovery at each start, which now hears the members that answer. | Stricter: the same seeds must catch a smaller defect. |
 | `CoordinatorGroupTest.oldDiskVotesForAMemberThatWasRetiredInItsTime` | The copy of a running member's disk starts again if a file is renamed meanwhile. It failed once on `raft-meta.conf.tmp`. | As strict. Only the set-up is repeated, from an empty target and before the voters change. |
 | `LeaseTableTest` in place of `LeaderStateTest` | Leases are in the catalog, and a zero horizon replaces an absent one. | As strict: the same three times and bounds, now across a snapshot. A new leader inherits the leases, so the first assertion covers a new catalog instead. |
+
+## Two empty disks and a retired voter (78252490)
+
+A third developer (a model), who did not write it, judged the change to `memberThatLostAnAcknowledgedWriteElectsNoLeaderWithoutIt`
+from the test, `RestartGuard` and `MembershipRule`, without the failed run's log.
+
+**The test was wrong, not the system.** It raced with the retirement of the stopped follower. Once the leader and one follower
+are the only voters, every commit needs both, including one that readmits the third. So the leader's log holds every
+acknowledged change, and `RestartGuard.hasEmptyMajority` is right to begin no incarnation. While a retirement is incomplete, it
+also counts the previous voters.
+
+**The replacement is stricter.** `TWO_EMPTY_VOTERS` keeps every assertion and timeout, and stops the leader first, so that its
+log retires neither follower. That the second follower may now receive the write changes nothing, since its disk is deleted.
+`EMPTY_VOTER_AND_EMPTY_RETIRED_MEMBER` forces the race's other outcome, and requires that the earlier client still works and finds
+the write. `OLD_DISK` keeps its faults and assertions. No case forces a stop in the middle of a retirement; none did before.

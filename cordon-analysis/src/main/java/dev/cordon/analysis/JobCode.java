@@ -9,7 +9,6 @@ import dev.cordon.jvm.HadoopClassPath;
 import dev.cordon.protocol.untrusted.ClassFile;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -24,10 +23,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.jar.JarEntry;
-import java.util.jar.JarFile;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
@@ -40,8 +36,6 @@ import org.objectweb.asm.tree.ClassNode;
  * instance, so analyses may cache by its identity.
  */
 public final class JobCode {
-    private static final String CLASS_SUFFIX = ".class";
-
     private final Map<String, byte[]> classFiles;
     private final List<Path> jars;
     private final Set<String> untestedPackages;
@@ -64,21 +58,7 @@ public final class JobCode {
 
     /** Keeps the classes that {@link HadoopClassPath} does not override, and adds those of Hadoop's libraries that they need. */
     public static JobCode readJars(List<Path> jars, boolean prefersJobClasses) throws IOException {
-        Map<String, byte[]> classFiles = new HashMap<>();
-        for (Path path : jars) {
-            try (JarFile jar = new JarFile(path.toFile(), true, JarFile.OPEN_READ, JarFile.runtimeVersion())) {
-                for (JarEntry entry : jar.versionedStream().toList()) {
-                    String name = entry.getName();
-                    if (name.endsWith(CLASS_SUFFIX) && !name.startsWith("META-INF/")) {
-                        try (InputStream input = jar.getInputStream(entry)) {
-                            classFiles.putIfAbsent(
-                                    name.substring(0, name.length() - CLASS_SUFFIX.length()), input.readAllBytes());
-                        }
-                    }
-                }
-            }
-        }
-        classFiles.keySet().removeIf(name -> HadoopClassPath.takesPrecedence(name, prefersJobClasses));
+        Map<String, byte[]> classFiles = JarClasses.readClassFiles(jars, prefersJobClasses);
         removeIdenticalLibraries(classFiles);
         addProvidedLibraries(classFiles);
         return new JobCode(classFiles, jars, LibraryVersions.listUntestedPackages(classFiles)).convertRunOverrides();
@@ -195,17 +175,32 @@ public final class JobCode {
         }
     }
 
+    /** Removes duplicates whenever the array is full, since sorting a stream of all hashes holds several copies. */
     private long[] hashStrings() {
-        // LongStream.distinct would box every element.
-        long[] hashes = classFiles.values().stream()
-                .flatMap(classFile -> ConstantPool.listStrings(classFile).stream())
-                .mapToLong(JobCode::hashString)
-                .sorted()
-                .toArray();
-        return IntStream.range(0, hashes.length)
-                .filter(index -> index == 0 || hashes[index] != hashes[index - 1])
-                .mapToLong(index -> hashes[index])
-                .toArray();
+        long[] hashes = new long[1024];
+        int count = 0;
+        for (byte[] classFile : classFiles.values()) {
+            for (String text : ConstantPool.listStrings(classFile)) {
+                if (count == hashes.length) {
+                    count = sortDistinct(hashes, count);
+                    hashes = count > hashes.length / 2 ? Arrays.copyOf(hashes, 2 * count) : hashes;
+                }
+                hashes[count++] = hashString(text);
+            }
+        }
+        return Arrays.copyOf(hashes, sortDistinct(hashes, count));
+    }
+
+    /** Moves the distinct values among the first {@code count} to the front, sorted, and returns their number. */
+    private static int sortDistinct(long[] values, int count) {
+        Arrays.sort(values, 0, count);
+        int distinctCount = 0;
+        for (int index = 0; index < count; index++) {
+            if (distinctCount == 0 || values[index] != values[distinctCount - 1]) {
+                values[distinctCount++] = values[index];
+            }
+        }
+        return distinctCount;
     }
 
     private static long hashString(String text) {

@@ -1,5 +1,6 @@
 package dev.cordon.client;
 
+import com.google.protobuf.CodedOutputStream;
 import dev.cordon.protocol.InputManifest;
 import dev.cordon.protocol.job.GetJobRequest;
 import dev.cordon.protocol.job.JobExplanation;
@@ -8,6 +9,7 @@ import dev.cordon.protocol.job.JobReports;
 import dev.cordon.protocol.job.JobServiceGrpc;
 import dev.cordon.protocol.job.JobServiceGrpc.JobServiceBlockingStub;
 import dev.cordon.protocol.job.JobSpec;
+import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.job.KillJobRequest;
 import dev.cordon.protocol.job.ListJobsRequest;
 import dev.cordon.protocol.job.SetJobPriorityRequest;
@@ -18,8 +20,11 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -33,6 +38,12 @@ public final class JobClient {
     /** A manifest of this size costs less than the refusal of a hash. */
     private static final int MAX_INLINE_SPLITS = 100;
 
+    /** The leader holds several copies of a job's settings in its heap. */
+    private static final int MAX_SETTINGS_BYTES = 64 << 20;
+
+    /** The leader answers each request when the job has ended, or after a few seconds. */
+    private static final int MAX_KILL_ATTEMPTS = 12;
+
     private final CoordinatorCaller coordinator;
     /** For each manifest, the one submission in progress that may have to send it. */
     private final Map<String, CompletableFuture<Boolean>> firstSubmissionsByHash = new ConcurrentHashMap<>();
@@ -43,6 +54,7 @@ public final class JobClient {
 
     /** Sends a large manifest only when no running job has it. Submissions that wait for it then proceed together. */
     public JobReport submitJob(JobSpec spec, InputManifest manifest) throws IOException {
+        checkSettingsSize(spec);
         if (manifest.getSplits().size() <= MAX_INLINE_SPLITS) {
             return submitWithManifest(spec, manifest);
         }
@@ -64,6 +76,23 @@ public final class JobClient {
                 return report;
             }
         }
+    }
+
+    private static void checkSettingsSize(JobSpec spec) throws IOException {
+        Set<Map.Entry<String, String>> settings = spec.getSettingsMap().entrySet();
+        long totalBytes = settings.stream().mapToLong(JobClient::countBytes).sum();
+        if (totalBytes > MAX_SETTINGS_BYTES) {
+            throw new IOException("The job's settings take " + totalBytes + " bytes, and the limit is "
+                    + (MAX_SETTINGS_BYTES >> 20) + " MiB. The largest is "
+                    + Collections.max(settings, Comparator.comparingLong(JobClient::countBytes))
+                            .getKey()
+                    + "; pass such data in a cache file");
+        }
+    }
+
+    private static long countBytes(Map.Entry<String, String> setting) {
+        return (long) CodedOutputStream.computeStringSizeNoTag(setting.getKey())
+                + CodedOutputStream.computeStringSizeNoTag(setting.getValue());
     }
 
     private @Nullable JobReport trySubmitByHash(JobSpec spec) throws IOException {
@@ -92,6 +121,7 @@ public final class JobClient {
     }
 
     public JobExplanation explainJob(JobSpec spec) throws IOException {
+        checkSettingsSize(spec);
         return call(
                 EXPLAIN_TIMEOUT, stub -> stub.withDeadlineAfter(EXPLAIN_TIMEOUT).explainJob(spec));
     }
@@ -123,9 +153,17 @@ public final class JobClient {
                 stub.listJobs(ListJobsRequest.newBuilder().setRunId(runId).build()));
     }
 
+    /** Returns the ended job's report. The request is repeated, since only the leader knows of it until the end is recorded. */
     public JobReport killJob(long jobId) throws IOException {
-        return call(
-                stub -> stub.killJob(KillJobRequest.newBuilder().setJobId(jobId).build()));
+        KillJobRequest request = KillJobRequest.newBuilder().setJobId(jobId).build();
+        for (int attempt = 0; attempt < MAX_KILL_ATTEMPTS; attempt++) {
+            JobReport report = call(stub -> stub.killJob(request));
+            if (report.getState() != JobState.JOB_STATE_RUNNING) {
+                return report;
+            }
+        }
+        throw new IOException("Job " + jobId
+                + " is still running, because the coordinators have not recorded its end; repeat the kill");
     }
 
     public JobReport setJobPriority(long jobId, int priority) throws IOException {

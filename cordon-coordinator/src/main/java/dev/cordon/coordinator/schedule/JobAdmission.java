@@ -10,7 +10,7 @@ import java.util.Set;
 /** Which jobs one trusted worker may be given tasks of, so that no job takes the worker from the others. */
 final class JobAdmission {
     /** Each takes memory beside the worker's heap. */
-    private static final int MAX_JOB_PROCESSES = 4;
+    static final int MAX_JOB_PROCESSES = 4;
 
     /** One runs, and one is ready to. */
     private static final int MAX_EXCLUSIVE_TASKS = 2;
@@ -34,9 +34,13 @@ final class JobAdmission {
             return false;
         }
         return job.plan.getIsolation() == Isolation.ISOLATION_SHARED
-                || ((isolatedJobIds.contains(job.id) || isolatedJobIds.size() < MAX_JOB_PROCESSES)
+                || (hasProcessSlot(job.id)
                         && (job.plan.getIsolation() == Isolation.ISOLATION_PROCESS
                                 || countTasks(job) < MAX_EXCLUSIVE_TASKS));
+    }
+
+    boolean hasProcessSlot(long jobId) {
+        return isolatedJobIds.contains(jobId) || isolatedJobIds.size() < MAX_JOB_PROCESSES;
     }
 
     /** The tasks that occupy or await one of the worker's regular threads. */

@@ -12,6 +12,7 @@ import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.task.Heartbeat;
+import dev.cordon.protocol.task.Isolation;
 import dev.cordon.protocol.task.WorkerCommand;
 import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.protocol.task.WorkerHello;
@@ -249,6 +250,10 @@ public final class Scheduler implements UntrustedPool.Listener {
             report.setWaitingReason("the output needs " + MIN_OUTPUT_REPLICAS + " trusted workers, and "
                     + sessions.size() + " can be reached"
                     + refusalsByWorker.values().stream().map("; "::concat).collect(Collectors.joining()));
+        } else if (job.plan.getIsolation() != Isolation.ISOLATION_SHARED
+                && sessions.values().stream().noneMatch(session -> session.admission.hasProcessSlot(job.id))) {
+            report.setWaitingReason("each trusted worker already holds " + JobAdmission.MAX_JOB_PROCESSES
+                    + " jobs with processes of their own; one of them must end, whatever its priority");
         }
         refusalsByWorker
                 .values()

@@ -1,10 +1,12 @@
 package dev.cordon.coordinator.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cordon.coordinator.schedule.ScriptedCluster.Call;
+import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.job.Placement;
@@ -271,6 +273,53 @@ class FaultContainmentTest {
         cluster.runFor(3);
 
         assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_KILLED);
+    }
+
+    @Test
+    void fifthJobWithItsOwnProcessReportsWhyItWaits() {
+        long jobId = submitUrgentJobAfterFourIsolatedJobs();
+        assertThat(getWaitingReason(jobId)).contains("processes of their own");
+        assertThat(getWaitingReason(jobId - 1)).isEmpty();
+
+        cluster.deliver(scheduler -> scheduler.killJob(jobId - 1));
+        cluster.runFor(2);
+
+        assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+    }
+
+    /** Shows one of the README's known issues: the inner assertion is expected to fail. */
+    @Test
+    void priorityIsStillIgnoredForAFifthJobWithItsOwnProcess() {
+        long jobId = submitUrgentJobAfterFourIsolatedJobs();
+
+        assertThatThrownBy(() -> assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_SUCCEEDED))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    /** The tasks of the four never end, and leave idle threads on each worker. */
+    private long submitUrgentJobAfterFourIsolatedJobs() {
+        cluster.plan.setIsolation(Isolation.ISOLATION_PROCESS);
+        cluster.workers.forEach(worker -> worker.hello.setThreadCount(16));
+        cluster.runFor(1);
+        cluster.intercepts = call -> call.command().hasMap();
+        for (int index = 0; index < 4; index++) {
+            cluster.submit();
+            cluster.runFor(1);
+        }
+        cluster.intercepts = _ -> false;
+        long jobId = cluster.submit();
+        cluster.deliver(scheduler -> scheduler.setPriority(jobId, 100).join());
+        cluster.runFor(2);
+        return jobId;
+    }
+
+    private String getWaitingReason(long jobId) {
+        return cluster.scheduler
+                .getLiveReport(JobReport.newBuilder()
+                        .setId(jobId)
+                        .setState(JobState.JOB_STATE_RUNNING)
+                        .build())
+                .getWaitingReason();
     }
 
     @Test

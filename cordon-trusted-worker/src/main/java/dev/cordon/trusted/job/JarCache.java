@@ -173,7 +173,7 @@ public final class JarCache {
                             .sum();
                     localDirectory = target;
                     return downloaded;
-                } catch (IOException e) {
+                } catch (IOException | RuntimeException | Error e) {
                     FileUtil.fullyDelete(target.toFile());
                     throw e;
                 }
