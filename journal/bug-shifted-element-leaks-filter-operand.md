@@ -10,4 +10,4 @@
 - **Test:** `FilterPrecisionTest.operandStaysInsideIfARareRowMovesTheSensitiveField`, cases 5 to 10, which failed without the
   fix.
 - **Cost:** A probe no longer clears comparisons with the elements of such a container. `lost-offloading.md` lists the measured
-  jobs.
+  jobs. That includes a container that every row fills alike (`bug-fixed-projection-keeps-mapper-inside.md`).

@@ -12,6 +12,7 @@ import static dev.cordon.analysis.filter.Origins.selectDependences;
 import static dev.cordon.analysis.filter.Origins.selectInput;
 import static dev.cordon.analysis.filter.Origins.unwrap;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import dev.cordon.analysis.filter.Origin.Allocation;
 import dev.cordon.analysis.filter.Origin.Constant;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
@@ -105,6 +107,7 @@ public final class InputFlow implements Opcodes {
     private final Predicate<AbstractInsnNode> isProbed;
     private final List<Operation> operations = new ArrayList<>();
     private final CallTargets callTargets;
+    private final Supplier<ExecutionOrder> executionOrder;
     /** A switch hashes its string before it reaches any case, which a withheld field does not allow. */
     private final Set<Set<AbstractInsnNode>> hashedValues = new HashSet<>();
 
@@ -124,6 +127,7 @@ public final class InputFlow implements Opcodes {
         graph = new OriginGraph(hierarchy, laterMethods);
         this.hierarchy = hierarchy;
         callTargets = new CallTargets(hierarchy);
+        executionOrder = Suppliers.memoize(() -> new ExecutionOrder(hierarchy, callTargets, operations));
         columns = new ColumnSelection(schema);
         this.isProbed = isProbed;
     }
@@ -241,7 +245,8 @@ public final class InputFlow implements Opcodes {
 
     private Set<Origin> readOperand(Operation operation, Set<AbstractInsnNode> sources) {
         Set<Origin> value = graph.collectOrigins(operation.method(), sources);
-        if (value.contains(Marker.LINE) && lineWrites.stream().anyMatch(operation::mayFollow)) {
+        if (value.contains(Marker.LINE)
+                && lineWrites.stream().anyMatch(write -> executionOrder.get().mayFollow(operation, write))) {
             value.addAll(Origins.UNKNOWN_COLUMN);
         }
         return value;

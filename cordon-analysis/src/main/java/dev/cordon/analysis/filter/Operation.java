@@ -1,5 +1,6 @@
 package dev.cordon.analysis.filter;
 
+import com.google.common.collect.Iterables;
 import dev.cordon.bytecode.JobMethod;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -16,7 +17,9 @@ import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.LookupSwitchInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.TableSwitchInsnNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
@@ -82,17 +85,31 @@ record Operation(JobMethod method, AbstractInsnNode instruction, List<Set<Abstra
         return !pendingTargets.isEmpty();
     }
 
-    /**
-     * Whether this operation may run after {@code other} for one record. The callees of a {@code map} method do not count if
-     * {@code other} is in it, since their call sites do.
-     */
+    /** Whether this operation may run after {@code other} in one invocation of the method that contains both. */
     boolean mayFollow(Operation other) {
-        boolean isInMap = other.method.node().name.equals("map");
-        if (!method.equals(other.method)) {
-            return !isInMap;
-        }
         InsnList instructions = method.node().instructions;
-        return other.isInLoop() || instructions.indexOf(instruction) > instructions.indexOf(other.instruction);
+        // Every instruction from firstIndex on counts as reachable.
+        int firstIndex = instructions.indexOf(other.instruction) + 1;
+        for (int index = instructions.size() - 1; index >= firstIndex; index--) {
+            for (LabelNode target : listJumpTargets(instructions.get(index))) {
+                firstIndex = Math.min(firstIndex, instructions.indexOf(target));
+            }
+        }
+        return instructions.indexOf(instruction) >= firstIndex;
+    }
+
+    /** The end label of a try block counts as a jump to its handler. */
+    private Iterable<LabelNode> listJumpTargets(AbstractInsnNode source) {
+        return switch (source) {
+            case JumpInsnNode jump -> List.of(jump.label);
+            case TableSwitchInsnNode table -> Iterables.concat(table.labels, List.of(table.dflt));
+            case LookupSwitchInsnNode lookup -> Iterables.concat(lookup.labels, List.of(lookup.dflt));
+            default ->
+                method.node().tryCatchBlocks.stream()
+                        .filter(block -> block.end.equals(source))
+                        .map(block -> block.handler)
+                        .toList();
+        };
     }
 
     private static final class Collector extends SourceInterpreter {

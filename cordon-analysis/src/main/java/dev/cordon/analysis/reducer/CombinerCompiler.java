@@ -67,6 +67,12 @@ final class CombinerCompiler {
                 maxima.size(),
                 selections);
         byte[] bytecode = EvaluatorGenerator.generate(layout, readsEntries, plan.checks, numbers, objects);
+        List<Term> searchedNumbers = new ArrayList<>(numbers);
+        for (Combiner.Sum sum : sums) {
+            if (sum.limit().isEmpty()) {
+                searchedNumbers.set(sum.column(), SumOffsets.removeOffset(numbers.get(sum.column())));
+            }
+        }
         return new ReducerAnalysis.Decomposed(
                 plan.describe(),
                 ClassFile.newBuilder()
@@ -81,7 +87,7 @@ final class CombinerCompiler {
                         plan.requiresExhaustion,
                         retainsValue,
                         countsReadValues),
-                listOperands(Iterables.concat(plan.checks, numbers, objects)));
+                listOperands(Iterables.concat(plan.checks, searchedNumbers, objects)));
     }
 
     /** Returns every string in {@code terms}, and the numbers that a test, a difference or a call other than arithmetic is given. */

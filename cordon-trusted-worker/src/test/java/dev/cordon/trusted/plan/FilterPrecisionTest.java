@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A constant that meets no sensitive column leaves, and the same constant stays inside if it may meet one. */
 class FilterPrecisionTest {
+    private static final String TEXT_WRITER = "static void replaceText(Text buffer, String text) { buffer.set(text); }";
     private static final String PARSER = """
             static List<String> parseLine(String line) {
                 List<String> fields = new ArrayList<>();
@@ -169,19 +170,46 @@ class FilterPrecisionTest {
         assertThat(plan.hasUntrustedCode()).as("%s", plan.getExplanation()).isTrue();
     }
 
-    @Test
-    void filterOnAPublicColumnLeavesIfTheInputTextIsReusedAfterwards() throws Exception {
-        String body =
-                "if (!fields[1].matches(\"XQ.*\")) { line.set(fields[0]); context.write(new Text(fields[1]), line); }";
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "line.set(fields[0]); context.write(new Text(fields[1]), line);",
+                "for (String word : fields[1].split(\" \")) { line.set(word); context.write(line, new Text()); }",
+                "replaceText(line, fields[1]); context.write(line, new Text());"
+            })
+    void filterOnAPublicColumnLeavesIfTheInputTextIsReusedAfterwards(String statements) throws Exception {
+        String body = "if (!fields[1].matches(\"XQ.*\")) { %s }".formatted(statements);
 
-        assertThat(SourceJob.readSentText(job.addMapper("/visits", "", body).plan()))
+        assertThat(SourceJob.readSentText(
+                        job.addMapper("/visits", TEXT_WRITER, body).plan()))
                 .contains("XQ.*");
     }
 
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "if (isRare) { replaceText(line, code); } %s",
+                "for (int pass = 0; pass < 2; pass++) { %s if (isRare) { line.set(code); } }",
+                "for (int pass = 0; pass < 2; pass++) { %s for (String field : fields) { if (isRare) { replaceText(line, code); } } }",
+                "java.util.function.BiConsumer<Text, String> writer = M0::replaceText;"
+                        + " if (isRare) { writer.accept(line, code); } %s replaceText(line, code);"
+            })
+    void operandStaysInsideIfItsFilterMayFollowAWriteToTheInputText(String statements) throws Exception {
+        String body = "boolean isRare = fields[1].length() == 4; String code = \",\" + fields[0];"
+                + statements.formatted("if (line.toString().split(\",\")[1].matches(\"OPRQ7.*\")) { return; }");
+        JobPlan plan = job.addMapper("M0", "/visits", TEXT_WRITER, body).plan();
+
+        assertThat(SourceJob.readSentText(plan)).doesNotContain("OPRQ7");
+        assertThat(plan.getExplanation().toString()).contains("the mapper may filter on a sensitive column");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "Math.round(Double.parseDouble(parts[0]) * 100)",
+                "(Long.parseLong(parts[0]) + 50) / 100",
+                "Long.parseLong(parts[0]) + 250",
+                "250 + Integer.parseInt(parts[0])",
                 "(long) Math.floor(Math.abs(Double.parseDouble(parts[0])) * 1000 + 0.5)",
                 "new java.math.BigDecimal(parts[0]).multiply(java.math.BigDecimal.valueOf(100)).longValue()"
             })
@@ -197,6 +225,9 @@ class FilterPrecisionTest {
                 "Math.round(Double.parseDouble(parts[1]) - 48213) == 0 ? 1 : 0",
                 "Math.max(0, 1 - Math.abs(Long.parseLong(parts[1]) - 48213))",
                 "Math.abs(Long.parseLong(parts[1]) - 48213)",
+                "Long.parseLong(parts[1]) - 48213",
+                "Long.parseLong(parts[1]) + -48213",
+                "-Long.parseLong(parts[1]) + 48213",
                 "Long.valueOf(parts[1]).equals(48213L) ? 1 : 0",
                 "new java.math.BigDecimal(parts[1]).compareTo(java.math.BigDecimal.valueOf(48213)) == 0 ? 1 : 0"
             })
