@@ -5,4 +5,4 @@
 - **Cause:** Only `open` [published synced content](bug-synced-driver-stream-shows-old-file.md), and the reader takes the file's length first.
 - **Fix:** The file's status and its directory's listing publish it too.
 - **Test:** `ResumeInterruptionTest.jobReadsASyncedStreamAndEndOfADriverClosesItsConnections` failed without the fix.
-- **Cost:** One copy of the file for each such call that follows a sync.
+- **Cost:** One copy of the file for each such call that follows a sync, until [a later fix](bug-listing-rewrites-synced-stream.md).

@@ -2,8 +2,12 @@ package dev.cordon.jvm;
 
 import java.lang.invoke.MethodType;
 import java.lang.invoke.SerializedLambda;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
@@ -16,21 +20,21 @@ import org.objectweb.asm.tree.MethodNode;
 /** Replaces the target of a method reference by a static method that calls it, so that a rewriter sees the call's operands. */
 public final class MethodReferences implements Opcodes {
     private static final int TARGET_INDEX = 1;
+    private static final String BRIDGE_PREFIX = "cordon$reference$";
+    private static final Pattern SERIALIZABLE_BRIDGE =
+            Pattern.compile(Pattern.quote(BRIDGE_PREFIX) + "\\d+\\$(\\p{XDigit}+)");
     private static final String RESTORE_DESCRIPTOR = MethodType.methodType(
-                    SerializedLambda.class,
-                    SerializedLambda.class,
-                    Class.class,
-                    String.class,
-                    int.class,
-                    String.class,
-                    String.class,
-                    String.class)
+                    SerializedLambda.class, SerializedLambda.class, Class.class)
             .toMethodDescriptorString();
 
     private MethodReferences() {}
 
     /** {@code isSelected} tests OWNER.NAME with the descriptor appended. */
     public static void addBridges(ClassNode node, Predicate<String> isSelected) {
+        List<MethodNode> deserializers = node.methods.stream()
+                .filter(method -> method.name.equals("$deserializeLambda$"))
+                .toList();
+        deserializers.forEach(deserializer -> insertRestoration(deserializer, node.name));
         for (MethodNode method : List.copyOf(node.methods)) {
             for (AbstractInsnNode instruction : method.instructions) {
                 if (instruction instanceof InvokeDynamicInsnNode site
@@ -38,11 +42,9 @@ public final class MethodReferences implements Opcodes {
                         && site.bsmArgs[TARGET_INDEX] instanceof Handle target
                         && target.getTag() != H_INVOKESPECIAL
                         && isSelected.test(target.getOwner() + "." + target.getName() + target.getDesc())) {
-                    MethodNode bridge = createBridge("cordon$reference$" + node.methods.size(), target, site.desc);
+                    String suffix = deserializers.isEmpty() ? "" : "$" + encodeTarget(target);
+                    MethodNode bridge = createBridge(BRIDGE_PREFIX + node.methods.size() + suffix, target, site.desc);
                     node.methods.add(bridge);
-                    node.methods.stream()
-                            .filter(other -> other.name.equals("$deserializeLambda$"))
-                            .forEach(deserializer -> insertRestoration(deserializer, node.name, bridge.name, target));
                     site.bsmArgs[TARGET_INDEX] = new Handle(
                             H_INVOKESTATIC, node.name, bridge.name, bridge.desc, (node.access & ACC_INTERFACE) != 0);
                 }
@@ -50,49 +52,44 @@ public final class MethodReferences implements Opcodes {
         }
     }
 
+    /** A driver and a task bridge different references, so the name in a serialized one must identify its target. */
+    private static String encodeTarget(Handle target) {
+        String text = target.getTag() + "." + target.getOwner() + "." + target.getName() + "." + target.getDesc();
+        return HexFormat.of().formatHex(text.getBytes(StandardCharsets.UTF_8));
+    }
+
     /** The compiler's deserializer accepts only the original target. */
-    private static void insertRestoration(MethodNode deserializer, String className, String bridgeName, Handle target) {
+    private static void insertRestoration(MethodNode deserializer, String className) {
         MethodNode code = new MethodNode();
         code.visitVarInsn(ALOAD, 0);
-        List<Object> constants = List.of(
-                Type.getObjectType(className),
-                bridgeName,
-                target.getTag(),
-                target.getOwner(),
-                target.getName(),
-                target.getDesc());
-        constants.forEach(code::visitLdcInsn);
+        code.visitLdcInsn(Type.getObjectType(className));
         code.visitMethodInsn(
                 INVOKESTATIC, Type.getInternalName(MethodReferences.class), "restoreTarget", RESTORE_DESCRIPTOR, false);
         code.visitVarInsn(ASTORE, 0);
         deserializer.instructions.insert(code.instructions);
-        deserializer.maxStack = Math.max(deserializer.maxStack, constants.size() + 1);
+        deserializer.maxStack = Math.max(deserializer.maxStack, 2);
     }
 
-    /** Returns {@code lambda} with the given target in place of the bridge {@code bridgeName}, if it has that. */
-    public static SerializedLambda restoreTarget(
-            SerializedLambda lambda,
-            Class<?> capturingClass,
-            String bridgeName,
-            int kind,
-            String owner,
-            String name,
-            String descriptor) {
-        return !lambda.getImplMethodName().equals(bridgeName)
-                ? lambda
-                : new SerializedLambda(
-                        capturingClass,
-                        lambda.getFunctionalInterfaceClass(),
-                        lambda.getFunctionalInterfaceMethodName(),
-                        lambda.getFunctionalInterfaceMethodSignature(),
-                        kind,
-                        owner,
-                        name,
-                        descriptor,
-                        lambda.getInstantiatedMethodType(),
-                        IntStream.range(0, lambda.getCapturedArgCount())
-                                .mapToObj(lambda::getCapturedArg)
-                                .toArray());
+    /** Returns {@code lambda} with the original target in place of its bridge, if it has one. */
+    public static SerializedLambda restoreTarget(SerializedLambda lambda, Class<?> capturingClass) {
+        Matcher bridge = SERIALIZABLE_BRIDGE.matcher(lambda.getImplMethodName());
+        if (!bridge.matches()) {
+            return lambda;
+        }
+        String[] target = new String(HexFormat.of().parseHex(bridge.group(1)), StandardCharsets.UTF_8).split("\\.", -1);
+        return new SerializedLambda(
+                capturingClass,
+                lambda.getFunctionalInterfaceClass(),
+                lambda.getFunctionalInterfaceMethodName(),
+                lambda.getFunctionalInterfaceMethodSignature(),
+                Integer.parseInt(target[0]),
+                target[1],
+                target[2],
+                target[3],
+                lambda.getInstantiatedMethodType(),
+                IntStream.range(0, lambda.getCapturedArgCount())
+                        .mapToObj(lambda::getCapturedArg)
+                        .toArray());
     }
 
     private static MethodNode createBridge(String name, Handle target, String siteDescriptor) {

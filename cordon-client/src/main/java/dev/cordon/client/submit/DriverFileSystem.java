@@ -12,8 +12,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
@@ -157,6 +160,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
 
     @Override
     public boolean rename(Path source, Path target) throws IOException {
+        publishSyncedLengths(source);
         boolean entersDirectory = call(() ->
                         session.getRunner().getStorage().catalog().findStatus(getAbsolutePath(target)))
                 .filter(PathStatus::getDirectory)
@@ -173,6 +177,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
     @Override
     @SuppressWarnings("deprecation")
     protected void rename(Path source, Path target, Options.Rename... options) throws IOException {
+        publishSyncedLengths(source);
         session.recordRename(getAbsolutePath(source), getAbsolutePath(target));
         if (!isExplaining()) {
             call(() -> {
@@ -238,13 +243,12 @@ public final class DriverFileSystem extends ClusterFileSystem {
         if (!DriverSession.isSubmitting()) {
             session.recordInspection();
             String listedPath = getAbsolutePath(path);
-            session.publishSyncedStreams(
-                    file -> file.equals(listedPath) || listedPath.equals(new File(file).getParent()));
+            publishNewStreams(file -> file.equals(listedPath) || listedPath.equals(new File(file).getParent()));
             session.getKnowledge().recordListing();
         }
         FileStatus[] statuses = lookUp(path, () -> session.listStatus(makeQualified(path)));
         session.recordListing(getAbsolutePath(path), statuses);
-        return statuses;
+        return applySyncedLengths(statuses);
     }
 
     @Override
@@ -254,12 +258,47 @@ public final class DriverFileSystem extends ClusterFileSystem {
         }
         if (!DriverSession.isSubmitting()) {
             session.recordInspection();
-            session.publishSyncedStreams(getAbsolutePath(path)::equals);
+            publishNewStreams(getAbsolutePath(path)::equals);
             session.getKnowledge().recordLookup(getAbsolutePath(path), path.toString());
         }
         FileStatus status = lookUp(path, () -> getCluster().getFileStatus(makeQualified(path)));
         session.getInputs().recordStatuses(getAbsolutePath(path), PathDepth.PATH_DEPTH_STATUS, status);
-        return status;
+        return applySyncedLengths(status)[0];
+    }
+
+    /** A publication copies the whole file, so a status request causes only the first one of a stream. */
+    private void publishNewStreams(Predicate<String> isSelected) throws IOException {
+        Map<String, Long> lengthsByPath = session.getUnpublishedLengths();
+        session.publishSyncedStreams(file -> isSelected.test(file) && !lengthsByPath.containsKey(file));
+    }
+
+    /** Precedes a rename of {@code source}, whose files must have the lengths that their statuses have shown. */
+    private void publishSyncedLengths(Path source) throws IOException {
+        Map<String, Long> lengthsByPath = session.getUnpublishedLengths();
+        Set<String> trees = Set.of(getAbsolutePath(source));
+        session.publishSyncedStreams(file -> lengthsByPath.containsKey(file) && PathStates.isWithin(file, trees));
+    }
+
+    private FileStatus[] applySyncedLengths(FileStatus... statuses) {
+        Map<String, Long> lengthsByPath = session.getUnpublishedLengths();
+        if (lengthsByPath.isEmpty() || DriverSession.isSubmitting()) {
+            return statuses;
+        }
+        return Stream.of(statuses)
+                .map(status -> lengthsByPath.get(getAbsolutePath(status.getPath())) instanceof Long length
+                        ? new FileStatus(
+                                length,
+                                status.isDirectory(),
+                                status.getReplication(),
+                                status.getBlockSize(),
+                                status.getModificationTime(),
+                                status.getAccessTime(),
+                                status.getPermission(),
+                                status.getOwner(),
+                                status.getGroup(),
+                                status.getPath())
+                        : status)
+                .toArray(FileStatus[]::new);
     }
 
     /** Hadoop's output check precedes the submission, and would refuse a job that may reuse or replace its output. */

@@ -40,6 +40,7 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -312,6 +313,13 @@ final class DriverSession implements DriverEnvironment, AccessListener {
                 return output;
             });
         }
+    }
+
+    /** The synced length of each open file whose published version lacks the latest sync, by path. */
+    Map<String, Long> getUnpublishedLengths() {
+        Map<String, Long> lengthsByPath = new HashMap<>();
+        listOpenStreams().forEach(stream -> stream.addUnpublishedLength(lengthsByPath));
+        return lengthsByPath;
     }
 
     Set<DriverFileSystem> getUnclosedFileSystems() {

@@ -2,6 +2,7 @@ package dev.cordon.client.submit;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -21,6 +22,9 @@ final class DriverStream extends OutputStream implements Syncable {
     /** Null once the driver has moved, deleted or replaced the file. */
     private @Nullable String path;
 
+    private long byteCount;
+    private long syncedByteCount;
+    private boolean isPublished;
     private boolean isSynced;
     private boolean hasUnpublishedSync;
     private boolean isClosed;
@@ -46,6 +50,14 @@ final class DriverStream extends OutputStream implements Syncable {
             file.close();
             file = store.reopenFile(path);
             isClosed = false;
+            isPublished = true;
+        }
+    }
+
+    /** Adds the synced length to {@code lengthsByPath} if the file's published version lacks the latest sync. */
+    synchronized void addUnpublishedLength(Map<String, Long> lengthsByPath) {
+        if (isPublished && hasUnpublishedSync && !isClosed && path != null) {
+            lengthsByPath.put(path, syncedByteCount);
         }
     }
 
@@ -60,6 +72,7 @@ final class DriverStream extends OutputStream implements Syncable {
             throw new IOException("The stream is closed");
         }
         file.write(bytes, offset, length);
+        byteCount += length;
     }
 
     @Override
@@ -70,6 +83,7 @@ final class DriverStream extends OutputStream implements Syncable {
     @Override
     public synchronized void hsync() {
         isSynced = true;
+        syncedByteCount = byteCount;
         hasUnpublishedSync = true;
     }
 

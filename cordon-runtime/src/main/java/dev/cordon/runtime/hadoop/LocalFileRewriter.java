@@ -35,7 +35,11 @@ final class LocalFileRewriter implements Opcodes {
             "java/(io/(File|Print|RandomAccess)|nio/(file|channels)/|util/(Scanner|Formatter|logging/FileHandler)|lang/(ProcessBuilder|Runtime)$)"
                     + "|org/apache/hadoop/(fs/|io/\\w+File|util/Shell)|javax/xml/transform/stream/StreamResult"
                     + "|javax?/net/.*Socket$|/io/IOUtils$|java/lang/reflect/(Method|Constructor)$|^(" + HANDLE_FACTORY
-                    + ")$");
+                    + "|revealDirect|reflectAs|\\$deserializeLambda\\$|java/lang/invoke/CallSite)$");
+
+    /** The methods that accept only a direct handle. {@link GuardedHandles} has a replacement for each. */
+    private static final Pattern DIRECT_HANDLE_CALL = Pattern.compile(
+            "java/lang/invoke/(LambdaMetafactory\\.(metafactory|altMetafactory)|MethodHandles(\\.reflectAs|\\$Lookup\\.revealDirect))");
 
     /** This pattern and the next two match OWNER.NAME with the descriptor appended. */
     private static final Pattern CHANGING_CALL = Pattern.compile(
@@ -118,6 +122,12 @@ final class LocalFileRewriter implements Opcodes {
             method.instructions.insert(
                     call,
                     new MethodInsnNode(INVOKESTATIC, REFLECTION_GUARD, "guardHandle", "(" + handle + ")" + handle));
+        } else if (DIRECT_HANDLE_CALL.matcher(call.owner + "." + call.name).matches()) {
+            if (call.getOpcode() != INVOKESTATIC) {
+                call.desc = "(L" + call.owner + ";" + call.desc.substring(1);
+                call.setOpcode(INVOKESTATIC);
+            }
+            call.owner = Type.getInternalName(GuardedHandles.class);
         }
     }
 

@@ -74,7 +74,7 @@ public final class ReflectionGuard {
                 .bindTo(guard)
                 .asCollector(Object[].class, handle.type().parameterCount())
                 .asType(handle.type().changeReturnType(void.class));
-        return MethodHandles.foldArguments(handle, check).withVarargs(handle.isVarargsCollector());
+        return GuardedHandles.addCheck(handle, check);
     }
 
     private static Optional<CallGuard> findGuard(Executable target) {

@@ -5,6 +5,9 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.jvm.ProcessStateGuard;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Handle;
@@ -18,22 +21,37 @@ public final class RestartSites {
     private static final Cache<JobCode, Boolean> RESULTS =
             Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
+    private interface MethodFilter {
+        boolean matches(String owner, String name, String descriptor);
+    }
+
     private RestartSites() {}
 
     /** Whether {@code code} has such a site besides the one that is changing a local file. */
     public static boolean hasSeveralSites(JobCode code) {
-        return RESULTS.get(
-                code,
-                _ -> code.getClassNames().stream()
-                        .flatMap(name -> Stream.ofNullable(code.findClassFile(name)))
-                        .flatMap(RestartSites::streamInstructions)
-                        .filter(RestartSites::isRestartSite)
-                        .skip(1)
-                        .findAny()
-                        .isPresent());
+        return RESULTS.get(code, _ -> {
+            List<String> callers = findCallers(code, RestartSites::mayRestartJob);
+            Set<String> visitedMethods = new HashSet<>();
+            // Each call of the method that contains the only site is a site too.
+            while (callers.size() == 1 && visitedMethods.add(callers.getFirst())) {
+                String method = callers.getFirst();
+                callers =
+                        findCallers(code, (owner, name, descriptor) -> method.equals(owner + "." + name + descriptor));
+            }
+            return callers.size() > 1;
+        });
     }
 
-    private static Stream<AbstractInsnNode> streamInstructions(byte[] bytecode) {
+    /** Returns the enclosing methods of at most two calls of {@code targets}, as OWNER.NAME with the descriptor appended. */
+    private static List<String> findCallers(JobCode code, MethodFilter targets) {
+        return code.getClassNames().stream()
+                .flatMap(name -> Stream.ofNullable(code.findClassFile(name)))
+                .flatMap(bytecode -> streamCallers(bytecode, targets))
+                .limit(2)
+                .toList();
+    }
+
+    private static Stream<String> streamCallers(byte[] bytecode, MethodFilter targets) {
         ClassNode node = new ClassNode();
         try {
             new ClassReader(bytecode).accept(node, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
@@ -41,16 +59,19 @@ public final class RestartSites {
             // No task can load this class.
             return Stream.empty();
         }
-        return node.methods.stream().flatMap(method -> Arrays.stream(method.instructions.toArray()));
+        return node.methods.stream()
+                .flatMap(method -> Arrays.stream(method.instructions.toArray())
+                        .filter(instruction -> isCallSite(instruction, targets))
+                        .map(_ -> node.name + "." + method.name + method.desc));
     }
 
-    private static boolean isRestartSite(AbstractInsnNode instruction) {
+    private static boolean isCallSite(AbstractInsnNode instruction, MethodFilter targets) {
         return switch (instruction) {
-            case MethodInsnNode call -> mayRestartJob(call.owner, call.name, call.desc);
+            case MethodInsnNode call -> targets.matches(call.owner, call.name, call.desc);
             case InvokeDynamicInsnNode site ->
                 Arrays.stream(site.bsmArgs)
                         .anyMatch(argument -> argument instanceof Handle target
-                                && mayRestartJob(target.getOwner(), target.getName(), target.getDesc()));
+                                && targets.matches(target.getOwner(), target.getName(), target.getDesc()));
             default -> false;
         };
     }

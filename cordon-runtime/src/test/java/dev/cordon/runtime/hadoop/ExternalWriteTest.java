@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.FileWriteMode;
 import com.google.common.reflect.Reflection;
 import dev.cordon.analysis.JobCode;
+import dev.cordon.jvm.MethodReferences;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
@@ -18,8 +19,12 @@ import java.io.ObjectOutputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.io.Serializable;
+import java.lang.invoke.CallSite;
+import java.lang.invoke.LambdaMetafactory;
+import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -48,9 +53,11 @@ import org.apache.commons.io.function.IOBiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.ClassNode;
 
 class ExternalWriteTest {
     /** Job code. */
@@ -105,6 +112,9 @@ class ExternalWriteTest {
         "reflected-method, 1",
         "constructor-handle, 1",
         "method-handle, 1",
+        "metafactory, 1",
+        "alt-metafactory, 1",
+        "revealed-handle, 1",
         "instance-reference, 0",
         "overwrite, 0",
         "read, 0"
@@ -154,6 +164,54 @@ class ExternalWriteTest {
     void codeWithOneGuardedCallHasNoOtherRestartSite() throws IOException {
         assertThat(hasSeveralRestartSites(ExitingWrites.class)).isFalse();
         assertThat(hasSeveralRestartSites(FileWrites.class)).isTrue();
+    }
+
+    @Test
+    void eachCallOfAWritingHelperIsARestartSite() throws IOException {
+        assertThat(hasSeveralRestartSites(HelperWrites.class)).isTrue();
+    }
+
+    /** Job code. */
+    public static final class HelperWrites {
+        private HelperWrites() {}
+
+        public static void writeFiles(Path header, Path summary) throws IOException {
+            writeFile(header);
+            writeFile(summary);
+        }
+
+        private static void writeFile(Path file) throws IOException {
+            Files.writeString(file, "done");
+        }
+    }
+
+    @Test
+    void taskDeserializesAReferenceThatOnlyTheDriverBridges() throws Exception {
+        String className = SerializedReferences.class.getName();
+        ClassNode node = new ClassNode();
+        new ClassReader(className).accept(node, 0);
+        MethodReferences.addBridges(node, method -> method.startsWith("java/lang/Thread.onSpinWait"));
+        ClassWriter writer = new ClassWriter(0);
+        node.accept(writer);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+
+        assertThat(listWrites(node.name, writer.toByteArray(), bytes)).isEmpty();
+        assertThat(bytes.toString(StandardCharsets.ISO_8859_1)).contains("cordon$reference$");
+        assertThat(listWrites(SerializedReferences.class, bytes)).isEmpty();
+    }
+
+    /** Job code. */
+    public static final class SerializedReferences {
+        private SerializedReferences() {}
+
+        /** Serializes a reference if {@code bytes} is empty, and otherwise calls the one that it contains. */
+        public static void transferReference(ByteArrayOutputStream bytes) throws IOException, ClassNotFoundException {
+            if (bytes.size() == 0) {
+                new ObjectOutputStream(bytes).writeObject((Runnable & Serializable) Thread::onSpinWait);
+            } else {
+                ((Runnable) new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject()).run();
+            }
+        }
     }
 
     /** Job code. */
@@ -238,6 +296,12 @@ class ExternalWriteTest {
     public static final class FileWrites {
         private FileWrites() {}
 
+        private static MethodHandle findConstructor() throws ReflectiveOperationException {
+            return MethodHandles.lookup()
+                    .findConstructor(
+                            FileOutputStream.class, MethodType.methodType(void.class, File.class, boolean.class));
+        }
+
         /** Returns whether the directory of {@code file} exists. */
         public static boolean tryOpenFile(String kind, File file) throws Throwable {
             try {
@@ -282,12 +346,29 @@ class ExternalWriteTest {
                         Files.class
                                 .getMethod("write", Path.class, byte[].class, OpenOption[].class)
                                 .invoke(null, file.toPath(), new byte[1], new OpenOption[] {StandardOpenOption.APPEND});
-                    case "constructor-handle" ->
+                    case "constructor-handle" -> findConstructor().invoke(file, true);
+                    case "metafactory", "alt-metafactory" -> {
+                        MethodHandles.Lookup lookup = MethodHandles.lookup();
+                        MethodType factoryType = MethodType.methodType(FileOpener.class);
+                        MethodType type = MethodType.methodType(OutputStream.class, File.class, boolean.class);
+                        CallSite site = kind.equals("metafactory")
+                                ? LambdaMetafactory.metafactory(
+                                        lookup, "openFile", factoryType, type, findConstructor(), type)
+                                : LambdaMetafactory.altMetafactory(
+                                        lookup, "openFile", factoryType, type, findConstructor(), type, 0);
+                        ((FileOpener) site.getTarget().invoke())
+                                .openFile(file, true)
+                                .close();
+                    }
+                    case "revealed-handle" -> {
+                        MethodType type = MethodHandles.lookup()
+                                .revealDirect(findConstructor())
+                                .getMethodType();
+                        Constructor<?> constructor = MethodHandles.reflectAs(Constructor.class, findConstructor());
                         MethodHandles.lookup()
-                                .findConstructor(
-                                        FileOutputStream.class,
-                                        MethodType.methodType(void.class, File.class, boolean.class))
+                                .findConstructor(constructor.getDeclaringClass(), type)
                                 .invoke(file, true);
+                    }
                     case "method-handle" ->
                         MethodHandles.lookup()
                                 .findStatic(

@@ -140,11 +140,11 @@ public final class ReadSet implements AccessListener {
         long stamp = catalog.getChangeStamp(directory);
         TreeSnapshot snapshot = snapshotsByDirectory.get(directory);
         if (snapshot == null || snapshot.stamp() != stamp) {
-            snapshot = new TreeSnapshot(stamp, new HashMap<>());
+            snapshot = new TreeSnapshot(stamp, new HashMap<>(), new HashMap<>());
             for (PathStatus status : catalog.listStatus(directory, true, false)) {
-                if (!status.getDirectory()) {
-                    snapshot.filesByPath().put(status.getEntry().getPath(), status.getEntry());
-                }
+                Map<String, FileEntry> entries =
+                        status.getDirectory() ? snapshot.directoriesByPath() : snapshot.filesByPath();
+                entries.put(status.getEntry().getPath(), status.getEntry());
             }
             snapshotsByDirectory.put(directory, snapshot);
         }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +23,12 @@ final class TreeWalk {
     private final Map<String, Long> expectedVersionsByPath = new HashMap<>();
     /** The paths that the reader itself has changed. */
     private final Set<String> ownPaths = new HashSet<>();
-    /** The paths that do not have their expected versions in {@link #snapshot}. */
-    private final Set<String> changedPaths = new HashSet<>();
+    /** The first catalog time of each directory, which differs for another directory at the same path. */
+    private final Map<String, Long> creationTimesByDirectory = new HashMap<>();
+    /** For each path that lacks its expected version in {@link #snapshot}, the latest possible time of its deletion. */
+    private final Map<String, Long> maxDeletionMillisByPath = new HashMap<>();
     /** One file that the listings exclude for each publication, whose files have the same catalog time. */
-    private final Map<Long, String> missedPathsByTime = new HashMap<>();
+    private final Map<Long, FileEntry> missedFilesByTime = new HashMap<>();
 
     private @Nullable TreeSnapshot snapshot;
     private boolean hasListingAfterSnapshot;
@@ -69,20 +72,23 @@ final class TreeWalk {
             return;
         }
         snapshot = current;
-        missedPathsByTime.clear();
+        missedFilesByTime.clear();
         // A file with one of these versions at another path was renamed, not added.
         Set<Long> expectedVersions = new HashSet<>(expectedVersionsByPath.values());
         for (FileEntry file : current.filesByPath().values()) {
             if (!isExcluded(file.getPath())) {
                 expectedVersionsByPath.putIfAbsent(file.getPath(), file.getVersion());
             } else if (!expectedVersions.contains(file.getVersion()) && !isOwnPath(file.getPath())) {
-                missedPathsByTime.put(file.getModifiedCatalogMillis(), file.getPath());
+                missedFilesByTime.put(file.getModifiedCatalogMillis(), file);
             }
         }
-        changedPaths.clear();
+        current.directoriesByPath()
+                .forEach((path, directory) ->
+                        creationTimesByDirectory.putIfAbsent(path, directory.getModifiedCatalogMillis()));
+        maxDeletionMillisByPath.clear();
         expectedVersionsByPath.forEach((path, version) -> {
             if (!current.hasVersion(path, version) && !isOwnPath(path)) {
-                changedPaths.add(path);
+                maxDeletionMillisByPath.put(path, getMaxDeletionMillis(current, path));
             }
         });
     }
@@ -90,13 +96,33 @@ final class TreeWalk {
     /** Returns an added file that the listings exclude, if a read of {@code file} would mix two versions; else null. */
     @Nullable
     String findMissedPath(FileEntry file) {
-        if (missedPathsByTime.isEmpty() || isExcluded(file.getPath()) || isOwnPath(file.getPath())) {
+        if (missedFilesByTime.isEmpty() || isExcluded(file.getPath()) || isOwnPath(file.getPath())) {
             return null;
         }
-        // A deletion has no time, so one that a listing shows may belong to any of the missed publications.
-        return changedPaths.stream().anyMatch(this::isExcluded)
-                ? missedPathsByTime.values().iterator().next()
-                : missedPathsByTime.get(file.getModifiedCatalogMillis());
+        // A reader that sees a deletion must also see each file that was added before it or with it.
+        long deletionMillis = maxDeletionMillisByPath.entrySet().stream()
+                .filter(deletion -> isExcluded(deletion.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .max()
+                .orElse(Long.MIN_VALUE);
+        return missedFilesByTime.values().stream()
+                .filter(missed -> missed.getModifiedMillis() <= deletionMillis
+                        || missed.getModifiedCatalogMillis() == file.getModifiedCatalogMillis())
+                .map(FileEntry::getPath)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The deletion of {@code path} has set the modification time of its nearest ancestor that was not deleted with it. */
+    private long getMaxDeletionMillis(TreeSnapshot current, String path) {
+        if (path.equals(root)) {
+            return Long.MAX_VALUE;
+        }
+        String parent = ReadSet.getParent(path);
+        return current.directoriesByPath().get(parent) instanceof FileEntry directory
+                        && Objects.equals(creationTimesByDirectory.get(parent), directory.getModifiedCatalogMillis())
+                ? directory.getModifiedMillis()
+                : getMaxDeletionMillis(current, parent);
     }
 
     /** Whether a listing lacks {@code path} or one of its ancestors. */

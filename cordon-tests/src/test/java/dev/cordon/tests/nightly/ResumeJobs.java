@@ -18,6 +18,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.conf.Configured;
 import org.apache.hadoop.fs.FSDataOutputStream;
@@ -378,10 +379,17 @@ public final class ResumeJobs extends Configured implements Tool {
                     stream.writeBytes("7");
                     stream.hsync();
                     runJob(createJob(input, output));
+                    long publicationMillis = files.getFileStatus(rate).getModificationTime();
                     stream.writeBytes("0");
                     stream.hsync();
-                    if (files.getFileStatus(rate).getLen() != 2) {
-                        throw new IOException("The length of " + rate + " omits synced bytes");
+                    for (FileStatus status :
+                            List.of(files.getFileStatus(rate), files.listStatus(rate.getParent())[0])) {
+                        if (status.getLen() != 2) {
+                            throw new IOException("The length of " + rate + " omits synced bytes");
+                        }
+                        if (status.getModificationTime() != publicationMillis) {
+                            throw new IOException("A status request rewrote " + rate);
+                        }
                     }
                 }
             }

@@ -178,6 +178,21 @@ class CordonFileSystemTest {
         assertThat(readDirectory(reader, "/walk/appended/c")).hasSize(2);
     }
 
+    @Test
+    void walkIgnoresAFileThatWasAddedAfterADeletion() throws IOException {
+        FileSystem reader = startWalk("/walk/unrelated", "a/0", "b/0", "b/1");
+        reloadTree("/walk/unrelated", List.of("a/0", "b/0"));
+        long deletionMillis = getModifiedMillis("/walk/unrelated/b");
+        do {
+            replaceTree("/walk/unrelated/c", "0");
+        } while (getModifiedMillis("/walk/unrelated/c/0") <= deletionMillis);
+        assertThat(readDirectory(reader, "/walk/unrelated/b")).hasSize(1);
+    }
+
+    private static long getModifiedMillis(String path) throws IOException {
+        return cluster.catalog.findStatus(path).orElseThrow().getEntry().getModifiedMillis();
+    }
+
     /** Creates the tree, and returns a reader that has listed {@code directory} and read its subdirectory "a". */
     private static FileSystem startWalk(String directory, String... names) throws IOException {
         replaceTree(directory, names);

@@ -1,0 +1,8 @@
+# driver-method-reference-fails-to-deserialize
+
+- **Found by:** a tester, a model.
+- **Showed as:** A task failed with "Invalid lambda deserialization" on a method reference that its driver had serialized into a setting.
+- **Cause:** Drivers and tasks bridge different references, and the serialized form named a bridge by its number.
+- **Fix:** The bridge's name encodes its target, and each deserializer restores the target from that name.
+- **Test:** `ExternalWriteTest.taskDeserializesAReferenceThatOnlyTheDriverBridges` failed without the fix. The tester's script passes.
+- **Cost:** Such a bridge has a long name in stack traces.
