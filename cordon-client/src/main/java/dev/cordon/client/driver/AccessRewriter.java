@@ -55,6 +55,9 @@ final class AccessRewriter extends BufferedMethod {
                 instructions.insertBefore(call, createCall("beforeSetAutoCommit", "(Ljava/sql/Connection;Z)V"));
             } else if (instruction instanceof MethodInsnNode call && call.name.equals("addShutdownHook")) {
                 instructions.insertBefore(call, createCall("beforeAddShutdownHook", "()V"));
+            } else if (instruction instanceof MethodInsnNode call
+                    && DriverCalls.mayUpdateFile(call.owner + "." + call.name)) {
+                instructions.insertBefore(call, createCall("beforeUpdate", "()V"));
             } else if (instruction instanceof InvokeDynamicInsnNode lambda) {
                 for (Object argument : lambda.bsmArgs) {
                     if (argument instanceof Handle target

@@ -74,9 +74,16 @@ public final class DriverCalls {
                     + "|(java|com/(google|fasterxml)|org/apache)/.*\\.((write|copy|move|rename)\\w*"
                     + "|(new|open)\\w*(Writer|OutputStream)|as\\w+Sink|create|truncate)");
 
+    /** These may change a file that was opened for update. */
+    private static final Pattern UPDATING_METHOD =
+            Pattern.compile("java/io/RandomAccessFile\\.(setLength|write\\w*|getFD)"
+                    + "|java/nio/channels/\\w+\\.(truncate|write|map|transfer\\w+|newOutputStream|newWriter)");
+
     private static final Pattern READING_METHOD = Pattern.compile(
             ".*((Reader|InputStream|Scanner|(RandomAccess|Zip)File)\\.<init>|\\.((read|copy|parse|load)\\w*|lines|lineIterator|open"
                     + "|(new|open)\\w*(Reader|InputStream|Channel)|as\\w+Source|toByteArray|toString))");
+    private static final Pattern OPENING_METHOD =
+            Pattern.compile("java/.*(RandomAccessFile\\.<init>|FileChannel\\.open|\\.newByteChannel)");
     private static final Pattern COPYING_NAME = Pattern.compile("(?i).*\\.(copy|move|rename).*");
     private static final Pattern LISTING_NAME = Pattern.compile("(?i).*(\\.list|DirectoryStream).*");
     private static final Pattern WALKING_NAME =
@@ -139,6 +146,18 @@ public final class DriverCalls {
         }
     }
 
+    static boolean mayUpdateFile(String method) {
+        return method.startsWith("java/") && UPDATING_METHOD.matcher(method).matches();
+    }
+
+    /** Precedes a call that {@link #mayUpdateFile}. */
+    public static void beforeUpdate() {
+        Class<?> caller = WALKER.getCallerClass();
+        findDryRunGuard(caller)
+                .filter(_ -> !LIBRARY_CLASS.matcher(caller.getName()).matches())
+                .ifPresent(DryRunGuard::checkUpdate);
+    }
+
     public static void afterConnect(@Nullable Connection connection) {
         if (connection != null) {
             DriverClassLoader.find(WALKER.getCallerClass().getClassLoader())
@@ -168,6 +187,9 @@ public final class DriverCalls {
     /** {@code signature} is OWNER.NAME with the descriptor appended. */
     static boolean mayDiscardFile(String signature) {
         String method = signature.substring(0, signature.indexOf('('));
+        if (mayUpdateFile(method)) {
+            return true;
+        }
         return (PATH_TYPE.matcher(signature).find() || method.startsWith("java/io/"))
                 && (REMOVING_NAME.matcher(method).matches()
                         || OVERWRITING_METHOD.matcher(method).matches());
@@ -192,11 +214,17 @@ public final class DriverCalls {
         if (guard.orElse(null) instanceof DryRunGuard dryRun) {
             if (removes) {
                 dryRun.checkRemoval(paths.getFirst());
-            } else if (reads) {
+            } else if (reads
+                    && (hasOption(operands, StandardOpenOption.READ)
+                            || !hasOption(operands, StandardOpenOption.WRITE))) {
                 dryRun.recordRead(paths.getFirst());
             }
-            if (overwrites) {
-                dryRun.checkOverwrite(paths.getLast());
+            if (overwrites
+                    && OPENING_METHOD.matcher(method).matches()
+                    && !hasOption(operands, StandardOpenOption.TRUNCATE_EXISTING)) {
+                dryRun.recordOpenForUpdate(paths.getLast());
+            } else if (overwrites) {
+                dryRun.checkOverwrite(resolveTarget(method, operands, paths.getLast()));
             } else if (WRITING_NAME.matcher(method).matches()) {
                 paths.forEach(dryRun::recordWrite);
             }
@@ -208,10 +236,27 @@ public final class DriverCalls {
                 listener.beforeLocalRead(paths.getFirst(), false);
             }
             if (overwrites) {
-                listener.beforeLocalChange(paths.getLast());
+                listener.beforeLocalChange(resolveTarget(method, operands, paths.getLast()));
             }
             reportUpload(listener, method, operands);
         }
+    }
+
+    /** A copy or move of a single source into the directory {@code lastPath} replaces only the entry with the source's name. */
+    private static String resolveTarget(String method, List<@Nullable Object> operands, String lastPath) {
+        boolean isHadoopCopy = method.startsWith("org/apache/hadoop/fs/")
+                && method.matches(".*(ToLocalFile|/FileUtil\\.copy)")
+                && new File(lastPath).isDirectory();
+        boolean isCommonsCopy = method.matches("org/apache/commons/io/FileUtils\\.\\w+ToDirectory");
+        List<String> names = new ArrayList<>();
+        for (Object operand : operands) {
+            if (isHadoopCopy && operand instanceof org.apache.hadoop.fs.Path path) {
+                names.add(path.getName());
+            } else if (isCommonsCopy && operand instanceof File file) {
+                names.add(file.getName());
+            }
+        }
+        return names.size() == 2 ? new File(lastPath, names.getFirst()).getPath() : lastPath;
     }
 
     private static void reportUpload(LocalFileListener listener, String method, List<@Nullable Object> operands)

@@ -21,6 +21,7 @@ public final class DryRunGuard {
     private final FileTime startTime;
     private final Set<File> createdFiles = ConcurrentHashMap.newKeySet();
     private final Set<File> readFiles = ConcurrentHashMap.newKeySet();
+    private final Set<String> updatablePaths = ConcurrentHashMap.newKeySet();
     private volatile boolean hasDroppedWrite;
 
     public DryRunGuard(Instant startTime) {
@@ -52,6 +53,17 @@ public final class DryRunGuard {
         }
     }
 
+    /** Precedes the opening of {@code path} for writing without truncation, as for a lock. */
+    void recordOpenForUpdate(String path) {
+        recordWrite(path);
+        updatablePaths.add(path);
+    }
+
+    /** Precedes a write through a channel or a RandomAccessFile, which may belong to any path that was opened for update. */
+    void checkUpdate() {
+        updatablePaths.forEach(this::checkOverwrite);
+    }
+
     /** Precedes the deletion or the move of the local file or directory {@code path}. Its upload may yet follow, from a copy. */
     void checkRemoval(String path) {
         if (Streams.stream(Files.fileTraverser().breadthFirst(normalizePath(path)))
@@ -67,11 +79,11 @@ public final class DryRunGuard {
 
     /** A new file whose write was not observed may have replaced an earlier one, as the output of {@code gzip} does. */
     private boolean isEarlierFile(File file) {
-        if (!file.isFile() || createdFiles.contains(file)) {
+        if (!file.isFile() || file.length() == 0 || createdFiles.contains(file)) {
             return false;
         }
         try {
-            return (hasDroppedWrite && file.length() > 0)
+            return hasDroppedWrite
                     || readAttributes(file.toPath(), BasicFileAttributes.class)
                                     .creationTime()
                                     .compareTo(startTime)

@@ -11,6 +11,7 @@ import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.job.InputFile;
 import dev.cordon.protocol.run.DriverCall;
 import dev.cordon.protocol.run.PathChange;
+import dev.cordon.protocol.run.WrittenInput;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,6 +43,7 @@ final class CallRecorder {
     private final Set<String> relocatedTrees = new HashSet<>();
 
     private final Map<Long, String> outputPathsByVersion = new HashMap<>();
+    private final Map<String, List<InputFile>> writtenInputsByOutput = new HashMap<>();
     private final DriverCall.Builder localRemovals = DriverCall.newBuilder();
     private final Set<String> localPaths = new HashSet<>();
     private final Set<String> unstoredLocalPaths = new HashSet<>();
@@ -160,8 +162,13 @@ final class CallRecorder {
         }
     }
 
-    /** A job is about to create the directory {@code path}. */
-    synchronized void recordOutput(String path) {
+    /** A job that reads {@code inputFiles} is about to create the directory {@code path}. */
+    synchronized void recordOutput(String path, List<InputFile> inputFiles) {
+        writtenInputsByOutput.put(
+                path,
+                inputFiles.stream()
+                        .filter(file -> isWithin(file.getPath(), writtenTrees))
+                        .toList());
         outputPaths.add(path);
     }
 
@@ -230,6 +237,7 @@ final class CallRecorder {
                 .addAllLocalPaths(localPaths)
                 .addAllWrittenPaths(writtenTrees)
                 .addAllOutputPaths(outputPaths);
+        addWrittenInputs(record, newStates);
         for (String path : Sets.union(oldStatesByPath.keySet(), newStates.keySet())) {
             long oldState = oldStatesByPath.getOrDefault(path, ABSENT);
             long newState = newStates.getOrDefault(path, ABSENT);
@@ -248,6 +256,24 @@ final class CallRecorder {
         movedInputPaths.forEach(path -> addMovedInput(record, path, newStates.getOrDefault(path, ABSENT)));
         addVersionBounds(record, inputFiles);
         journal.writeRecord(record);
+    }
+
+    /** A file that the driver has written for a job and then changed may be the upload of any removed local input. */
+    private void addWrittenInputs(DriverCall.Builder record, Map<String, Long> newStates) {
+        writtenInputsByOutput.forEach((outputPath, files) -> {
+            for (InputFile file : files) {
+                if (newStates.getOrDefault(file.getPath(), ABSENT) != file.getVersion()
+                        && !isWithin(file.getPath(), outputPaths)) {
+                    record.clearRelocatedPaths();
+                }
+                if (outputPaths.contains(outputPath) && newStates.containsKey(outputPath)) {
+                    record.addWrittenInputs(WrittenInput.newBuilder()
+                            .setOutputPath(outputPath)
+                            .setPath(file.getPath())
+                            .setVersion(file.getVersion()));
+                }
+            }
+        });
     }
 
     private static void addVersionBounds(DriverCall.Builder record, List<InputFile> files) {

@@ -95,7 +95,7 @@ public final class ClusterRunner implements DriverRunner {
                     consumedInputs,
                     history.listCalls(driver.name()),
                     history.listLaterCalls(driver.name(), driver.upstreamNames()),
-                    pathStates,
+                    storage.catalog(),
                     earlierJobs);
             if (planner.hasSucceeded(driver)
                     && !planner.listConsumedInputs(driver).isEmpty()) {

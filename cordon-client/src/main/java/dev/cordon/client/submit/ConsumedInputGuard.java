@@ -11,8 +11,11 @@ import com.google.common.io.Files;
 import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.job.InputFile;
 import dev.cordon.protocol.job.JobSpec;
+import dev.cordon.protocol.job.OutputRule;
 import dev.cordon.protocol.run.DriverCall;
 import dev.cordon.protocol.run.PathChange;
+import dev.cordon.protocol.run.WrittenInput;
+import dev.cordon.storage.CatalogClient;
 import java.io.File;
 import java.io.IOException;
 import java.util.HashMap;
@@ -33,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class ConsumedInputGuard {
     private final SortedMap<String, Long> consumedInputs;
     private final List<DriverCall> ownCalls;
+    private final CatalogClient catalog;
     private final PathStates cluster;
     private final InterruptedCalls.PendingJobs earlierJobs;
     /** Whether all input is where the earlier calls read it, so that their results can be computed again. */
@@ -46,6 +50,11 @@ final class ConsumedInputGuard {
     private final Set<String> changedAncestors = new HashSet<>();
 
     private final Set<Long> resultVersions = new HashSet<>();
+    /** The outputs that a job can compute again from intact uploads, until this call reads or replaces them. */
+    private final Set<String> recomputableOutputs = new HashSet<>();
+
+    private final Set<String> deferredDeletions = new HashSet<>();
+    private final Map<String, Set<String>> requiredInputsByOutput = new HashMap<>();
     private final Set<String> intermediateTrees = new HashSet<>();
     private final Set<String> localPaths = new HashSet<>();
     /** The first path of each file that an earlier call may have moved in order to read it, until this call reads it. */
@@ -59,12 +68,13 @@ final class ConsumedInputGuard {
             SortedMap<String, Long> consumedInputs,
             List<DriverCall> ownCalls,
             List<DriverCall> laterCalls,
-            PathStates cluster,
+            CatalogClient catalog,
             InterruptedCalls.PendingJobs earlierJobs)
             throws IOException {
         this.consumedInputs = consumedInputs;
         this.ownCalls = ownCalls;
-        this.cluster = cluster;
+        this.catalog = catalog;
+        cluster = PathStates.fromCatalog(catalog);
         this.earlierJobs = earlierJobs;
         isRepeatable = CallHistory.areRelocated(consumedInputs.keySet(), ownCalls);
         ownCalls.forEach(this::addOutputs);
@@ -87,8 +97,48 @@ final class ConsumedInputGuard {
                         cluster.readStates(tree, PathDepth.PATH_DEPTH_TREE).values());
             }
             resultVersions.remove(PathStates.DIRECTORY);
+            addRecomputableOutputs();
             Iterables.concat(ownCalls, laterCalls).forEach(call -> writtenTrees.addAll(call.getWrittenPathsList()));
         }
+    }
+
+    /** Applies if each consumed input is a local file that a job has read in the cluster, under the same name. */
+    private void addRecomputableOutputs() throws IOException {
+        List<WrittenInput> inputs = ownCalls.stream()
+                .flatMap(call -> call.getWrittenInputsList().stream())
+                .toList();
+        Set<String> names = inputs.stream()
+                .map(input -> new File(input.getPath()).getName())
+                .collect(Collectors.toSet());
+        if (!consumedInputs.keySet().stream()
+                .allMatch(path -> path.startsWith(LocalInputs.PREFIX) && names.contains(new File(path).getName()))) {
+            return;
+        }
+        boolean areIntact = ownCalls.stream().allMatch(DriverCall::getEnded);
+        for (WrittenInput input : inputs) {
+            areIntact = areIntact && cluster.readState(input.getPath()) == input.getVersion();
+            Set<String> requiredPaths =
+                    requiredInputsByOutput.computeIfAbsent(input.getOutputPath(), _ -> new HashSet<>());
+            if (!isWithin(input.getPath(), ownOutputs)) {
+                requiredPaths.add(input.getPath());
+            }
+        }
+        if (areIntact) {
+            recomputableOutputs.addAll(requiredInputsByOutput.keySet());
+            // No job restores what the driver has added to an output.
+            ownTrees.forEach(tree -> listAncestors(tree).stream().skip(1).forEach(recomputableOutputs::remove));
+        }
+    }
+
+    /** Whether the deletion of {@code path} is left to the job that replaces it, so that it stays if the driver submits none. */
+    synchronized boolean tryDeferDeletion(String path) throws IOException {
+        if (!recomputableOutputs.contains(path)
+                || isWithin(path, intermediateTrees)
+                || cluster.readState(path) == ABSENT) {
+            return false;
+        }
+        deferredDeletions.add(path);
+        return true;
     }
 
     private void addOutputs(DriverCall call) {
@@ -114,7 +164,7 @@ final class ConsumedInputGuard {
         }
     }
 
-    /** Precedes the deletion or replacement of anything at or below {@code path}. */
+    /** Precedes the deletion or replacement of anything at or below {@code path}, which may itself be an empty marker. */
     synchronized void checkWrite(String path) throws IOException {
         earlierJobs.checkInputsUnchanged();
         if (resultVersions.isEmpty() && oldPathsByVersion.isEmpty()) {
@@ -126,7 +176,9 @@ final class ConsumedInputGuard {
                     && (consumedInputs.containsKey(oldPath) || cluster.readState(oldPath) == ABSENT)) {
                 throw refuse(oldPath, "it would delete that file, which is now " + file.getKey());
             }
-            if (resultVersions.contains(file.getValue()) && !isWithin(file.getKey(), intermediateTrees)) {
+            if (resultVersions.contains(file.getValue())
+                    && !isWithin(file.getKey(), intermediateTrees)
+                    && !(file.getKey().equals(path) && catalog.getFile(path).getLength() == 0)) {
                 throw refuse("it would replace its earlier output " + file.getKey());
             }
         }
@@ -158,8 +210,16 @@ final class ConsumedInputGuard {
     }
 
     /** The driver may delete a moved input once it has read it. */
-    synchronized void recordReads(List<InputFile> files) {
-        files.forEach(file -> oldPathsByVersion.remove(file.getVersion()));
+    synchronized void recordReads(List<InputFile> files) throws IOException {
+        for (InputFile file : files) {
+            if (isWithin(file.getPath(), deferredDeletions)) {
+                throw refuse("it would replace its earlier output " + file.getPath());
+            }
+            oldPathsByVersion.remove(file.getVersion());
+            if (!recomputableOutputs.isEmpty()) {
+                findTree(file.getPath(), recomputableOutputs).ifPresent(recomputableOutputs::remove);
+            }
+        }
     }
 
     /** Precedes a submission. An earlier output that a job reads is an intermediate result, which the driver may delete. */
@@ -180,9 +240,20 @@ final class ConsumedInputGuard {
             throw refuse("its job would not read the input that the earlier one did");
         }
         files.forEach(file -> findTree(file.getPath(), ownTrees).ifPresent(intermediateTrees::add));
+        if (recomputableOutputs.remove(outputPath) && spec.getOutputRule() == OutputRule.OUTPUT_RULE_RESUME) {
+            deferredDeletions.remove(outputPath);
+            intermediateTrees.add(outputPath);
+        }
     }
 
     private boolean hasOtherInput(JobSpec spec, List<InputFile> files) {
+        if (requiredInputsByOutput.get(spec.getOutputPath()) instanceof Set<String> requiredPaths
+                && !files.stream()
+                        .map(InputFile::getPath)
+                        .collect(Collectors.toSet())
+                        .containsAll(requiredPaths)) {
+            return true;
+        }
         Set<Long> consumedVersions = Set.copyOf(consumedInputs.values());
         if (files.stream()
                 .anyMatch(file -> !consumedVersions.contains(file.getVersion()) && isReplacement(file.getPath()))) {
@@ -216,6 +287,13 @@ final class ConsumedInputGuard {
     /** A driver that has caught a refusal fails nevertheless. */
     synchronized Optional<IOException> findRefusal() {
         return Optional.ofNullable(refusal);
+    }
+
+    /** Precedes the driver's success. */
+    synchronized void checkDeferredDeletions() throws IOException {
+        if (!deferredDeletions.isEmpty()) {
+            throw refuse("it would delete its earlier output " + String.join(", ", deferredDeletions));
+        }
     }
 
     /** Returns the exception to throw. {@code reason} says what is wrong with a further call. */

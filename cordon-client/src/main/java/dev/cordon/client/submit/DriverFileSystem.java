@@ -197,10 +197,13 @@ public final class DriverFileSystem extends ClusterFileSystem {
             session.getStaging().deleteRecursively(getAbsolutePath(path));
             return true;
         }
-        recordWrite(path);
+        boolean isDeferred = recursive && session.tryDeferDeletion(getAbsolutePath(path));
+        if (!isDeferred) {
+            recordWrite(path);
+        }
         session.getRecorder().ifPresent(CallRecorder::recordDeletion);
         session.getKnowledge().recordDeletion(getAbsolutePath(path));
-        return isExplaining() || call(() -> getCluster().delete(makeQualified(path), recursive));
+        return isDeferred || isExplaining() || call(() -> getCluster().delete(makeQualified(path), recursive));
     }
 
     @Override

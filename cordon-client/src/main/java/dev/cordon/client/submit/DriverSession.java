@@ -230,6 +230,11 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         recordOwnChange(path);
     }
 
+    /** See {@link ConsumedInputGuard#tryDeferDeletion}. */
+    boolean tryDeferDeletion(String path) throws IOException {
+        return guard.tryDeferDeletion(path);
+    }
+
     private void recordOwnChange(String path) throws IOException {
         listOpenStreams().forEach(stream -> stream.recordChange(path));
         hasChangedFiles = true;
@@ -536,7 +541,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
                     && spec.getOutputRule() != OutputRule.OUTPUT_RULE_ACCEPT) {
                 guard.checkWrite(outputPath);
                 inputs.recordJobOutput(outputPath);
-                recorder.ifPresent(calls -> calls.recordOutput(outputPath));
+                recorder.ifPresent(calls -> calls.recordOutput(outputPath, manifest.getFiles()));
             }
             recordChange(outputPath);
             inputs.recordProduct(outputPath);
@@ -627,6 +632,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
             DriverResult result = waitForJobs(driverResult);
             if (result.isSuccess()) {
                 guard.getEarlierJobs().checkInputsUnchanged();
+                guard.checkDeferredDeletions();
             }
             for (DriverFileSystem fileSystem : unclosedFileSystems) {
                 fileSystem.deleteMarkedPaths();

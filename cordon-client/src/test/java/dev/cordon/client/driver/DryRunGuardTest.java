@@ -2,6 +2,7 @@ package dev.cordon.client.driver;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DryRunGuardTest {
     private final DryRunGuard guard = new DryRunGuard(Instant.EPOCH);
+    private final DriverEnvironment environment = new DriverEnvironment() {
+        @Override
+        public Map<String, String> getSiteSettings() {
+            return Map.of();
+        }
+
+        @Override
+        public Optional<DryRunGuard> findDryRunGuard() {
+            return Optional.of(guard);
+        }
+    };
 
     @Test
     void refusesOnlySqlThatMayChangeRows() {
@@ -43,21 +55,45 @@ class DryRunGuardTest {
     }
 
     @Test
+    void lockFileMayBeOpenedForUpdate(@TempDir Path directory) throws IOException {
+        Path lock = Files.writeString(directory.resolve("lock"), "123");
+        guard.recordDroppedWrite();
+
+        DriverCalls.checkCall(environment, "java/io/RandomAccessFile.<init>", List.of(lock.toFile(), "rw"));
+
+        assertThatThrownBy(guard::checkUpdate).hasMessageContaining("overwrite");
+    }
+
+    @Test
+    void earlierFileIsRemovableOnlyIfEmpty(@TempDir Path directory) throws IOException {
+        DryRunGuard laterGuard = new DryRunGuard(Instant.MAX);
+        Path marker = Files.createFile(directory.resolve("marker"));
+        laterGuard.checkRemoval(marker.toString());
+
+        Files.writeString(marker, "a");
+
+        assertThatThrownBy(() -> laterGuard.checkRemoval(marker.toString())).hasMessageContaining("remove");
+    }
+
+    @Test
+    void copyToDirectoryOverwritesOnlyTheFileOfTheSameName(@TempDir Path directory) throws IOException {
+        Path earlier = Files.writeString(directory.resolve("earlier"), "a");
+        guard.recordRead(earlier.toString());
+        guard.recordDroppedWrite();
+        String method = "org/apache/commons/io/FileUtils.copyFileToDirectory";
+
+        DriverCalls.checkCall(environment, method, List.of(new File("inbox/other"), directory.toFile()));
+
+        assertThatThrownBy(() -> DriverCalls.checkCall(
+                        environment, method, List.of(new File("inbox/earlier"), directory.toFile())))
+                .hasMessageContaining(earlier.toString());
+    }
+
+    @Test
     void directoryIsRemovableWhileItHoldsOnlyTheDriversOwnCopy(@TempDir Path directory) throws IOException {
         Path earlier = Files.writeString(directory.resolve("earlier"), "a");
         Path temporary = Files.createTempDirectory(directory, "lookup");
         Path copy = temporary.resolve("copy");
-        DriverEnvironment environment = new DriverEnvironment() {
-            @Override
-            public Map<String, String> getSiteSettings() {
-                return Map.of();
-            }
-
-            @Override
-            public Optional<DryRunGuard> findDryRunGuard() {
-                return Optional.of(guard);
-            }
-        };
         DriverCalls.checkCall(environment, "java/nio/file/Files.copy", List.of(earlier, copy));
         Files.copy(earlier, copy);
         guard.recordDroppedWrite();

@@ -2,6 +2,7 @@ package dev.cordon.tests.jobs;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -61,6 +62,11 @@ public final class TaggedWordCount extends Configured implements Tool {
                 () -> FileContext.getFileContext(getConf())
                         .util()
                         .copy(new Path(file.toURI()), new Path("/moved"), true, true),
+                () -> {
+                    try (RandomAccessFile content = new RandomAccessFile(file, "rw")) {
+                        return content.getChannel().truncate(0);
+                    }
+                },
                 () -> Files.write(file.toPath(), new byte[0]));
         for (Callable<?> removal : removals) {
             try {

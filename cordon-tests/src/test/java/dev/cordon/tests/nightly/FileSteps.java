@@ -54,6 +54,7 @@ public final class FileSteps {
                 }
             }
             case "delete" -> files.delete(paths[0], true);
+            case "touch" -> files.create(paths[0]).close();
             case "mkdir" -> files.mkdirs(paths[0]);
             case "rename" -> files.rename(paths[0], paths[1]);
             case "copy" -> FileUtil.copy(files, paths[0], files, paths[1], false, files.getConf());

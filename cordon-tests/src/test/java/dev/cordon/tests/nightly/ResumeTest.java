@@ -149,10 +149,18 @@ class ResumeTest extends ResumeFixture {
                 entry("first-night", "mkdir sums, job sums inbox new, delete sums, rename new sums, fail"),
                 entry("claimed", "delete out, delete work, rename inbox work, mkdir inbox, job work out, fail"),
                 entry("uploaded", "delete work, upload work, delete out, job work totals out, fail"),
+                entry("upload-deleted", "upload work, delete out, job work totals out, delete work, fail"),
+                entry("upload-moved", "delete out, upload work, job work totals out, rename work old, fail"),
+                entry("upload-cleared", "delete out, delete work, upload work, job work totals out, fail"),
+                entry("upload-skipped", "delete out, upload work, unless done job work out, mkdir done, fail"),
                 entry("unread", "delete work, rename inbox work, mkdir inbox, fail, job work out"));
         Map<String, String> finishingSteps = Map.of(
                 "appended",
                 "upload work, delete out, job work totals out, fail",
+                "cleared",
+                "delete out, upload work, job work totals out, fail",
+                "marked",
+                "touch _RUNNING, unless parts job inbox parts, move-files inbox archived, fail, job parts totals out",
                 "chain",
                 "delete parts, job inbox totals parts, delete out, job parts out, delete parts, fail",
                 "published",
@@ -190,7 +198,7 @@ class ResumeTest extends ResumeFixture {
                         assertThat(resume.errors()).containsPattern("driver's input \\S*/steps/refused/" + name + "/"));
         Map<String, String> files = cordon.downloadTree("/steps");
         assertThat(finishingSteps.keySet()).allSatisfy(name -> {
-            assertThat(resume.errors()).doesNotContain("driver's input /steps/" + name + "/");
+            assertThat(resume.errors()).doesNotContainPattern("driver's input \\S*/steps/" + name + "/");
             assertThat(files.get(name + "/out/part-r-00000")).hasLineCount(3);
         });
     }
