@@ -17,7 +17,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - A disk error that a shared library swallows other than in a quiet `close` is not seen.
 - A read of a tree misses a reload that only deletes and adds files, if it commits between two listings before the first file is opened, or if `setTimes` or a clock step then dates its additions after its deletions.
 - `setTimes` is [not isolated or undone](bug-set-times-changes-nothing.md) in a task, or on ingested files and job outputs; a commit drops the times of a task's output.
-- After a restore, a resume still [repeats lost writes](bug-resume-after-restore-repeats-inserts.md) if the driver first runs a subprocess or an unrelated deletion.
+- From reading: after a restore, a resume [repeats](bug-resume-after-restore-repeats-driver-writes.md) a driver's appends to local files.
 - A restart of a job keeps a local marker that a task has made with `createNewFile` alone, so the next attempt finds it.
 - A resume does not see what tasks read outside the cluster, or what `-libjars` classes do in a driver.
 

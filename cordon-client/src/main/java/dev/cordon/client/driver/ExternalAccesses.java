@@ -126,8 +126,8 @@ public final class ExternalAccesses {
             } else {
                 recordWrite();
                 if (!StatementTracker.isTransactionControl(statement)) {
-                    sqlChanges.recordStatement(statement);
                     reloadGuard.recordStatement(statement);
+                    sqlChanges.recordStatement(statement);
                 }
             }
         }

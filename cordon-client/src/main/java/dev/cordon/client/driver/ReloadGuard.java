@@ -49,6 +49,9 @@ public final class ReloadGuard {
 
         /** Throws if the driver's jobs cannot write their rows again. */
         void checkInput() throws IOException;
+
+        /** Whether a restore or a recovery of the catalog may have lost the record of a call that a resume would not repeat. */
+        boolean mayHaveLostCall() throws IOException;
     }
 
     /**
@@ -139,6 +142,9 @@ public final class ReloadGuard {
 
     /** Precedes the preparation or execution of {@code statement}, which is no query, also in a run's first command. */
     synchronized void recordStatement(String statement) {
+        if (!SqlChanges.isAddition(statement) || statement.startsWith("insert")) {
+            checkLostCalls("SQL");
+        }
         try {
             for (String table : stagingTables.recordStatement(statement)) {
                 hasDrainedOwnTable |= history.recordDrain(table);
@@ -172,10 +178,26 @@ public final class ReloadGuard {
 
     /** Precedes a subprocess or a request, and throws to prevent it. */
     synchronized void checkCommand() {
+        checkLostCalls("subprocess or request");
         List<JobReport> writers = listWriters();
         if (!writers.isEmpty()) {
             checkChange(writers, "subprocess or request");
             mayHaveChangedAnyTable = true;
+        }
+    }
+
+    /** A deletion is refused too, since the write that replaces its rows would be. */
+    private void checkLostCalls(String changeName) {
+        try {
+            if (history.mayHaveLostCall()) {
+                refusal = new IOException(
+                        ("the driver's %s was not run: it may repeat a write outside the cluster whose record was lost when the"
+                                        + " catalog was restored or recovered; check or remove those writes, and call the driver in a new run")
+                                .formatted(changeName));
+                throw new UncheckedIOException(refusal);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

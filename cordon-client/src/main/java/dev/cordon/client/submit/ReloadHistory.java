@@ -1,11 +1,14 @@
 package dev.cordon.client.submit;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import dev.cordon.client.driver.OutputTables;
 import dev.cordon.client.driver.ReloadGuard;
+import dev.cordon.protocol.DeflatedMessages;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.run.DriverCall;
+import dev.cordon.protocol.run.DriverCompletion;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,11 +25,17 @@ final class ReloadHistory implements ReloadGuard.History {
     private final ConsumedInputGuard inputGuard;
     private final Map<Long, Boolean> removalsByJobId = new HashMap<>();
     private final Set<Long> drainedJobIds = new HashSet<>();
+    /** Empty unless the driver's last recorded call has succeeded. */
+    private final ByteString lastCompletion;
+
     private @Nullable List<JobReport> writers;
+    private @Nullable Boolean runPrecedesRecovery;
 
     ReloadHistory(DriverSession session, ConsumedInputGuard inputGuard, List<DriverCall> ownCalls) {
         this.session = session;
         this.inputGuard = inputGuard;
+        lastCompletion =
+                ownCalls.isEmpty() ? ByteString.EMPTY : ownCalls.getFirst().getCompletion();
         ownCalls.forEach(call -> drainedJobIds.addAll(call.getDrainedJobIdsList()));
         ownCalls.forEach(call -> call.getRemovalsByJobIdMap()
                 .forEach((jobId, isComplete) -> removalsByJobId.merge(jobId, isComplete, Boolean::logicalOr)));
@@ -110,5 +119,24 @@ final class ReloadHistory implements ReloadGuard.History {
     @Override
     public void checkInput() throws IOException {
         inputGuard.checkDeletion();
+    }
+
+    @Override
+    public boolean mayHaveLostCall() throws IOException {
+        RunOptions options = session.getOptions();
+        if (runPrecedesRecovery == null) {
+            runPrecedesRecovery = options.mode() == RunOptions.Mode.RESUME
+                    && session.getRunner().getStorage().catalog().listRuns().getRunsList().stream()
+                            .anyMatch(run -> run.getId().equals(options.runId()) && run.getPrecedesRecovery());
+        }
+        return runPrecedesRecovery && !isCalledByEveryResume();
+    }
+
+    private boolean isCalledByEveryResume() throws IOException {
+        if (lastCompletion.isEmpty()) {
+            return false;
+        }
+        DriverCompletion completion = DeflatedMessages.inflate(DriverCompletion.parser(), lastCompletion);
+        return completion.getHasUnverifiableRead() && !completion.getSkippable();
     }
 }

@@ -1,11 +1,15 @@
 package dev.cordon.client.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cordon.protocol.job.JobReport;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SqlChangesTest {
     enum Effect {
@@ -86,5 +90,55 @@ class SqlChangesTest {
     void retentionRuleIsNoDeletionOfAJobsRows(String condition, boolean expected) {
         assertThat(SqlDeletion.parseStatement("delete from visits where " + condition))
                 .isEqualTo(expected ? Optional.of(new SqlDeletion(List.of("visits"), false)) : Optional.empty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "insert into visits values (?)",
+                "create table if not exists visits (a int); insert into visits values (1)",
+                "update totals set total = total + 1",
+                "delete from rejects",
+                "call publish()"
+            })
+    void changeOfRowsIsRefusedAfterARestore(String text) {
+        ExternalAccesses accesses = createAccessesAfterRestore();
+
+        assertThatThrownBy(() -> accesses.recordSql(text)).hasMessageContaining("SQL was not run");
+        assertThat(accesses.getSqlChanges().mayHaveChanged("")).isFalse();
+        assertThat(accesses.getReloadGuard().findFailure().orElseThrow()).hasMessageContaining("restored");
+    }
+
+    @Test
+    void commandIsRefusedAfterARestore() {
+        ExternalAccesses accesses = createAccessesAfterRestore();
+
+        assertThatThrownBy(accesses::recordCommand).hasMessageContaining("subprocess or request was not run");
+        assertThat(accesses.getSqlChanges().mayHaveDeleted()).isFalse();
+        assertThat(accesses.getReloadGuard().findFailure().orElseThrow()).hasMessageContaining("restored");
+    }
+
+    @Test
+    void queriesAndTableCreationArePermittedAfterARestore() {
+        ExternalAccesses accesses = createAccessesAfterRestore();
+
+        accesses.recordSql("begin; create table if not exists visits (a int); select a from visits; commit");
+
+        assertThat(accesses.getReloadGuard().findFailure()).isEmpty();
+    }
+
+    private static ExternalAccesses createAccessesAfterRestore() {
+        ReloadGuard.History history = new StatementTrackerTest.SucceededLoadHistory() {
+            @Override
+            public List<JobReport> listWriters() {
+                return List.of();
+            }
+
+            @Override
+            public boolean mayHaveLostCall() {
+                return true;
+            }
+        };
+        return new ExternalAccesses(() -> {}, new ReloadGuard(history), true);
     }
 }

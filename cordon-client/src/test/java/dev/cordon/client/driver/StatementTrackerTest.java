@@ -102,7 +102,7 @@ class StatementTrackerTest {
         });
     }
 
-    static final class SucceededLoadHistory implements ReloadGuard.History {
+    static class SucceededLoadHistory implements ReloadGuard.History {
         @Override
         public List<JobReport> listWriters() {
             SqlChanges earlierCall = new SqlChanges();
@@ -135,5 +135,10 @@ class StatementTrackerTest {
 
         @Override
         public void checkInput() {}
+
+        @Override
+        public boolean mayHaveLostCall() {
+            return false;
+        }
     }
 }
