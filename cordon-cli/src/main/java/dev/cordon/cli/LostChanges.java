@@ -10,9 +10,13 @@ import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.CatalogClient;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.apache.hadoop.util.functional.FunctionRaisingIOE;
 
 /** The changes of ingested files that a recovery has lost. Each may have protected data, unless it is repeated. */
 final class LostChanges {
@@ -30,6 +34,12 @@ final class LostChanges {
     private final long recoveredCatalogMillis;
     private final Map<PathChange, String> lostPolicyHashes = new LinkedHashMap<>();
     private final Map<PathChange, String> repeatedPolicyHashes = new HashMap<>();
+    /** The path of each lost change, and the paths that later renames have given it. */
+    private final Map<PathChange, Set<String>> pathsByChange = new HashMap<>();
+    /** The lost relabelings and holds of files that were not removed since the recovery. */
+    private final Set<PathChange> changesOfExistingFiles = new HashSet<>();
+
+    private final Set<PathChange> lostIngests = new HashSet<>();
 
     LostChanges(String incarnationId, long recoveredCatalogMillis) {
         this.incarnationId = incarnationId;
@@ -60,8 +70,9 @@ final class LostChanges {
                     "cordon: warning: only the readable records of lost changes were checked. " + e.getMessage());
         }
         CatalogClient catalog = new CatalogClient(transport.getCoordinator());
-        for (PathChange change : changes.listUnrepeatedChanges()) {
-            long fileCount = catalog.findStatus(change.path()).isEmpty() ? 0 : catalog.setHeld(change.path(), true);
+        for (PathChange change :
+                changes.listHolds(path -> catalog.findStatus(path).isPresent())) {
+            long fileCount = catalog.setHeld(change.path(), true);
             if (fileCount > 0) {
                 System.out.printf(
                         "Held %d file(s) at %s: a lost %s was not repeated. Check their policy before 'cordon release'.%n",
@@ -76,10 +87,61 @@ final class LostChanges {
             PathChange change = new PathChange(action, record.getPaths(0));
             if (record.getIncarnationId().equals(incarnationId)) {
                 repeatedPolicyHashes.put(change, record.getPolicyHash());
+                if (record.getKind() == AccessKind.ACCESS_KIND_DELETE
+                        || record.getKind() == AccessKind.ACCESS_KIND_PURGE) {
+                    changesOfExistingFiles.removeIf(lost -> hasPathWithin(lost, change.path()));
+                }
             } else if (record.getCatalogMillis() > recoveredCatalogMillis) {
                 lostPolicyHashes.put(change, record.getPolicyHash());
+                pathsByChange.putIfAbsent(change, new LinkedHashSet<>(List.of(change.path())));
+                if (record.getKind() == AccessKind.ACCESS_KIND_INGEST) {
+                    lostIngests.add(change);
+                } else if (record.getKind() == AccessKind.ACCESS_KIND_RELABEL
+                        || record.getKind() == AccessKind.ACCESS_KIND_HOLD) {
+                    changesOfExistingFiles.add(change);
+                }
+            }
+            if (record.getKind() == AccessKind.ACCESS_KIND_RENAME) {
+                addRenamedPaths(change.path(), record.getPathsList().getLast());
             }
         }
+    }
+
+    private void addRenamedPaths(String source, String target) {
+        for (Set<String> paths : pathsByChange.values()) {
+            paths.addAll(paths.stream()
+                    .filter(path -> isWithin(path, source))
+                    .map(path -> target + path.substring(source.length()))
+                    .toList());
+        }
+    }
+
+    private boolean hasPathWithin(PathChange change, String root) {
+        return pathsByChange.getOrDefault(change, Set.of()).stream().anyMatch(path -> isWithin(path, root));
+    }
+
+    private static boolean isWithin(String path, String root) {
+        return root.equals("/") || path.equals(root) || path.startsWith(root + "/");
+    }
+
+    /** The paths to hold. A task's rename is in no log, so a file that is at none of its known paths may be anywhere. */
+    Set<PathChange> listHolds(FunctionRaisingIOE<String, Boolean> pathExists) throws IOException {
+        Set<PathChange> holds = new LinkedHashSet<>();
+        for (PathChange change : listUnrepeatedChanges()) {
+            boolean isFound = false;
+            for (String path : pathsByChange.getOrDefault(change, Set.of())) {
+                if (pathExists.apply(path)) {
+                    isFound = true;
+                    holds.add(new PathChange(change.action(), path));
+                }
+            }
+            if (!isFound
+                    && changesOfExistingFiles.contains(change)
+                    && lostIngests.stream().noneMatch(ingest -> hasPathWithin(ingest, change.path()))) {
+                holds.add(new PathChange(change.action() + " of the absent path " + change.path(), "/"));
+            }
+        }
+        return holds;
     }
 
     List<PathChange> listUnrepeatedChanges() {

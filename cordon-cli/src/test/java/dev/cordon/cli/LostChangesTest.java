@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cordon.protocol.audit.AccessKind;
 import dev.cordon.protocol.audit.AccessRecord;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 class LostChangesTest {
@@ -22,6 +23,35 @@ class LostChangesTest {
         assertThat(changes.listUnrepeatedChanges())
                 .extracting(LostChanges.PathChange::path)
                 .containsExactly("/other-policy", "/deleted");
+    }
+
+    @Test
+    void holdFollowsALaterRename() throws IOException {
+        addRecord("earlier", 101, AccessKind.ACCESS_KIND_RELABEL, "/landing/day", "strict");
+        changes.addRecord(AccessRecord.newBuilder()
+                .setIncarnationId("current")
+                .setKind(AccessKind.ACCESS_KIND_RENAME)
+                .addPaths("/landing")
+                .addPaths("/visits")
+                .build());
+
+        assertThat(changes.listHolds("/visits/day"::equals))
+                .extracting(LostChanges.PathChange::path)
+                .containsExactly("/visits/day");
+    }
+
+    @Test
+    void rootIsHeldOnlyIfNoRecordExplainsAnAbsentPath() throws IOException {
+        addRecord("earlier", 101, AccessKind.ACCESS_KIND_INGEST, "/new", "loose");
+        addRecord("earlier", 102, AccessKind.ACCESS_KIND_RELABEL, "/new", "strict");
+        addRecord("earlier", 103, AccessKind.ACCESS_KIND_RELABEL, "/deleted/day", "strict");
+        addRecord("current", 101, AccessKind.ACCESS_KIND_DELETE, "/deleted", "");
+        assertThat(changes.listHolds(_ -> false)).isEmpty();
+
+        addRecord("earlier", 104, AccessKind.ACCESS_KIND_RELABEL, "/archive/day", "strict");
+        assertThat(changes.listHolds(_ -> false))
+                .extracting(LostChanges.PathChange::path)
+                .containsExactly("/");
     }
 
     private void addRecord(String incarnationId, long catalogMillis, AccessKind kind, String path, String policyHash) {

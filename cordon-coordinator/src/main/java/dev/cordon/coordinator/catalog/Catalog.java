@@ -232,6 +232,9 @@ public final class Catalog {
         if (!namespace.hasLegacyRules()) {
             jobs.validatePurge(path, readPaths);
         }
+        if (!namespace.listVersions(path).isEmpty()) {
+            jobs.clearPurgedPaths(path);
+        }
         ChangeResult.Builder result = namespace.purgePath(path, timeMillis);
         jobs.redactReports(readPaths, result);
         if (readPaths.size() > 1 && !namespace.hasLegacyRules()) {

@@ -502,6 +502,19 @@ final class JobTable {
         }
     }
 
+    /** A purge that erases versions at {@code path} repeats no earlier purge. */
+    void clearPurgedPaths(String path) {
+        jobs.replaceAll((_, job) -> job.getPurgedPathsCount() == 0
+                ? job
+                : job.toBuilder()
+                        .clearPurgedPaths()
+                        .addAllPurgedPaths(job.getPurgedPathsList().stream()
+                                .filter(purgedPath ->
+                                        !CatalogPaths.isOverlappingAny(purgedPath, new TreeSet<>(Set.of(path))))
+                                .toList())
+                        .build());
+    }
+
     /** Lets a repeated purge of {@code path} find the ended jobs that only the other {@code readPaths} lead to. */
     void recordPurgedPath(String path, Set<String> readPaths) {
         ReportRedactor firstPurge = new ReportRedactor(namespace, readPaths);

@@ -221,6 +221,11 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
 
     /** The coordinators may have started empty by mistake, with a dictionary that lacks every labeled value. */
     private void validateWorkerCatalogs() {
+        boolean wasRestored = catalog.readLocally(
+                state -> !state.getRecoverySettings().listIncarnationIds().isEmpty());
+        if (wasRestored) {
+            return;
+        }
         for (WorkerStatus worker :
                 manager.getLeaderState().getWorkers().statuses().values()) {
             if (worker.getHasOtherCatalog() && !worker.getIsLost()) {
@@ -228,7 +233,7 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
                         .withDescription(
                                 "The disk of " + worker.getWorkerId()
                                         + " belongs to another catalog, so this catalog's dictionary may lack labeled values."
-                                        + " Restore the catalog from a backup, or, if this catalog is correct, stop that worker")
+                                        + " Restore the catalog from a backup, or, if this catalog is correct, stop that worker and wait for a minute")
                         .asRuntimeException();
             }
         }

@@ -70,6 +70,8 @@ class PurgeAndReplaceTest {
                         .extracting(DerivedOutput::getOutputPath)
                         .containsExactly("/first", "/second"));
         assertThat(purgePath("/other").getDerivedOutputsList()).isEmpty();
+        writeFiles("/archive");
+        assertThat(purgePath("/archive").getDerivedOutputsList()).isEmpty();
     }
 
     private String createJobBlobId(long jobId) {
