@@ -58,14 +58,15 @@ public final class RunOverrides implements Opcodes {
 
     /** Returns the class files that replace some of {@code classFiles}. */
     static Map<String, byte[]> convertOverrides(Map<String, byte[]> classFiles) {
-        Map<String, ClassReader> mappers = new HashMap<>();
+        // No ClassReader is kept, since each caches its strings, which take more heap than its class file.
+        Map<String, byte[]> mappers = new HashMap<>();
         Set<String> superNames = new HashSet<>();
         classFiles.forEach((name, classFile) -> {
             try {
                 ClassReader reader = new ClassReader(classFile);
                 superNames.add(reader.getSuperName());
                 if (MAPPER.equals(reader.getSuperName())) {
-                    mappers.put(name, reader);
+                    mappers.put(name, classFile);
                 }
             } catch (RuntimeException _) {
                 // A malformed class fails the job only if the job loads it.
@@ -74,7 +75,8 @@ public final class RunOverrides implements Opcodes {
         // A subclass could override the new map method.
         mappers.keySet().removeAll(superNames);
         Map<String, byte[]> converted = new HashMap<>();
-        mappers.forEach((name, reader) -> {
+        mappers.forEach((name, classFile) -> {
+            ClassReader reader = new ClassReader(classFile);
             ClassNode node = new ClassNode();
             reader.accept(node, 0);
             if (findMethod(node, "run", RUN_DESCRIPTOR) instanceof MethodNode run
