@@ -40,6 +40,7 @@ final class LostChanges {
     private final Set<PathChange> changesOfExistingFiles = new HashSet<>();
 
     private final Set<PathChange> lostIngests = new HashSet<>();
+    private final Map<PathChange, String> targetsByLostRename = new HashMap<>();
 
     LostChanges(String incarnationId, long recoveredCatalogMillis) {
         this.incarnationId = incarnationId;
@@ -96,6 +97,8 @@ final class LostChanges {
                 pathsByChange.putIfAbsent(change, new LinkedHashSet<>(List.of(change.path())));
                 if (record.getKind() == AccessKind.ACCESS_KIND_INGEST) {
                     lostIngests.add(change);
+                } else if (record.getKind() == AccessKind.ACCESS_KIND_RENAME) {
+                    targetsByLostRename.put(change, record.getPathsList().getLast());
                 } else if (record.getKind() == AccessKind.ACCESS_KIND_RELABEL
                         || record.getKind() == AccessKind.ACCESS_KIND_HOLD) {
                     changesOfExistingFiles.add(change);
@@ -128,7 +131,9 @@ final class LostChanges {
     Set<PathChange> listHolds(FunctionRaisingIOE<String, Boolean> pathExists) throws IOException {
         Set<PathChange> holds = new LinkedHashSet<>();
         for (PathChange change : listUnrepeatedChanges()) {
-            boolean isFound = false;
+            // The file is still at the source of an unrepeated rename, which is held.
+            boolean isFound = targetsByLostRename.entrySet().stream()
+                    .anyMatch(rename -> holds.contains(rename.getKey()) && isWithin(change.path(), rename.getValue()));
             for (String path : pathsByChange.getOrDefault(change, Set.of())) {
                 if (pathExists.apply(path)) {
                     isFound = true;
