@@ -6,11 +6,13 @@ What the fixes left undone, and what testers suspected without a script. Develop
 ## Possible leaks
 
 - From reading: `link open` misses a lost purge, deletion or replacing ingest that followed [a task's lost rename](bug-restore-loses-rename-by-task.md).
+- A tester saw the keys in a labeled `"A"=>"x"`, `A=1;B=2` or `[4821397:12]` leave in other subjects' notes.
 - A catalog that is empty by mistake accepts ingests if two workers have new disks and no worker with an earlier disk runs.
 - Labels under faults were tried only briefly: no copy left after 12 ingests, each with a worker or coordinator killed or paused
   1 to 3 s after its start. Faults during a `relabel` or a withdrawal were not tried.
 - From reading the search for filter operands: it does not follow `between` of a sensitive date and a constant, a loop that copies only some
-  fields to a list, a branch that selects one of two arrays, or a concatenated exception.
+  fields to a list, a branch that selects one of two arrays, or a concatenated exception. Nor does it see that `super.map` has overwritten
+  the input `Text` that a subclass then filters.
 
 ## Possible wrong answers and loss
 
@@ -52,11 +54,13 @@ What the fixes left undone, and what testers suspected without a script. Develop
   gap equalled the bytes that the link had accepted and not delivered to the killed gateway. Two possible causes
   are [removed](leads-scheduling.md), but the failure was not reproduced.
 - At a load average above 250, `MergeTest.eachKeyCrossesOnce` once merged 10 partials instead of 12, `ReuseTest` timed out, and a
-  cluster of `JobIsolationTest` elected no leader within 20 s. None was diagnosed.
+  cluster of `JobIsolationTest` elected no leader within 20 s. None was diagnosed. At a load average of up to 330, `ReuseTest` timed
+  out again, in its last step.
 - Many new tests were not run without their fixes; each bug's file says so.
 
 ## From the latest testers, each seen once
 
 - Eleven calls exited with 3 after only 2 to 6 s under faults; not examined.
-- From reading: a purge after an upgrade erases dictionary state that a
-  downgrade needs. Gateways stay `UP` if all of them lack a route to the link.
+- A purge after an upgrade erases dictionary state that a downgrade needs; an ingest then exited with 3.
+- From reading: `LAGGING_CATALOG` is not updated when a second coordinator lags. `audit prune` before `link open` may erase the
+  records that it checks. Gateways stay `UP` if all of them lack a route to the link.

@@ -208,6 +208,27 @@ class ExcludedValueTest {
                 .containsExactly("Zelda Quill", "83719230");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ConsumerRecord(topic='visits', offset=4, value=b'%s')",
+                "Row(value='%s')",
+                "Message(id=4, body=%s)",
+                "  body='%s'",
+                " 'body': '%s',"
+            })
+    void keepsSubjectOfRecordInPrintedEnvelope(String envelope) throws IOException {
+        String policy =
+                "{format: jsonl, subject: id, match_words: [name], columns: {id: sensitive, name: sensitive, note: scan}}";
+        String row = "{\"id\": \"P70001\", \"name\": \"\", \"note\": \"%s called\"}\n";
+        String file = row.formatted("nobody")
+                + row.formatted("Mrs Drevany")
+                + envelope.formatted("{\"id\": \"P70001\", \"name\": \"Zelda Drevany\", \"note\": \"stable\"}")
+                + "\n";
+
+        assertThat(sanitize(policy, file)).containsExactly("#|#|\"nobody called\"", "#|#|#");
+    }
+
     @Test
     void aPublicFieldAfterAStrayQuoteIsNoItem() throws IOException {
         String file = "ssn,name,registered\n" + generateRows("078-05-11%d,Al,2026-01-05\n")

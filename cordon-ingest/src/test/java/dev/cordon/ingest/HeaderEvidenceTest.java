@@ -103,6 +103,35 @@ class HeaderEvidenceTest {
     }
 
     @Test
+    void distinguishesRecordWithoutDigitsFromRenamedHeader() throws IOException {
+        String policy = "{format: csv, default: public, columns: {name: sensitive}}";
+        String file = """
+                booking,voucher,name,ward
+                QXZRTB,K4PL9WQZ,Ada,East
+                A7KQ2M,ZZKWPLQT,Al,Lower
+                N/A,K4PL9WQ1,Di,Upper
+                B8LR3N,M5QN8XRA,Bo,West
+                %s
+                C9MS4P,N6RP7YSB,North,Secret
+                """;
+
+        for (String record : List.of(
+                "WKPZQM,TRXQLMNB,Cy,South",
+                "cy@example.org,cyan,Cy,South",
+                "pending,N/A,Cy,South",
+                "NULL,-,Cy,South")) {
+            assertThat(sanitize(policy, file.formatted(record))).hasSize(6);
+        }
+        for (String header : List.of(
+                "ticket,discount,unit,patient",
+                "TICKET,COUPON,UNIT,PATIENT",
+                "pending,amount,unit,patient",
+                "owner@odata.bind,na,unit,patient")) {
+            assertThatThrownBy(() -> sanitize(policy, file.formatted(header))).hasMessageContaining("a second header");
+        }
+    }
+
+    @Test
     void refusesRenamedHeaderThatReplacesSeveralNumbers() throws IOException {
         String policy = "{format: csv, default: public, columns: {name: sensitive}%s}";
         String file = "visit,charge,name,ward\n10,2.50,Ada,East\n11,3.50,Bo,West\n%s\n12,4.50,North,Secret\n";

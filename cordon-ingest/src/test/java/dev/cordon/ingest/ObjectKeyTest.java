@@ -13,6 +13,7 @@ import dev.cordon.ingest.table.TableReader;
 import dev.cordon.protocol.ingest.RecordLabels;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -151,6 +152,28 @@ class ObjectKeyTest {
                 .isFalse();
         assertThat(isLastRowWithheld(format.parseRows(row, format.formatRow("P100", "{}", "ER", "unit")), "unit"))
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void recognizesSchemaKeysInRecordsAfterLastFullBatch(Format format) throws IOException {
+        int batchBytes = format.generateRows(100, 100, ADDRESS).length();
+        Records file = format.parseRows(format.generateRows(100, 202, ADDRESS));
+        TableReader reader = new TableReader(
+                new ByteArrayInputStream(file.bytes(), 0, file.length()),
+                file.schema().getPolicy(),
+                UTF_8,
+                batchBytes);
+        List<Records> batches = new ArrayList<>();
+        while (reader.readBatch() instanceof Records batch) {
+            batches.add(batch);
+        }
+
+        Dictionary dictionary = ValueCollector.collectDictionary(batches);
+
+        assertThat(batches).hasSizeGreaterThan(1);
+        assertThat(dictionary.findValuesInConstant("Salem")).isNotEmpty();
+        assertThat(dictionary.findValuesInConstant("City")).isEmpty();
     }
 
     @Test

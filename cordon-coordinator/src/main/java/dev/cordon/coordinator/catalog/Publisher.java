@@ -162,11 +162,21 @@ record Publisher(Namespace namespace, BlockIndex blockIndex) {
     }
 
     private void validatePolicyHash(String directory, String expectedHash) {
-        if (namespace
+        List<String> hashes = namespace
                 .streamCurrentFiles(CatalogPaths.validatePath(directory))
                 .map(FileVersion::getMetadata)
-                .anyMatch(file ->
-                        file.hasTable() && !file.getTable().getPolicyHash().equals(expectedHash))) {
+                .filter(FileEntry::hasTable)
+                .map(file -> file.getTable().getPolicyHash())
+                .distinct()
+                .toList();
+        // The dataset's other partitions may have another policy by now.
+        if (hashes.isEmpty()) {
+            throw reject(
+                    Status.ABORTED,
+                    "another command deleted or renamed the files below %s, whose policy was inherited; repeat this one",
+                    directory);
+        }
+        if (!hashes.equals(List.of(expectedHash))) {
             throw reject(
                     Status.ABORTED,
                     "another command changed the policy of the files below %s; repeat this one",

@@ -127,8 +127,12 @@ final class Fragments {
                         .collect(Collectors.joining(",")));
     }
 
-    /** Gives the syntax of JSON to an object that was escaped, or that a program printed in its own notation. */
-    private static String restoreObject(String line) {
+    /**
+     * Gives the syntax of JSON to an object that was escaped, or that a program printed in its own notation.
+     *
+     * @param mayStartWithMember whether {@code line} may be a later line of a printed object
+     */
+    private static String restoreObject(String line, boolean mayStartWithMember) {
         String content = line.strip();
         Matcher escaped = ESCAPED_OBJECT.matcher(content);
         boolean isEscaped = escaped.lookingAt();
@@ -140,10 +144,10 @@ final class Fragments {
             String decoded = isEscaped && escaped.group("backslash") == null
                     ? inner.replace("\"\"", "\"")
                     : inner.replaceAll("\\\\([\"\\\\])", "$1");
-            return restoreObject(decoded);
+            return restoreObject(decoded, mayStartWithMember);
         }
         return PRINTED_OBJECT.matcher(content).lookingAt()
-                        || PRINTED_MEMBER.matcher(line).lookingAt()
+                        || (mayStartWithMember && PRINTED_MEMBER.matcher(line).lookingAt())
                 ? PRINTED_TOKEN.matcher(content).replaceAll(token -> Matcher.quoteReplacement(formatJsonToken(token)))
                 : line;
     }
@@ -161,12 +165,22 @@ final class Fragments {
                 .orElse(Objects.requireNonNullElse(token.group("long"), "null"));
     }
 
-    /** Reads the members of a line that is not valid JSON. It is cut at each name, so a stray quote spoils one member. */
+    /** Reads the members of a line that is not valid JSON. */
     static List<Fragment> readMembers(String malformedLine, Schema schema) {
         String quoted = malformedLine.contains("\"")
                 ? malformedLine
                 : ALTERNATIVE_QUOTE.matcher(malformedLine).replaceAll("\"");
-        String line = restoreObject(CONSTRUCTOR.matcher(quoted).replaceFirst("{"));
+        String line = restoreObject(CONSTRUCTOR.matcher(quoted).replaceFirst("{"), true);
+        // The text before the first brace may instead be an envelope, and the object after it the record.
+        return Stream.of(line, quoted.contains("{") ? restoreObject(quoted, false) : line)
+                .distinct()
+                .flatMap(candidate -> splitMembers(candidate, schema).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Cuts {@code line} at each name, so a stray quote spoils one member. */
+    private static List<Fragment> splitMembers(String line, Schema schema) {
         List<Fragment> fragments = new ArrayList<>();
         int column = NO_COLUMN;
         int parentColumn = NO_COLUMN;

@@ -32,6 +32,14 @@ import org.jspecify.annotations.Nullable;
 final class RepeatedHeaders {
     private static final CharMatcher NAME_DECORATION = CharMatcher.anyOf("\uFEFF\" ");
     private static final Splitter ANY_DELIMITER = Splitter.on(CharMatcher.anyOf(",;|\t\u0001"));
+    private static final CharMatcher UPPER_CASE = CharMatcher.inRange('A', 'Z');
+    private static final CharMatcher LOWER_CASE = CharMatcher.inRange('a', 'z');
+    /** Excludes the column names of OData annotations, such as {@code owner@odata.bind}. */
+    private static final Pattern MAIL_ADDRESS =
+            Pattern.compile("(?i)[^\\s@]++@(?!odata\\.|microsoft\\.dynamics\\.)[\\w-]++(?:\\.[\\w-]++)++");
+
+    private static final Pattern MISSING_VALUE =
+            Pattern.compile("(?i)#?n/?a|nan|null|none|\\\\N|unknown|missing|pending|tbd|[-?.]++");
 
     private static final int MAX_NAME_BYTES = 256;
     private static final int SAMPLE_RECORDS = 2_000;
@@ -402,7 +410,36 @@ final class RepeatedHeaders {
                 && !wordColumns.stream().allMatch(Schema.Column::isSensitive)
                 && !fields.contains("")
                 && Set.copyOf(fields).size() == fields.size()
+                && fields.stream().noneMatch(MAIL_ADDRESS.asMatchPredicate())
+                && !IntStream.range(0, before.length)
+                        .filter(column -> ColumnShapes.isStructured(before[column]))
+                        .allMatch(column -> MISSING_VALUE
+                                        .matcher(line.getFieldText(column).strip())
+                                        .matches()
+                                || isCodeWithoutDigits(line.getFieldText(column), column))
                 && !sharesValueWithRecord(line, fields);
+    }
+
+    /**
+     * Whether {@code value} has only letters of one case, the sampled codes of {@code column} all have its length, and
+     * another record has such letters there too.
+     */
+    private boolean isCodeWithoutDigits(String value, int column) {
+        CharMatcher letters = UPPER_CASE.matchesAnyOf(value) ? UPPER_CASE : LOWER_CASE;
+        boolean hasSimilarCode = false;
+        RecordParser record = records.createParser();
+        for (int count = 0; count < SAMPLE_RECORDS && record.parseNextRecord(); count++) {
+            if (record.getStatus() != Status.WELL_FORMED || !hasStructuredField(record)) {
+                continue;
+            }
+            String other = record.getFieldText(column);
+            if (other.length() == value.length()) {
+                hasSimilarCode |= letters.matchesAllOf(other);
+            } else if (ColumnShapes.isStructured(ColumnShapes.computeShape(record, column))) {
+                return false;
+            }
+        }
+        return hasSimilarCode && letters.matchesAllOf(value);
     }
 
     /** The pairs of a column that may leave, and a sensitive one that has its value in {@code record}. */

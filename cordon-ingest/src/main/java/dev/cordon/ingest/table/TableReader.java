@@ -48,13 +48,17 @@ public final class TableReader {
         return filePreambleBytes;
     }
 
-    /** Returns null at the end of the stream. */
+    /**
+     * Returns null at the end of the stream. The last batch may exceed {@code batchBytes} by a quarter: labeling samples
+     * each batch alone, so a few last records must not form one.
+     */
     public @Nullable Records readBatch() throws IOException {
         for (int size = preambleBytes + batchBytes; ; size = Math.min(2 * size, preambleBytes + MAX_RECORD_BYTES)) {
-            byte[] bytes = hasEnded ? remainder : Arrays.copyOf(remainder, Math.max(size, remainder.length));
+            int readLimit = Math.max(size, preambleBytes + batchBytes + batchBytes / 4);
+            byte[] bytes = hasEnded ? remainder : Arrays.copyOf(remainder, Math.max(readLimit, remainder.length));
             int length = remainder.length + input.readNBytes(bytes, remainder.length, bytes.length - remainder.length);
             hasEnded |= length < bytes.length;
-            int end = length < size ? length : findLastRecordEnd(bytes, size);
+            int end = length < readLimit ? length : findLastRecordEnd(bytes, size);
             remainder = Arrays.copyOfRange(bytes, end, length);
             if (end > 0) {
                 Records records = new Records(schema, bytes, end, preambleBytes);

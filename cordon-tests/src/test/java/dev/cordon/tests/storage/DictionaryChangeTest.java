@@ -240,6 +240,28 @@ class DictionaryChangeTest {
     }
 
     @Test
+    void ingestFailsWhenFilesOfInheritedPolicyArePruned() throws IOException {
+        String content = "name,ward\nOther Person,Cedar Wing\n";
+        ingest("/pruned/day=2/a", NAMES, content);
+        List<Source> sources = List.of(createSource("/pruned/day=2/b", NAMES, content));
+
+        try (Ingester ingester = createIngester("sanitizing", () -> {
+            try (Ingester reload = createIngester("", () -> {})) {
+                reload.ingestFiles(
+                        List.of(createSource("/pruned/day=1/a", STRICT, content)),
+                        new Ingester.Options(false, true, "/pruned"));
+            }
+        })) {
+            Ingester.Options options =
+                    new Ingester.Options(false, false, "", ingester.findInheritedPolicy("/pruned/day=2"));
+            assertThatThrownBy(() -> ingester.ingestFiles(sources, options))
+                    .hasMessageContaining("deleted or renamed the files below /pruned/day=2");
+        }
+
+        assertThat(cluster.catalog.listFilePaths("/pruned")).containsExactly("/pruned/day=1/a");
+    }
+
+    @Test
     void relabelIncludesFileIngestedConcurrentlyUnderEarlierPolicy() throws IOException {
         ingest("/overlap/a", LAX, "name,ward\nOlga Overlap,x\n");
 
