@@ -56,6 +56,8 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - At a load average above 250, `MergeTest.eachKeyCrossesOnce` once merged 10 partials instead of 12, `ReuseTest` timed out, and a
   cluster of `JobIsolationTest` elected no leader within 20 s. None was diagnosed. At a load average of up to 330, `ReuseTest` timed
   out again, in its last step.
+- `RevokedLeaderTest` failed once, since it expected the revoked leader to step down before its successor's first commit. Those
+  are independent timers. It now requires that the revoked leader answers no read at that moment, and then waits for the step-down.
 - Many new tests were not run without their fixes; each bug's file says so.
 
 ## From the latest testers, each seen once

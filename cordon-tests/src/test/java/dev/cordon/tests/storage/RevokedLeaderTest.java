@@ -1,13 +1,17 @@
 package dev.cordon.tests.storage;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cordon.protocol.catalog.CatalogServiceGrpc;
+import dev.cordon.protocol.catalog.GetStatusRequest;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.Credentials;
+import io.grpc.StatusRuntimeException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,7 +38,15 @@ class RevokedLeaderTest {
                     () -> followerIds.stream()
                             .anyMatch(id -> cluster.getState(id).getLeader()));
             cluster.catalog.makeDirectory("/committed");
-            assertThat(cluster.getState(revokedId).getLeader()).isFalse();
+            assertThatThrownBy(() -> CatalogServiceGrpc.newBlockingStub(cluster.transport.getChannel(revokedId))
+                            .withDeadlineAfter(10, TimeUnit.SECONDS)
+                            .getStatus(
+                                    GetStatusRequest.newBuilder().setPath("/").build()))
+                    .isInstanceOf(StatusRuntimeException.class);
+            // No member tells a revoked leader of the new term, so only its own timeout makes it step down.
+            EmbeddedCluster.waitUntil(
+                    "the revoked leader steps down",
+                    () -> !cluster.getState(revokedId).getLeader());
         }
     }
 }
