@@ -58,6 +58,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
   out again, in its last step.
 - `RevokedLeaderTest` failed once, since it expected the revoked leader to step down before its successor's first commit. Those
   are independent timers. It now requires that the revoked leader answers no read at that moment, and then waits for the step-down.
+  A second reader (a model) agreed that the test was wrong, and had both conditions tightened.
 - Many new tests were not run without their fixes; each bug's file says so.
 
 ## From the latest testers, each seen once

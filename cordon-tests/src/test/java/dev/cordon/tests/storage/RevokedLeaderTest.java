@@ -42,11 +42,14 @@ class RevokedLeaderTest {
                             .withDeadlineAfter(10, TimeUnit.SECONDS)
                             .getStatus(
                                     GetStatusRequest.newBuilder().setPath("/").build()))
-                    .isInstanceOf(StatusRuntimeException.class);
+                    .isInstanceOf(StatusRuntimeException.class)
+                    .hasMessageStartingWith("UNAVAILABLE")
+                    .hasNoCause();
             // No member tells a revoked leader of the new term, so only its own timeout makes it step down.
-            EmbeddedCluster.waitUntil(
-                    "the revoked leader steps down",
-                    () -> !cluster.getState(revokedId).getLeader());
+            EmbeddedCluster.waitUntil("the revoked leader steps down", () -> {
+                var state = cluster.getState(revokedId);
+                return state.hasOwnPosition() && !state.getLeader();
+            });
         }
     }
 }
