@@ -60,3 +60,24 @@ row. Two of its ten stock notes had the word `city` or `state`. Each time is of 
 | Withheld fields of a public column | 0.0% | 0.0% |
 | CPU seconds, CSV | 12.5 | 15.5 |
 | CPU seconds, JSON Lines | 6.7 | 10.4 |
+
+## With maps that have no brackets
+
+`ingest --dry-run` again printed the same figures before and after for the encounters of the narrow and wide profiles and for every
+clinic table, at 20,000 rows with real names and notes.
+
+Generated tables of 50,000 subjects had one sensitive column, a public date, and the sentences of 43 ACI-Bench notes as a `scan`
+column. The public column lost nothing more. Each time is of one dry run on a loaded machine.
+
+| Sensitive column | Withheld notes, before | After | CPU seconds, before | After |
+|---|---|---|---|---|
+| 44 other whole notes | 0.1% | 0.1% | 5.2 | 5.2 |
+| Each line of those notes | 51.2% | 51.8% | 4.5 | 5.4 |
+| Timestamps | 0.0% | 0.0% | 8.5 | 9.0 |
+| MAC addresses, and URLs that end in `&Type=Knee` | 8.3% | 10.4% | 14.3 | 21.0 |
+| `city=Salem;unit=412;mrn=48213977` | 0.0% | 0.0% | 18.7 | 23.8 |
+| The same, with one of 2,000 common surnames as a key in every tenth row | 0.5% | 14.6% | 19.4 | 26.4 |
+| Those maps as `"city"=>"Salem"` | 0.0% | 14.2% | 15.7 | 21.4 |
+| Those maps as JSON | 14.5% | 14.5% | 10.5 | 10.3 |
+
+The surnames include Weeks, Stone and May. `Knee` entered the dictionary from a few URLs in which `=2509` decodes to a tab.

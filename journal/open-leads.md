@@ -6,7 +6,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
 ## Possible leaks
 
 - From reading: `link open` misses a lost purge, deletion or replacing ingest that followed [a task's lost rename](bug-restore-loses-rename-by-task.md).
-- A tester saw the keys in a labeled `"A"=>"x"`, `A=1;B=2` or `[4821397:12]` leave in other subjects' notes.
 - A catalog that is empty by mistake accepts ingests if two workers have new disks and no worker with an earlier disk runs.
 - Labels under faults were tried only briefly: no copy left after 12 ingests, each with a worker or coordinator killed or paused
   1 to 3 s after its start. Faults during a `relabel` or a withdrawal were not tried.

@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,6 +39,11 @@ class ObjectKeyTest {
                     ? "%s,\"%s\",%s,%s\n".formatted(subject, object.replace("\"", "\"\""), ward, note)
                     : "{\"id\":\"%s\",\"details\":%s,\"ward\":\"%s\",\"note\":\"%s\"}\n"
                             .formatted(subject, object, ward, note);
+        }
+
+        /** Returns the {@code object} argument of {@link #formatRow} for a field that is the string {@code text}. */
+        String encodeString(String text) {
+            return this == CSV ? text : "\"" + text.replace("\"", "\\\"").replace("\n", "\\n") + "\"";
         }
 
         String generateRows(int firstSubject, int subjectCount, String object) {
@@ -104,6 +110,80 @@ class ObjectKeyTest {
     void withholdsKeyInOtherNotations(String object) throws IOException {
         assertThat(Format.CSV.isOtherNoteWithheld(Format.CSV.generateRows(100, 1, object), "Drevany called"))
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"%s\"=>\"wife\"",
+                "\"Pell\"=>\"son, adopted\", \"%s\"=>NULL",
+                "\"wife\"=>\"%s\", \"son\"=>\"Pell\"",
+                "'%s' => 'wife'",
+                "\"%s\": \"wife\"",
+                "%s=1",
+                "%s=1;Pell=2",
+                "Pell = 1; %s = 2;",
+                "Pell=1;%s=",
+                "Pell=1,2,3|%s=4,5,6",
+                "O'Pell=1,%s=2,O'Orr=3",
+                "Pell=1&%s=2",
+                "son=Al Pell&wife=%s",
+                "Pell=\"adopted son\" %s=wife",
+                "Pell=1\n%s=2",
+                "Pell=1/%s=2",
+                "%s=wife who lives in another town and visits on most weekends;Pell=son",
+                "Pell:1,%s:2",
+                "Pell: son; %s: wife",
+                "Pell -> son, %s -> wife",
+                "[%s:12]",
+                "[4821390:3 %s:12]",
+                "{4821390:3,%s:12}",
+                "{Pell=1;%s=2}",
+                "{\"kin\": \"Pell=1;%s=2\"}"
+            })
+    void withholdsMapEntryWithoutObjectSyntax(String template) throws IOException {
+        for (Format format : Format.values()) {
+            for (String key : List.of("Drevany", "4821397", "Q87.41", "618-55-0124")) {
+                String row = format.generateRows(100, 1, format.encodeString(template.formatted(key)));
+
+                assertThat(format.isOtherNoteWithheld(row, "about " + key))
+                        .as("%s in %s", key, format)
+                        .isTrue();
+                assertThat(format.isOtherNoteWithheld(row, "nobody called")).isFalse();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            2026-03-14T10:22 ! at 2026-03-14T10
+            2026-03-14 10:22:33 ! at 2026-03-14 10
+            14MAR2026:10:22:33 ! on 14MAR2026
+            [14/Mar/2026:10:22:33 +0000] ! on 14/Mar/2026
+            2026-03-14: called; 2026-03-15: seen ! on 2026-03-14
+            AA:BB:CC:DD:E1:19 ! for E11.9
+            fe80::e119:ab12:c345 ! for E11.9
+            https://example.org/a ! use https
+            Plan: rest at home ! the plan
+            Boston -> Denver ! in Boston
+            She came in today with a cough that began last week, Pulse=80, Pain:none ! pulse and pain
+            """)
+    void findsNoMapEntryInTimesAddressesOrProse(String value, String note) throws IOException {
+        assertThat(Format.CSV.isOtherNoteWithheld(Format.CSV.generateRows(100, 1, value), note))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void treatsUnbracketedSchemaKeyAsPartOfValue(Format format) throws IOException {
+        String map = format.encodeString("SNOMED:44054006;Last Name=Drevany");
+        String rows = format.generateRows(100, 8, map);
+
+        assertThat(format.isOtherNoteWithheld(rows, "SNOMED last name")).isFalse();
+        assertThat(collectDictionary(format.parseRows(rows)).findValuesInConstant("SNOMED last_name"))
+                .isEmpty();
+        assertThat(isLastRowWithheld(format.parseRows(rows, format.formatRow("P100", map, "SNOMED", ""))))
+                .isFalse();
     }
 
     @ParameterizedTest

@@ -40,7 +40,7 @@ public final class DictionaryPaths {
     public static final String REVISION = STATE + "/revision";
 
     /** An empty file. Without it, the segments may follow the matching rules of an earlier release. */
-    public static final String COMPLETE = STATE + "/complete-5";
+    public static final String COMPLETE = STATE + "/complete-6";
 
     /** As {@link #COMPLETE}, for the second matching rules. */
     public static final String EARLIER_COMPLETE = STATE + "/complete";

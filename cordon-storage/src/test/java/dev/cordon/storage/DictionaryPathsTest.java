@@ -11,7 +11,8 @@ class DictionaryPathsTest {
         assertThat(DictionaryPaths.needsUpgrade(List.of(
                         DictionaryPaths.EARLIER_COMPLETE,
                         DictionaryPaths.STATE + "/complete-3",
-                        DictionaryPaths.STATE + "/complete-4")))
+                        DictionaryPaths.STATE + "/complete-4",
+                        DictionaryPaths.STATE + "/complete-5")))
                 .isTrue();
         assertThat(DictionaryPaths.needsUpgrade(List.of(DictionaryPaths.EARLIER_COMPLETE, DictionaryPaths.COMPLETE)))
                 .isFalse();

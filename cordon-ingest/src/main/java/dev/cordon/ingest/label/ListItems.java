@@ -172,12 +172,18 @@ final class ListItems {
                 || COMMA.splitToStream(text).allMatch(ListItems::isCode);
     }
 
+    /** Whether {@link #listItems} reads {@code text} as a collection in brackets. */
+    static boolean isCollection(String text) {
+        return Stream.of(COLLECTION, QUOTED_COLLECTION, TRUNCATED_COLLECTION)
+                .anyMatch(pattern -> pattern.matcher(text).matches());
+    }
+
     private static boolean isKeyword(String text) {
         return KEYWORDS.contains(text.toLowerCase(Locale.ROOT));
     }
 
     /** Drops an unquoted keyword in lower case. In another case it may be a surname, such as True or Null. */
-    private static Stream<Reading> demoteKeyword(Reading item) {
+    static Stream<Reading> demoteKeyword(Reading item) {
         if (KEYWORDS.contains(item.text())) {
             return Stream.of();
         }
@@ -241,9 +247,13 @@ final class ListItems {
                 .map(item -> new Reading(item, origin));
     }
 
+    /** The semicolon of an entity separates nothing; the decoded spelling of {@code text} is split instead. */
+    static boolean hasEntity(String text) {
+        return text.contains(";") && !Escapes.decodeEntities(text).equals(text);
+    }
+
     private static Stream<Reading> splitText(String text) {
-        // The semicolon of an entity separates nothing; the decoded spelling is split instead.
-        if (text.contains(";") && !Escapes.decodeEntities(text).equals(text)) {
+        if (hasEntity(text)) {
             return Stream.of();
         }
         if (LIST_SEPARATOR.matchesAnyOf(text)) {
@@ -272,7 +282,7 @@ final class ListItems {
     /** In prose, or after a heading as in {@code Neck: Supple}, a capitalized word is seldom a name. */
     private static Stream<Reading> splitList(String text) {
         List<String> items = LIST.splitToList(text);
-        boolean isProse = items.stream().anyMatch(item -> countWords(item) > MAX_PART_WORDS || item.contains(": "));
+        boolean isProse = items.stream().anyMatch(item -> isLongClause(item) || item.contains(": "));
         return items.stream()
                 .flatMap(item -> readMember(item, Origin.ITEM))
                 .map(item -> isProse && isClause(item.text()) ? new Reading(item.text(), Origin.GUESS) : item);
@@ -282,12 +292,14 @@ final class ListItems {
     private static boolean isClause(String item) {
         return item.chars().allMatch(character -> Character.isLetter(character) || character == '.')
                 || (!isCodeOrName(item)
-                        && (countWords(item) > MAX_PART_WORDS
-                                || item.contains(": ")
-                                || isOrdinaryText(item.substring(1))));
+                        && (isLongClause(item) || item.contains(": ") || isOrdinaryText(item.substring(1))));
     }
 
-    private static int countWords(String text) {
+    static boolean isLongClause(String text) {
+        return countWords(text) > MAX_PART_WORDS;
+    }
+
+    static int countWords(String text) {
         return CharMatcher.is(' ').countIn(text) + 1;
     }
 
@@ -304,12 +316,12 @@ final class ListItems {
         return 2 * codes.size() >= pieces.size() ? codes.stream() : Stream.of();
     }
 
-    private static boolean isPart(String piece) {
+    static boolean isPart(String piece) {
         long length = piece.codePoints().filter(Character::isLetterOrDigit).count();
-        return length >= (DIGIT.matchesAnyOf(piece) ? 3 : 2) && countWords(piece) <= MAX_PART_WORDS;
+        return length >= (DIGIT.matchesAnyOf(piece) ? 3 : 2) && !isLongClause(piece);
     }
 
-    private static boolean isCode(String item) {
+    static boolean isCode(String item) {
         return (DIGIT.matchesAnyOf(item) || item.contains("@"))
                 && CODE.matcher(ENCLOSING.trimFrom(item)).matches();
     }

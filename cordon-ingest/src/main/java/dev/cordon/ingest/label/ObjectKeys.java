@@ -60,13 +60,17 @@ final class ObjectKeys {
         if (!schemaKeys.contains(value.computeKey()) && records.schema().findSimilarColumn(value.getSpelling()) < 0) {
             return Origin.KEY;
         }
+        // A public column may hold the prefix of a code.
+        if (value.getOrigin() == Origin.UNBRACKETED_KEY) {
+            return Origin.PART;
+        }
         // A public object may share a key such as id or type.
         return !isCapitalized(value) && FieldKinds.isPropertyName(value.getSpelling()) ? Origin.PART : Origin.GUESS;
     }
 
     /** In JSON Lines, a key that is not spelled like a property is a value however often it occurs. */
     private static boolean isKey(NormalizedText value, boolean isMapKey) {
-        return value.getOrigin() == Origin.KEY
+        return value.getOrigin().isKey()
                 || (isMapKey && !value.isOwnValueOnly() && FieldKinds.isPropertyName(value.getSpelling()));
     }
 

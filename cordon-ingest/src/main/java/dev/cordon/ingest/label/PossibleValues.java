@@ -34,8 +34,11 @@ final class PossibleValues {
             return listLocalDates(instant).map(date -> new Reading(date.toString(), Origin.GUESS));
         }
         boolean isQuoted = value.length() > 1 && value.startsWith("\"") && value.endsWith("\"");
-        return ListItems.listItems(
-                (isQuoted ? value.substring(1, value.length() - 1).replace("\"\"", "\"") : value).strip());
+        String text = (isQuoted ? value.substring(1, value.length() - 1).replace("\"\"", "\"") : value).strip();
+        // The outer quotes of "a"=>"x" belong to its key and its value.
+        boolean hasUnescapedQuote = isQuoted
+                && value.substring(1, value.length() - 1).replace("\"\"", "").contains("\"");
+        return Stream.concat(ListItems.listItems(text), MapEntries.listReadings(hasUnescapedQuote ? value : text));
     }
 
     /** The dates whose midnight {@code instant} is in some zone. */

@@ -11,6 +11,8 @@ record Reading(String text, Origin origin) {
         ITEM,
         /** The key of an object. {@link ObjectKeys} decides whether it enters the dictionary. */
         KEY,
+        /** As {@link #KEY}, in a map without brackets. It may be a prefix instead, as in {@code SNOMED:44054006}. */
+        UNBRACKETED_KEY,
         /** What a value may stand for, but what is too often an ordinary word or date to enter the dictionary. */
         GUESS,
         /**
@@ -18,6 +20,10 @@ record Reading(String text, Origin origin) {
          * scan fields only, since a public column may hold that part on purpose.
          */
         PART;
+
+        boolean isKey() {
+            return this == KEY || this == UNBRACKETED_KEY;
+        }
 
         Origin limitTo(Origin limit) {
             return compareTo(limit) < 0 ? limit : this;
@@ -27,7 +33,7 @@ record Reading(String text, Origin origin) {
     /** Whether the text stays out of the dictionary. */
     boolean isOwnValueOnly() {
         return switch (origin) {
-            case WHOLE, KEY -> false;
+            case WHOLE, KEY, UNBRACKETED_KEY -> false;
             case ELEMENT, ITEM -> ListItems.isOrdinaryText(text);
             case GUESS, PART -> true;
         };

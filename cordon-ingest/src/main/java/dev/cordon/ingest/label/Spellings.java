@@ -23,7 +23,7 @@ final class Spellings {
 
     private final Map<String, Origin> originsByText = new HashMap<>();
     /** Apart from {@link #originsByText}, since a key in lower case enters the dictionary and an equal element does not. */
-    private final Set<String> keyTexts = new HashSet<>();
+    private final Set<Reading> keyReadings = new HashSet<>();
 
     private final Queue<Spelling> pending = new ArrayDeque<>();
     private final boolean isValue;
@@ -46,7 +46,7 @@ final class Spellings {
         }
         Reading reading = current.reading();
         // A masked text has lost the letter case that decides whether an item enters the dictionary.
-        Origin dictionaryOrigin = reading.origin() == Origin.KEY ? Origin.KEY : Origin.WHOLE;
+        Origin dictionaryOrigin = reading.origin().isKey() ? reading.origin() : Origin.WHOLE;
         Escapes.maskLetters(reading.text(), isValue)
                 .map(masked -> new Reading(
                         masked, reading.isOwnValueOnly() ? reading.origin().limitTo(Origin.GUESS) : dictionaryOrigin))
@@ -83,8 +83,8 @@ final class Spellings {
 
     /** A text is produced again if it turns out to have a more certain origin. */
     private boolean isKnown(Reading reading) {
-        if (reading.origin() == Origin.KEY) {
-            return keyTexts.contains(reading.text());
+        if (reading.origin().isKey()) {
+            return keyReadings.contains(reading);
         }
         return originsByText.get(reading.text()) instanceof Origin origin && origin.compareTo(reading.origin()) <= 0;
     }
@@ -93,8 +93,8 @@ final class Spellings {
         if (isKnown(spelling.reading())) {
             return false;
         }
-        if (spelling.reading().origin() == Origin.KEY) {
-            keyTexts.add(spelling.reading().text());
+        if (spelling.reading().origin().isKey()) {
+            keyReadings.add(spelling.reading());
         } else {
             originsByText.put(spelling.reading().text(), spelling.reading().origin());
         }
