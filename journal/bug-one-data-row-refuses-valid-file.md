@@ -16,6 +16,9 @@
   field withheld would put a public column into the dictionary, and give the second file's jobs the title as their header.
   Evidence would have to come from elsewhere, such as the header of the dataset's other files; that was not built. A policy
   that lists most columns, as `policy init` writes it, is not affected.
+- **Why withholding does not fix it:** Keeping only the doubtful line inside still sends the second file's `HIV` column. Keeping
+  the whole file inside still needs a choice for the dictionary: without that column's values their copies leave in notes, and with
+  them the first file's wards are withheld everywhere until a correction. The refusal stores nothing, and names the key that settles it.
 - **Test:** `HeaderEvidenceTest.acceptsOneUnusualRecord`; `refusesAHeaderOfOtherNames` guards the limits.
 - **Cost:** None measured.
 - **Not covered:** Also refused, with the key that settles it: a filled, unnamed last column; a first record that has all of

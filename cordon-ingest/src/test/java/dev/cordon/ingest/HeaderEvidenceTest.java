@@ -144,4 +144,23 @@ class HeaderEvidenceTest {
             assertThat(sanitize(policy.formatted(""), file.formatted(record))).hasSize(4);
         }
     }
+
+    @Test
+    void refusesRenamedHeaderThatSwapsWordCounts() throws IOException {
+        String policy = "{format: csv, default: public, columns: {name: sensitive}%s}";
+        String firstExport = "visit,name,ward\n10,Ada Lovel,East\n11,Bo Rennik,West\n";
+        String swappedRecords = "12,North,Secret Pell\n13,South,Secret Orr\n";
+        String concatenated = firstExport + "encounter,unit,patient\n" + swappedRecords;
+
+        assertThatThrownBy(() -> sanitize(policy.formatted(""), concatenated)).hasMessageContaining("a second header");
+        assertThat(sanitize(policy.formatted(", single_header: true"), concatenated))
+                .hasSize(5);
+        for (String records : List.of(
+                "walkin,Cy Ott,Annex\n12,Di Pell,North\n13,Ed Orr,South\n",
+                "walkin,Cy,Annex\n12,Di,North Wing\n13,Ed Orr,South\n",
+                "walkin,Cy,East\n" + swappedRecords,
+                "pending,Cy,Annex\n" + swappedRecords)) {
+            assertThat(sanitize(policy.formatted(""), firstExport + records)).hasSize(5);
+        }
+    }
 }

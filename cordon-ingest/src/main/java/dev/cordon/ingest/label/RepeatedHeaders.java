@@ -44,6 +44,7 @@ final class RepeatedHeaders {
     private static final int MAX_NAME_BYTES = 256;
     private static final int SAMPLE_RECORDS = 2_000;
     private static final int MOVED_RECORDS = 3;
+    private static final int MAX_RENAMED_HEADERS = 3;
 
     enum Kind {
         NONE,
@@ -70,6 +71,8 @@ final class RepeatedHeaders {
 
     private int sampledCount;
     private int sampledEnd;
+    /** The distinct sampled lines with no number, code or empty field, or -1 until they are counted. */
+    private int unstructuredLineCount = -1;
 
     RepeatedHeaders(Records records) {
         this.records = records;
@@ -101,7 +104,7 @@ final class RepeatedHeaders {
                 && previousStart >= 0
                 && (separatesSwappedColumns(previousStart, record)
                         || precedesMovedValues(record)
-                        || replacesSeveralNumbers(previousStart, record))) {
+                        || replacesNumbers(previousStart, record))) {
             kind = Kind.DIFFERENT;
         }
         structuredStart = hasNumber || hasStructuredField(record) ? record.getRecordStart() : -1;
@@ -382,9 +385,10 @@ final class RepeatedHeaders {
 
     /**
      * For a table in which a sensitive column and one that may leave both hold words, so that no shape shows their swap:
-     * whether {@code line} has only distinct new words, between records that have several numbers or codes.
+     * whether {@code line} has only distinct new words, between records that have several numbers or codes. One
+     * number or code suffices if the word counts of two such columns are swapped after {@code line}.
      */
-    private boolean replacesSeveralNumbers(int previousStart, RecordParser line) {
+    private boolean replacesNumbers(int previousStart, RecordParser line) {
         if (line.getFieldCount() != schema.getColumnCount()
                 || schema.getPolicy().hasSingleHeader()
                 || hasStructuredField(line)) {
@@ -400,12 +404,13 @@ final class RepeatedHeaders {
                         records.bytes(), previousStart, line.getRecordStart() - previousStart, ISO_8859_1)
                 .stripTrailing()
                 .endsWith("\\");
+        long structuredCount = Math.min(
+                before.length - wordColumns.size(),
+                IntStream.of(readShapes(line.getRecordEnd()))
+                        .filter(ColumnShapes::isStructured)
+                        .count());
         return !isContinuation
-                && before.length - wordColumns.size() > 1
-                && IntStream.of(readShapes(line.getRecordEnd()))
-                                .filter(ColumnShapes::isStructured)
-                                .count()
-                        > 1
+                && structuredCount > 0
                 && wordColumns.stream().anyMatch(Schema.Column::isSensitive)
                 && !wordColumns.stream().allMatch(Schema.Column::isSensitive)
                 && !fields.contains("")
@@ -417,7 +422,25 @@ final class RepeatedHeaders {
                                         .matcher(line.getFieldText(column).strip())
                                         .matches()
                                 || isCodeWithoutDigits(line.getFieldText(column), column))
+                && (structuredCount > 1
+                        || (hasFewUnstructuredLines() && WordCounts.areColumnsSwappedAfter(line, records)))
                 && !sharesValueWithRecord(line, fields);
+    }
+
+    /** Among many records without a number or code, one would precede swapped word counts by chance. */
+    private boolean hasFewUnstructuredLines() {
+        if (unstructuredLineCount < 0) {
+            Set<List<String>> lines = new HashSet<>();
+            RecordParser record = records.createParser();
+            for (int count = 0; count < SAMPLE_RECORDS && record.parseNextRecord(); count++) {
+                if (record.getStatus() == Status.WELL_FORMED && !hasStructuredField(record)) {
+                    lines.add(listNames(record));
+                }
+            }
+            lines.removeIf(fields -> fields.contains(""));
+            unstructuredLineCount = lines.size();
+        }
+        return unstructuredLineCount <= MAX_RENAMED_HEADERS;
     }
 
     /**
