@@ -9,6 +9,8 @@
 | Upgrades of a bundled opencsv or Gson reuse stale blocks | Real, and so for a logging library. The key hashes them. |
 | Joined values under 10 characters | Not changed. They stand off any word boundary, which the threat model lists as a limit, and ordinary words consist of two names by chance. |
 | Found meanwhile: an operand that only a replay compares | Real. The prefix still read the setting, so the whole mapper's comparisons count. |
+| Distances of dates, partial copies, selected arrays, concatenated exceptions, and a `Text` that `super.map` overwrites | All real, and fixed (`RareFiltersTest`). So was [a filter behind a trap](bug-trap-hides-filter-operand.md). |
+| An offset from 1 to 999 in an integer sum may be an operand | Not real, by reading. The sum of `x + c` is the sum of `x` plus `c` for each value, so no value is tested against `c`. The same term under a test, a call or further arithmetic is still searched. |
 
 ## Unresolved columns
 

@@ -66,5 +66,6 @@ or a tenth of their rows outside, against bfbe6e28. On a second night, 166 stage
 | Exception messages in compiled code have no test | Not real: every JVM runs without `OmitStackTraceInFastThrow` and without code details in messages. `UnprovenCodeTest` now compares such messages. |
 | A `CSVParser` in a field of type `Iterable` is consumed unnoticed | Found while writing the list, and fixed (`mappers.txt`). |
 | `StreamSupport.stream(spliterator, true)` is parallel | Likewise. |
+| A mapper that formats the clock in `setup` gets an honest worker blamed | Not reproduced. Of 119 mappers (17 ways to read the clock, in 7 positions), the planner found 111 nondeterministic, and put a trap before the read in the other 8. The likely cause was [a calendar's initial time](bug-calendar-field-reuses-earlier-clock.md). |
 | Upgrades of a bundled opencsv or Gson reuse stale blocks | Not since their classes are part of the key (`SetupInputsTest`). |
 | `intern()` shows what another task of the job has interned | Not fixed. The pool holds its strings weakly, so the reference's own result depends on garbage collection, and a Hadoop cluster, with one JVM for each task, gives yet another. `docs/jobs.md` lists it as unspecified. |

@@ -28,3 +28,5 @@ No stage lost its combiner, and the number of reused rows is equal. These 16 cli
 
 `ReportScoreTest` finds sets A to E exact on both builds, with the same jobs outside and combined: 58, 57, 57, 57 and 59 mappers,
 and 51, 52, 43, 43 and 40 reducers.
+
+The fixes that `RareFiltersTest` covers change no placement or reason in `explain` of either night: 180 and 146 jobs leave.

@@ -9,9 +9,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - A catalog that is empty by mistake accepts ingests if two workers have new disks and no worker with an earlier disk runs.
 - Labels under faults were tried only briefly: no copy left after 12 ingests, each with a worker or coordinator killed or paused
   1 to 3 s after its start. Faults during a `relabel` or a withdrawal were not tried.
-- From reading the search for filter operands: it does not follow `between` of a sensitive date and a constant, a loop that copies only some
-  fields to a list, a branch that selects one of two arrays, or a concatenated exception. Nor does it see that `super.map` has overwritten
-  the input `Text` that a subclass then filters.
+- The search for filter operands is no proof. It assumes that all parsers of the line, and all branches of one, give the same columns.
 
 ## Possible wrong answers and loss
 
@@ -26,7 +24,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
 ## Seen once by testers
 
 - A driver's `addDeprecation` reaches tasks on the reference only.
-- A mapper that formats the clock in `setup` got a sample mismatch attributed to an honest worker.
 - `batch --reference` can lose a driver's zone when its threads run jobs concurrently. The reference's tasks share one
   working directory, and its `rename` replaces an existing file.
 - After a downgrade, a reused job ID reported about twice its link bytes.
@@ -35,7 +32,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
 ## Availability and lesser promises
 
 - A catalog that is empty by mistake has the untrusted pool delete its blocks, so they are uploaded again after the restore.
-- After `policy allow beers`, `explain` still listed that word for the pattern `beers?` of the clinic's `SocialHistoryDocumentation`.
 - A kill or timeout calls neither `abortJob` nor `abortTask`. `addDeprecation` and `setLoginUser` are shared between drivers.
 - Several running jobs, each within the limits on class files and settings, may together exhaust a worker's or the leader's heap.
 - `MergeScheduler.onSegmentFinished` drops a segment during a commit. By reading, one refused commit cannot hang a job: lost map output

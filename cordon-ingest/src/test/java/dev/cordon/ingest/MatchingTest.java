@@ -193,6 +193,15 @@ class MatchingTest {
     }
 
     @Test
+    void pluralIsListedAsTheWordThatAllowsIt() throws IOException {
+        List<String> words = collectPeople().findValuesInConstant("asthmas?");
+
+        assertThat(words).containsExactly("asthma");
+        assertThat(new AllowedWords(collectPeople(), words).findValuesInConstant("asthmas?"))
+                .isEmpty();
+    }
+
+    @Test
     void anAllowedWordCountsOnlyAsAnOwnValue() throws IOException {
         Dictionary dictionary =
                 new AllowedWords(collectPeople(), List.of(AllowedWords.normalizeWord("ASTHMA"), "karenodowd"));

@@ -82,12 +82,13 @@ enum CallKind {
                 && operation.instruction().getNext().getOpcode() != Opcodes.POP;
     }
 
-    /** Whether the call gives the message of an exception, which may quote any field. */
+    /** Whether the call gives the message, the cause or the input of an exception, which may quote any field. */
     static boolean readsMessage(String owner, String name) {
-        return isThrowable(owner) && name.matches("get(Localized)?Message|toString");
+        return isThrowable(owner)
+                && name.matches("get((Localized)?Message|Cause|Suppressed|ParsedString|Input|Pattern)|toString");
     }
 
-    private static boolean isThrowable(String owner) {
+    static boolean isThrowable(String owner) {
         return owner.matches(".*(Exception|Error|Throwable)");
     }
 
@@ -112,7 +113,7 @@ enum CallKind {
             return OUTPUT;
         }
         if (owner.matches("java/(time/.*|text/.*Format|util/(Date|.*Calendar))")) {
-            return name.matches("equals|isEqual")
+            return name.matches("equals|isEqual|between|until|datesUntil")
                     ? COMPARISON
                     : name.matches("is(Before|After)|before|after|compareTo") ? ORDERING : COMBINATION;
         }

@@ -22,6 +22,11 @@ record ColumnSelection(InputFlow.Schema schema) {
         Set<Origin> element = new HashSet<>(elements);
         if (operation.operands().size() > 1
                 && Operation.isLoopCounter(operation.operands().get(1))) {
+            if (element.contains(Marker.MULTI_COLUMN)) {
+                boolean hasFixedStart =
+                        operation.operands().get(1).size() == 2 && !selector.contains(Marker.ROW_DEPENDENT);
+                element.add(hasFixedStart ? Marker.ITERATED : Marker.ROW_SELECTED);
+            }
             return element;
         }
         if (element.remove(Marker.MULTI_COLUMN) && selector.contains(Marker.ROW_DEPENDENT)) {

@@ -36,9 +36,21 @@ final class ExecutionOrder implements Opcodes {
     /** The callees of a {@code map} method do not count if {@code write} is in it, since their call sites do. */
     boolean mayFollow(Operation read, Operation write) {
         if (isMap(write.method())) {
-            return read.method().equals(write.method()) && read.mayFollow(write);
+            return mayFollowKnownCall(read, write, new HashSet<>());
         }
         return !runsOncePerRecord(read.method()) || mayFollowCall(read, write, new HashSet<>());
+    }
+
+    /** Whether {@code read} may follow {@code operation}, or a call of the job, such as {@code super.map}, that leads to it. */
+    private boolean mayFollowKnownCall(Operation read, Operation operation, Set<JobMethod> visitedMethods) {
+        JobMethod method = operation.method();
+        return (method.equals(read.method()) && read.mayFollow(operation))
+                || lambdaTargets.contains(method)
+                || (visitedMethods.add(method)
+                        && callSites.get(method).stream()
+                                // Each iteration of run reads a new record.
+                                .filter(call -> !call.method().node().name.equals("run"))
+                                .anyMatch(call -> mayFollowKnownCall(read, call, visitedMethods)));
     }
 
     /** Whether {@code read} may follow {@code operation}, or a call that leads to it. True if a caller is unknown. */

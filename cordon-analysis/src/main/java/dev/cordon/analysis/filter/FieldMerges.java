@@ -50,11 +50,19 @@ final class FieldMerges implements Opcodes {
                     && call.name.matches("(add|offer).*|push")
                     && store.operands().size() == 2
                     && Origins.hasInput(getOperand(store, 1))
-                    && !getOperand(store, 1).contains(Marker.MULTI_COLUMN);
+                    && (!getOperand(store, 1).contains(Marker.MULTI_COLUMN)
+                            || (getOperand(store, 1).contains(Marker.ITERATED)
+                                    && !store.runsInEachIteration(store.instruction())));
         }
         Set<Origin> value = getOperand(store, 2);
         if (!Origins.hasInput(value)) {
             return false;
+        }
+        // A loop that skips an element moves the later ones.
+        if (value.containsAll(List.of(Marker.ITERATED, Marker.MULTI_COLUMN))
+                && store.operands().get(1).stream()
+                        .anyMatch(source -> source.getOpcode() == IINC && !store.runsInEachIteration(source))) {
+            return true;
         }
         // A parser fills its result in a loop, or under the names that it reads.
         if (value.contains(Marker.MULTI_COLUMN)

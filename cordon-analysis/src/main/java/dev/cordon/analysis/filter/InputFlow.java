@@ -23,6 +23,7 @@ import dev.cordon.analysis.filter.OriginGraph.Capture;
 import dev.cordon.analysis.filter.OriginGraph.Content;
 import dev.cordon.analysis.filter.OriginGraph.Keys;
 import dev.cordon.analysis.filter.OriginGraph.Slot;
+import dev.cordon.analysis.mapper.AnalysisCancellation;
 import dev.cordon.analysis.mapper.MapperAnalysis;
 import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.bytecode.JobMethod;
@@ -197,6 +198,7 @@ public final class InputFlow implements Opcodes {
     }
 
     private void applyOperation(Operation operation) {
+        AnalysisCancellation.throwIfCancelled();
         AbstractInsnNode instruction = operation.instruction();
         List<Set<Origin>> values = operation.operands().stream()
                 .map(sources -> readOperand(operation, sources))
@@ -214,6 +216,11 @@ public final class InputFlow implements Opcodes {
                     members.remove(Marker.MULTI_COLUMN);
                     members.add(Marker.ELEMENT);
                     graph.addOrigins(name, members);
+                } else if (!lineWrites.isEmpty()
+                        && !field.desc.equals("Ljava/lang/String;")
+                        && graph.getOrigins(name).contains(Marker.LINE)) {
+                    // No call site passes this reference to the input's Text.
+                    graph.addOrigins(name, Origins.UNKNOWN_COLUMN);
                 }
                 yield name.startsWith("null.") ? Set.of(Marker.COMPUTED) : markUnprobed(field, graph.getOrigins(name));
             }
@@ -294,7 +301,7 @@ public final class InputFlow implements Opcodes {
             if (Arithmetic.computesDifference(opcode)) {
                 addOperands(operation, Arithmetic.selectOffsets(values), CallKind.COMPARISON, true);
             }
-            return Arithmetic.deriveResult(opcode, values);
+            return graph.markLoopOffset(operation, Arithmetic.deriveResult(opcode, values));
         }
         return Set.of(Marker.COMPUTED);
     }
@@ -395,9 +402,7 @@ public final class InputFlow implements Opcodes {
         if (CallKind.readsMessage(owner, name)) {
             return Origins.UNKNOWN_COLUMN;
         }
-        if (values.size() > 1 && CallKind.wrapsOutput(owner, name)) {
-            graph.addContent(values.get(1), values.getFirst());
-        }
+        graph.addIndirectContent(owner, name, values);
         if (owner.equals("org/apache/hadoop/io/Text")
                 && name.matches("set|append|readFields")
                 && values.getFirst().contains(Marker.LINE)) {
@@ -535,6 +540,8 @@ public final class InputFlow implements Opcodes {
             }
             result.remove(Marker.MULTI_COLUMN);
             result.add(Marker.ELEMENT);
+        } else if (name.equals("next") && result.contains(Marker.MULTI_COLUMN)) {
+            result.add(Marker.ITERATED);
         } else if (collectsElements) {
             result = new HashSet<>(markElement(result));
         }

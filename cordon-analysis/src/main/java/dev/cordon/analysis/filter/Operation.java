@@ -41,6 +41,9 @@ record Operation(JobMethod method, AbstractInsnNode instruction, List<Set<Abstra
         }
     }
 
+    /** Stands for the exception that a handler catches in {@code operands}. */
+    static final class CaughtException extends LabelNode {}
+
     /**
      * Lists the instructions of {@code method}, less those that only move a value, or cast it to another type than String.
      *
@@ -85,6 +88,33 @@ record Operation(JobMethod method, AbstractInsnNode instruction, List<Set<Abstra
         return !pendingTargets.isEmpty();
     }
 
+    /** Whether {@code instruction} of this method is in a loop, and no iteration skips it and continues with the next. */
+    boolean runsInEachIteration(AbstractInsnNode instruction) {
+        InsnList instructions = method.node().instructions;
+        int position = instructions.indexOf(instruction);
+        int loopStart = -1;
+        int loopEnd = -1;
+        for (int index = position; index < instructions.size(); index++) {
+            for (LabelNode target : listJumpTargets(instructions.get(index))) {
+                if (instructions.indexOf(target) <= position && instructions.indexOf(target) >= loopStart) {
+                    loopStart = instructions.indexOf(target);
+                    loopEnd = index;
+                }
+            }
+        }
+        for (int index = loopStart; index >= 0 && index <= loopEnd; index++) {
+            AbstractInsnNode source = instructions.get(index);
+            for (LabelNode target : listJumpTargets(source)) {
+                int targetIndex = instructions.indexOf(target);
+                if ((index < position || source instanceof LabelNode)
+                        && (targetIndex == loopStart || (targetIndex > position && targetIndex <= loopEnd))) {
+                    return false;
+                }
+            }
+        }
+        return loopStart >= 0;
+    }
+
     /** Whether this operation may run after {@code other} in one invocation of the method that contains both. */
     boolean mayFollow(Operation other) {
         InsnList instructions = method.node().instructions;
@@ -118,6 +148,7 @@ record Operation(JobMethod method, AbstractInsnNode instruction, List<Set<Abstra
         /** The last visit of an instruction has all of its sources. */
         private final Map<AbstractInsnNode, Operation> operations = new LinkedHashMap<>();
 
+        private final CaughtException caughtException = new CaughtException();
         private int parameterCount;
 
         Collector(JobMethod method, Predicate<AbstractInsnNode> isListedLoad) {
@@ -133,7 +164,7 @@ record Operation(JobMethod method, AbstractInsnNode instruction, List<Set<Abstra
 
         @Override
         public SourceValue newExceptionValue(TryCatchBlockNode block, Frame<SourceValue> frame, Type type) {
-            return new SourceValue(1);
+            return new SourceValue(1, caughtException);
         }
 
         @Override

@@ -18,6 +18,8 @@ public sealed interface Origin {
         UNPROBED,
         /** Beside {@link #UNRESOLVED}: no selector that is equal in all rows has narrowed the part to one column. */
         MULTI_COLUMN,
+        /** Beside {@link #MULTI_COLUMN}: a loop reads the part as one element of a container after another. */
+        ITERATED,
         /** Beside an object: the value is one element of it, and so does not inherit {@link #MULTI_COLUMN} from it. */
         ELEMENT,
         /** Beside {@link #UNRESOLVED}: the row decides which column the part is. Nothing removes this marker. */

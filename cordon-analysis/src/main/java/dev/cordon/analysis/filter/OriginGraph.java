@@ -5,6 +5,7 @@ import static dev.cordon.analysis.filter.Origins.inheritMark;
 import static dev.cordon.analysis.filter.Origins.markElement;
 import static dev.cordon.analysis.filter.Origins.unwrap;
 
+import com.google.common.collect.Sets;
 import dev.cordon.analysis.filter.Origin.Allocation;
 import dev.cordon.analysis.filter.Origin.Marker;
 import dev.cordon.bytecode.ClassHierarchy;
@@ -75,9 +76,11 @@ final class OriginGraph implements Opcodes {
     /** Marks the values that may be one column in the probed rows, and another one in other rows. */
     void markMerges(List<Operation> operations) {
         FieldMerges merges = new FieldMerges(operations, this::collectOrigins);
+        ContainerMerges containers = new ContainerMerges(operations, this);
         for (Operation operation : operations) {
             operation.operands().stream()
-                    .filter(sources -> merges.mergesFields(operation.method(), sources))
+                    .filter(sources -> merges.mergesFields(operation.method(), sources)
+                            || containers.mergesContainers(operation.method(), sources))
                     .forEach(rowSelectedOperands::add);
             if (merges.replacesField(operation)) {
                 addContent(
@@ -91,7 +94,7 @@ final class OriginGraph implements Opcodes {
                         && (!Origins.hasObject(getOrigins(node)) || hasDifferentObjects(assignments))) {
                     addOrigins(node, Set.of(Marker.CALLER_DEPENDENT));
                 }
-            } else if (merges.mergesFields(assignments)) {
+            } else if (merges.mergesFields(assignments) || containers.mergesContainers(assignments)) {
                 addOrigins(node, Set.of(Marker.ROW_SELECTED));
             } else if (assignments.size() > 1
                     && assignments.keySet().stream().anyMatch(store -> laterMethods.contains(store.method()))) {
@@ -119,6 +122,29 @@ final class OriginGraph implements Opcodes {
                 .forEach(array -> addContent(Set.of(array), Origins.ANY_COLUMN));
         if (content.contains(Marker.MULTI_COLUMN)) {
             addContent(container, Set.of(Marker.ROW_SELECTED));
+        }
+    }
+
+    /** An index that is computed from a loop's counter selects several columns, and the row may decide how many. */
+    Set<Origin> markLoopOffset(Operation arithmetic, Set<Origin> result) {
+        boolean usesCounter = arithmetic.instruction().getOpcode() != IINC
+                && laterMethods.contains(arithmetic.method())
+                && arithmetic.operands().stream().anyMatch(Operation::isLoopCounter);
+        return usesCounter ? Sets.union(result, Set.of(Marker.ROW_DEPENDENT)) : result;
+    }
+
+    /** Records the text that a library call puts into an exception, the target of a stack trace, or a wrapped output. */
+    void addIndirectContent(String owner, String name, List<Set<Origin>> values) {
+        if (values.size() < 2) {
+            return;
+        }
+        if (CallKind.wrapsOutput(owner, name)) {
+            addContent(values.get(1), values.getFirst());
+        } else if (name.equals("printStackTrace")) {
+            addContent(values.get(1), Origins.UNKNOWN_COLUMN);
+        } else if (CallKind.isThrowable(owner)
+                && values.stream().map(this::flatten).anyMatch(Origins::hasInput)) {
+            addContent(values.getFirst(), Origins.UNKNOWN_COLUMN);
         }
     }
 
@@ -196,6 +222,9 @@ final class OriginGraph implements Opcodes {
         for (AbstractInsnNode source : sources) {
             origins.addAll(getOrigins(
                     source instanceof Operation.Parameter parameter ? new Slot(method, parameter.index) : source));
+            if (source instanceof Operation.CaughtException && laterMethods.contains(method)) {
+                origins.addAll(Origins.UNKNOWN_COLUMN);
+            }
         }
         if (sources.size() > 1) {
             if (laterMethods.contains(method) && !Operation.isLoopCounter(sources)) {

@@ -45,11 +45,11 @@ final class Origins {
                 .collect(Collectors.toSet());
     }
 
-    /** Whether {@code origin} is a setting, or a number beyond the codes of ASCII. */
+    /** Whether {@code origin} is a setting, a date, or a number beyond the codes of ASCII. */
     static boolean mayBeIdentifier(Origin origin) {
         return switch (unwrap(origin)) {
             case Origin.Constant(Number number) -> Math.abs(number.doubleValue()) >= 128;
-            case Origin.Constant(String text) -> text.matches("-?\\d{3,}(\\.\\d+)?");
+            case Origin.Constant(String text) -> text.matches("-?\\d{3,}(\\.\\d+)?|\\d+[-/.]\\d+[-/.]\\d+.*");
             case Origin.Setting _ -> true;
             default -> false;
         };

@@ -14,7 +14,7 @@ public final class AnalysisCancellation {
         return ScopedValue.where(IS_CANCELLED, isCancelled).call(body);
     }
 
-    static void throwIfCancelled() {
+    public static void throwIfCancelled() {
         if (IS_CANCELLED.isBound() && IS_CANCELLED.get().getAsBoolean()) {
             throw new CancelledError();
         }

@@ -28,6 +28,7 @@ import org.objectweb.asm.tree.MethodNode;
  */
 public final class TrapRewriter implements Opcodes {
     private static final String DEFER = "deferRow";
+    private static final String STOP = "stopRun";
 
     /**
      * An unproven instruction.
@@ -73,7 +74,7 @@ public final class TrapRewriter implements Opcodes {
                 trap.add(new MethodInsnNode(INVOKESTATIC, LibraryRules.TRAPS, DEFER, "()V"));
             } else {
                 trap.add(new IntInsnNode(SIPUSH, reasons.size()));
-                trap.add(new MethodInsnNode(INVOKESTATIC, LibraryRules.TRAPS, "stopRun", "(I)Ljava/lang/Error;"));
+                trap.add(new MethodInsnNode(INVOKESTATIC, LibraryRules.TRAPS, STOP, "(I)Ljava/lang/Error;"));
                 trap.add(new InsnNode(ATHROW));
                 method.maxStack++;
             }
@@ -82,6 +83,12 @@ public final class TrapRewriter implements Opcodes {
         });
         changedMethods.forEach((method, node) -> DeadCode.removeFrom(node.name, method));
         return ClassFiles.writeClasses(classes);
+    }
+
+    public static boolean isTrap(AbstractInsnNode instruction) {
+        return instruction instanceof MethodInsnNode call
+                && call.owner.equals(LibraryRules.TRAPS)
+                && call.name.equals(STOP);
     }
 
     /** Whether the untrusted pool defers a row before it reaches {@code instruction}. */

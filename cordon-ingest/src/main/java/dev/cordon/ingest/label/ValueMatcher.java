@@ -85,6 +85,7 @@ final class ValueMatcher {
     private boolean hasFoundEntry;
     private int matchFirstToken;
     private int matchEndToken;
+    private int matchSuffixLength;
     /** When set, the search adds each match and goes on. */
     private @Nullable List<String> matches;
 
@@ -209,9 +210,10 @@ final class ValueMatcher {
         return hasFoundEntry;
     }
 
-    /** The words of the last match. */
+    /** The words of the last match, without a plural's suffix, since an allowed word is the dictionary's value. */
     String formatMatch() {
-        return text.formatTokens(matchFirstToken, matchEndToken);
+        String words = text.formatTokens(matchFirstToken, matchEndToken);
+        return words.substring(0, words.length() - matchSuffixLength).stripTrailing();
     }
 
     private void addShortProbes(int token) {
@@ -269,7 +271,7 @@ final class ValueMatcher {
         }
         hasFoundEntry = true;
         reason = WithholdingReason.DICTIONARY;
-        return recordMatch(token, token + 1);
+        return recordMatch(token, token + 1, 0);
     }
 
     private boolean isPaddedSubjectValue(int token) {
@@ -343,11 +345,24 @@ final class ValueMatcher {
         } else {
             return false;
         }
-        return recordMatch(firstToken, endToken);
+        return recordMatch(firstToken, endToken, findSuffixLength(key, firstToken, endToken));
+    }
+
+    /** Returns the length of the suffix without which the tokens have {@code key}, or 0. */
+    private int findSuffixLength(long key, int firstToken, int endToken) {
+        int length = text.countSuffixBytes(firstToken, endToken);
+        while (length > 0
+                && key
+                        != text.computeKey(
+                                text.getTokenStart(firstToken), text.getLength(firstToken, endToken) - length)) {
+            length--;
+        }
+        return length;
     }
 
     /** Returns whether the search ends. */
-    private boolean recordMatch(int firstToken, int endToken) {
+    private boolean recordMatch(int firstToken, int endToken, int suffixLength) {
+        matchSuffixLength = suffixLength;
         matchFirstToken = firstToken;
         matchEndToken = endToken;
         if (matches != null) {

@@ -170,7 +170,10 @@ public final class AnalyzingPlanner implements JobPlanner {
                                         replay.getPrefixCode(),
                                         replay.getPrefixTraps(),
                                         replay.wirePrefixes(mappers),
-                                        sliced.analyses()),
+                                        // The filters behind a trap count too.
+                                        variant.reasons().isEmpty()
+                                                ? sliced.analyses()
+                                                : analyzeMappers(code, mappers)),
                                 bySplit);
             }
         }
@@ -359,9 +362,13 @@ public final class AnalyzingPlanner implements JobPlanner {
                     probe,
                     files,
                     explanation);
+            List<MapperAnalysis> unmodified = analyzeMappers(code, mappers);
             for (int index = 0; index < mappers.size(); index++) {
                 offload.addFilters(
-                        mappers.get(index), analyses.get(index), feedsReducer ? null : slicedMappers.get(index));
+                        mappers.get(index),
+                        analyses.get(index),
+                        unmodified.get(index),
+                        feedsReducer ? null : slicedMappers.get(index));
             }
             if (combiner != null) {
                 offload.addCombinerFilters(combiner);

@@ -7,6 +7,7 @@ import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.filter.CoverageProbes;
 import dev.cordon.analysis.filter.InputFlow;
 import dev.cordon.analysis.filter.Origin;
+import dev.cordon.analysis.filter.TrapCoverage;
 import dev.cordon.analysis.mapper.MapperAnalysis;
 import dev.cordon.analysis.reducer.ReducerAnalysis;
 import dev.cordon.bytecode.MemberUse;
@@ -67,7 +68,7 @@ final class FilterSearch implements InputFlow.Schema {
 
     private final JobCode code;
     private final MapperAnalysis mapper;
-    /** The comparisons that only the replay of this mapper's prefix makes. No probe reaches them. */
+    /** The comparisons that only the replay of this mapper's prefix, or the code behind a trap, makes. No probe reaches them. */
     private final List<InputFlow.Operand> replayedOperands = new ArrayList<>();
 
     /** The constants of the derived combiner, at each call that emits a value which may hold a sensitive field. */
@@ -115,6 +116,16 @@ final class FilterSearch implements InputFlow.Schema {
         listOperands(whole, analyzeFlow(whole, _ -> false)).stream()
                 .filter(operand -> !ownOperands.contains(identify.apply(operand)))
                 .forEach(replayedOperands::add);
+    }
+
+    /** Adds the comparisons that involve code behind a trap, since the code before it may still hold their operands. */
+    void addTrappedOperands(MapperAnalysis unmodified) {
+        Set<AbstractInsnNode> removed = TrapCoverage.findRemovedInstructions(unmodified, mapper);
+        if (!removed.isEmpty()) {
+            listOperands(unmodified, analyzeFlow(unmodified, instruction -> !removed.contains(instruction))).stream()
+                    .filter(operand -> !operand.isProbed())
+                    .forEach(replayedOperands::add);
+        }
     }
 
     /**

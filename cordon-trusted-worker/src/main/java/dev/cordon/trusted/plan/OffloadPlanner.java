@@ -118,12 +118,17 @@ final class OffloadPlanner {
         return rejectsCombiner;
     }
 
-    /** Call for each of the job's mappers, before the first is probed. {@code whole} is null unless it is a prefix. */
-    void addFilters(MapperInputs selected, MapperAnalysis analysis, @Nullable MapperAnalysis whole) {
+    /**
+     * Call for each of the job's mappers, before the first is probed. {@code unmodified} is the mapper without its traps.
+     * {@code whole} is null unless it is a prefix.
+     */
+    void addFilters(
+            MapperInputs selected, MapperAnalysis analysis, MapperAnalysis unmodified, @Nullable MapperAnalysis whole) {
         var _ = FilterCheck.findFilter(
                 analysis, selected.wiring().configuration(), selected.listTables(), filterOperands);
         if (spec.getPlacement() != Placement.PLACEMENT_TRUSTED) {
             FilterSearch search = new FilterSearch(LibraryStandIns.replaceLibraries(code), analysis, selected);
+            search.addTrappedOperands(unmodified);
             if (whole != null) {
                 search.addReplayedOperands(whole);
             }
