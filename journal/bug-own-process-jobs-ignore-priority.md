@@ -1,4 +1,4 @@
-# A fifth job with its own process waits, whatever its priority (open)
+# A fifth job with its own process waits, whatever its priority
 
 **Found by** a tester (a model).
 
@@ -6,10 +6,12 @@
 
 **Cause.** `JobAdmission` frees a worker's process slot only when its job ends, since the process holds the job's map output.
 
-**Not fixed.** The report now says why the job waits. Two fixes were considered, and neither was built:
+**Fix.** A job gets a further slot if fewer than four held jobs outrank it and none has its priority, up to eight processes. Any
+other job's report says why it waits. Ending a process of lower priority was rejected: it repeats that job's subprocesses, and fails
+it if it has written outside the cluster.
 
-- Ending a process of lower priority repeats its map tasks, which fails a job that has written outside the cluster.
-- A further slot for a higher priority exceeds the documented memory bound, and only moves the wait to the next such job.
+**Tests.** In `FaultContainmentTest`, `fifthJobWithItsOwnProcessRunsIfItHasAHigherPriority` and
+`eachHigherPriorityGetsOneFurtherProcessUpToTheLimit` failed without the fix. `fifthJobWithItsOwnProcessReportsWhyItWaits` now uses
+an equal priority.
 
-**Tests.** In `FaultContainmentTest`, `priorityIsStillIgnoredForAFifthJobWithItsOwnProcess` expects the failure, and
-`fifthJobWithItsOwnProcessReportsWhyItWaits` failed before the change.
+**Cost.** With different priorities, a worker may need memory for eight processes instead of four. A ninth job waits at any priority.

@@ -25,3 +25,4 @@
 | `WorkerDeaths` counts a pause after an old heap shortage | [Fixed](bug-old-heap-shortage-counts-as-death.md). |
 | A stale `mismatches` file may exclude a replaced untrusted worker | True by reading, and intended: a trusted worker that was down cannot know whether its finding was acted on. It drops the line after about a minute without a job, and the exclusion ends with a later leader change, as any other. |
 | A gateway without a route to the link stays `UP` | [Fixed](bug-gateway-without-route-shown-up.md). |
+| Gateways stay `UP` if all of them lack a route to the link | True, and stated in `docs/untrusted-pool.md`. Only gateways dial across the link, so no trusted node can tell that from a pool that is down. The pool's workers are `DOWN`, and jobs run inside (`PoolStateTest.gatewaysAreUpAndProbeNothingWhileThePoolIsDown`). |

@@ -30,3 +30,4 @@ No stage lost its combiner, and the number of reused rows is equal. These 16 cli
 and 51, 52, 43, 43 and 40 reducers.
 
 The fixes that `RareFiltersTest` covers change no placement or reason in `explain` of either night: 180 and 146 jobs leave.
+Sets A to E are exact, with the counts above.

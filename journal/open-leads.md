@@ -61,4 +61,4 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - Eleven calls exited with 3 after only 2 to 6 s under faults; not examined.
 - A purge after an upgrade erases dictionary state that a downgrade needs; an ingest then exited with 3.
 - From reading: `LAGGING_CATALOG` is not updated when a second coordinator lags. `audit prune` before `link open` may erase the
-  records that it checks. Gateways stay `UP` if all of them lack a route to the link.
+  records that it checks.

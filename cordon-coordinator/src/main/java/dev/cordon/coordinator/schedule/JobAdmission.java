@@ -3,7 +3,9 @@ package dev.cordon.coordinator.schedule;
 import com.google.common.collect.Sets;
 import dev.cordon.protocol.task.Isolation;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -12,12 +14,15 @@ final class JobAdmission {
     /** Each takes memory beside the worker's heap. */
     static final int MAX_JOB_PROCESSES = 4;
 
+    /** Includes the further processes of jobs with a higher priority. */
+    private static final int MAX_JOB_PROCESSES_WITH_PRIORITIES = 8;
+
     /** One runs, and one is ready to. */
     private static final int MAX_EXCLUSIVE_TASKS = 2;
 
     private final Map<Long, Task> tasks;
     private final Set<Long> excludedJobIds = new HashSet<>();
-    private final Set<Long> isolatedJobIds = new HashSet<>();
+    private final Map<Long, ScheduledJob> isolatedJobsById = new HashMap<>();
     private Map<Long, Long> stalledJobIdsByTask = Map.of();
 
     /** {@code tasks} is a live view of the worker's unanswered tasks. */
@@ -34,13 +39,23 @@ final class JobAdmission {
             return false;
         }
         return job.plan.getIsolation() == Isolation.ISOLATION_SHARED
-                || (hasProcessSlot(job.id)
+                || (hasProcessSlot(job)
                         && (job.plan.getIsolation() == Isolation.ISOLATION_PROCESS
                                 || countTasks(job) < MAX_EXCLUSIVE_TASKS));
     }
 
-    boolean hasProcessSlot(long jobId) {
-        return isolatedJobIds.contains(jobId) || isolatedJobIds.size() < MAX_JOB_PROCESSES;
+    /** Ending a process would repeat its job's side effects, so each priority that lower ones block gets one further slot. */
+    boolean hasProcessSlot(ScheduledJob job) {
+        if (isolatedJobsById.containsKey(job.id) || isolatedJobsById.size() < MAX_JOB_PROCESSES) {
+            return true;
+        }
+        int priority = job.report.getPriority();
+        List<Integer> heldPriorities = isolatedJobsById.values().stream()
+                .map(held -> held.report.getPriority())
+                .toList();
+        return heldPriorities.size() < MAX_JOB_PROCESSES_WITH_PRIORITIES
+                && !heldPriorities.contains(priority)
+                && heldPriorities.stream().filter(held -> held > priority).count() < MAX_JOB_PROCESSES;
     }
 
     /** The tasks that occupy or await one of the worker's regular threads. */
@@ -68,13 +83,13 @@ final class JobAdmission {
 
     void addJob(ScheduledJob job) {
         if (job.plan.getIsolation() != Isolation.ISOLATION_SHARED) {
-            isolatedJobIds.add(job.id);
+            isolatedJobsById.put(job.id, job);
         }
     }
 
     void removeJob(long jobId) {
         excludedJobIds.remove(jobId);
-        isolatedJobIds.remove(jobId);
+        isolatedJobsById.remove(jobId);
     }
 
     private long countTasks(ScheduledJob job) {

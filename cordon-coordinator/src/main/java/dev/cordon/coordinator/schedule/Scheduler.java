@@ -251,9 +251,9 @@ public final class Scheduler implements UntrustedPool.Listener {
                     + sessions.size() + " can be reached"
                     + refusalsByWorker.values().stream().map("; "::concat).collect(Collectors.joining()));
         } else if (job.plan.getIsolation() != Isolation.ISOLATION_SHARED
-                && sessions.values().stream().noneMatch(session -> session.admission.hasProcessSlot(job.id))) {
+                && sessions.values().stream().noneMatch(session -> session.admission.hasProcessSlot(job))) {
             report.setWaitingReason("each trusted worker already holds " + JobAdmission.MAX_JOB_PROCESSES
-                    + " jobs with processes of their own; one of them must end, whatever its priority");
+                    + " or more jobs with processes of their own");
         }
         refusalsByWorker
                 .values()

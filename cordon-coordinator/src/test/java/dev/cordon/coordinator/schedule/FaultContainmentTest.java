@@ -1,7 +1,6 @@
 package dev.cordon.coordinator.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -20,6 +19,7 @@ import dev.cordon.protocol.task.TaskFailure;
 import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.protocol.task.WorkerHello;
 import io.grpc.Status;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleToLongFunction;
 import java.util.function.Function;
@@ -277,7 +277,7 @@ class FaultContainmentTest {
 
     @Test
     void fifthJobWithItsOwnProcessReportsWhyItWaits() {
-        long jobId = submitUrgentJobAfterFourIsolatedJobs();
+        long jobId = submitJobAfterFourIsolatedJobs(0);
         assertThat(getWaitingReason(jobId)).contains("processes of their own");
         assertThat(getWaitingReason(jobId - 1)).isEmpty();
 
@@ -287,17 +287,30 @@ class FaultContainmentTest {
         assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
     }
 
-    /** Shows one of the README's known issues: the inner assertion is expected to fail. */
     @Test
-    void priorityIsStillIgnoredForAFifthJobWithItsOwnProcess() {
-        long jobId = submitUrgentJobAfterFourIsolatedJobs();
+    void fifthJobWithItsOwnProcessRunsIfItHasAHigherPriority() {
+        long jobId = submitJobAfterFourIsolatedJobs(100);
 
-        assertThatThrownBy(() -> assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_SUCCEEDED))
-                .isInstanceOf(AssertionError.class);
+        assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+    }
+
+    @Test
+    void eachHigherPriorityGetsOneFurtherProcessUpToTheLimit() {
+        submitJobAfterFourIsolatedJobs(100);
+        cluster.intercepts = call -> call.command().hasMap();
+        List<Integer> waitingPriorities = new ArrayList<>();
+        for (int priority : List.of(-1, 20, 20, 10, 30, 40, 50)) {
+            long jobId = submitJob(priority);
+            if (getWaitingReason(jobId).contains("processes of their own")) {
+                waitingPriorities.add(priority);
+            }
+        }
+
+        assertThat(waitingPriorities).containsExactly(-1, 20, 50);
     }
 
     /** The tasks of the four never end, and leave idle threads on each worker. */
-    private long submitUrgentJobAfterFourIsolatedJobs() {
+    private long submitJobAfterFourIsolatedJobs(int priority) {
         cluster.plan.setIsolation(Isolation.ISOLATION_PROCESS);
         cluster.workers.forEach(worker -> worker.hello.setThreadCount(16));
         cluster.runFor(1);
@@ -307,8 +320,12 @@ class FaultContainmentTest {
             cluster.runFor(1);
         }
         cluster.intercepts = _ -> false;
+        return submitJob(priority);
+    }
+
+    private long submitJob(int priority) {
         long jobId = cluster.submit();
-        cluster.deliver(scheduler -> scheduler.setPriority(jobId, 100).join());
+        cluster.deliver(scheduler -> scheduler.setPriority(jobId, priority).join());
         cluster.runFor(2);
         return jobId;
     }
