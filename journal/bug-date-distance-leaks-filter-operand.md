@@ -7,3 +7,4 @@
 - **Fix:** They are comparisons, and a date is an offset.
 - **Test:** `RareFiltersTest.distanceFromADateIsAFilterOnlyOnASensitiveColumn`, which failed without the fix.
 - **Cost:** A report date from which an age is computed with a sensitive birth date leaves only as an alias.
+  So does one that meets an unresolved column in code that no probe clears. If `setup` parses it, the mapper stays inside.

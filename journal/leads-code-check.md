@@ -12,6 +12,9 @@
 | Distances of dates, partial copies, selected arrays, concatenated exceptions, and a `Text` that `super.map` overwrites | All real, and fixed (`RareFiltersTest`). So was [a filter behind a trap](bug-trap-hides-filter-operand.md). |
 | An offset from 1 to 999 in an integer sum may be an operand | Not real, by reading. The sum of `x + c` is the sum of `x` plus `c` for each value, so no value is tested against `c`. The same term under a test, a call or further arithmetic is still searched. |
 
+The planner was also run once on 19 variants that the reproducers only suspected: four more calls on a sensitive field, five forms of
+path, five mappers with hidden state or a clock, three reducers, and two keys that change themselves. It handled each safely.
+
 ## Unresolved columns
 
 | Option | Verdict |
