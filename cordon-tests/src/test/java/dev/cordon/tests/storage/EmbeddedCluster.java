@@ -35,6 +35,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -218,10 +219,12 @@ final class EmbeddedCluster implements AutoCloseable {
 
     String waitForLeader() throws Exception {
         List<String> ids = listIds(Role.COORDINATOR);
+        List<String> leaderIds = new ArrayList<>();
         waitUntil(
                 "a leader is elected",
-                () -> ids.stream().anyMatch(id -> getState(id).getLeader()));
-        return ids.stream().filter(id -> getState(id).getLeader()).findFirst().orElseThrow();
+                () -> leaderIds.addAll(
+                        ids.stream().filter(id -> getState(id).getLeader()).toList()));
+        return leaderIds.getFirst();
     }
 
     void waitUntilCoordinatorIsUp(String id) throws Exception {

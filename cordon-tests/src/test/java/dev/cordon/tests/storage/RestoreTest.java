@@ -77,6 +77,7 @@ class RestoreTest {
                 .assertSuccess();
         cordon.getCluster().start();
 
+        assertThat(cordon.run("link", "status").assertSuccess().output()).contains("The link is closed");
         cordon.run("link", "close").assertSuccess();
         assertThat(cordon.run("link", "status").assertSuccess().output())
                 .contains("The link is closed", "cordon link open");
