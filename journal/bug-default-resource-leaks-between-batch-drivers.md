@@ -5,7 +5,7 @@
 **Cause.** Hadoop keeps one list for the JVM.
 
 **Fix.** That list gets numbered aliases, which each class loader resolves to its own resources (`DefaultResources`).
-`addDeprecation` and `setLoginUser` are still shared by a batch.
+`setLoginUser` is still shared by a batch.
 
 **Test.** `TaskEnvironmentTest`, on the cluster and on the reference. It was not run without the fix.
 

@@ -5,4 +5,4 @@
 - **Cause:** `DryRunGuard` saw only direct calls of the driver's classes, and refused only after a dropped write.
 - **Fix:** It refuses any removal or move of an earlier file, and the overwriting of one that was read. Method references get bridges, and `DryRunFileSystem` reports Hadoop's calls.
 - **Test:** `CommandLineTest.explanationKeepsTheSourceOfADroppedUpload`, extended, failed without the fix.
-- **Cost:** A driver that deletes an earlier local file before its first job cannot be explained. Subprocesses, reflection and `-libjars` classes are not guarded.
+- **Cost:** A driver that deletes an earlier local file before its first job cannot be explained. Subprocesses and reflection are not guarded.

@@ -14,7 +14,8 @@ is read beyond its declared size. A download's directory is deleted after any er
 A first limit of half the heap was too high: 450 MB of classes still stopped 1 GB workers. So it is a third, and
 `JobCode.hashStrings` removes duplicates as it goes. That was not enough: 300 MB stopped them too. A heap histogram showed that
 `RunOverrides` kept a `ClassReader`, with its cached strings, for every mapper. It now keeps only the bytes. With that, 300 MB
-succeeded in 21 s, and 450 MB failed in 7 s with the limit's message; small jobs took at most 6 s. No unit test covers this part.
+succeeded in 21 s, and 450 MB failed in 7 s with the limit's message; small jobs took at most 6 s.
+`RunOverridesTest.conversionRetainsNoConstantsOfTheMappersThatItHasRead` failed without that change.
 
 **Test.** `WorkerHealthTest.oversizedClassPathFailsItsJobBeforeItIsReadAndLeavesNoCopy` failed before the fix.
 

@@ -6,4 +6,3 @@
 - **Fix:** Each call of the method that contains the only site counts as a site, transitively.
 - **Test:** `ExternalWriteTest.eachCallOfAWritingHelperIsARestartSite` failed without the fix. The tester's script passes.
 - **Cost:** Such a job runs in its own process, in the trusted pool.
-- **Still open** if one site runs repeatedly, as in a loop; `OpenBugTest` runs `local-write-loop-fails-after-restart`. Counting loops was considered and not tried: it would take ordinary exporting jobs out of the untrusted pool.

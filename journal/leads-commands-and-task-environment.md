@@ -29,5 +29,5 @@ These came from testers (models) and were judged by reading, unless a test is na
 | A read-only POST fails the job after a lost worker | Intended. Nothing in a request shows that it only reads, and the alternative is a silent second write. |
 | The reference's tasks share a working directory, and its `rename` replaces a file | Not changed. Hadoop's local runner does both. A JVM cannot change its directory, so each task would need a process. |
 | A driver that had failed repeats its database job | [Fixed](bug-resumed-chain-repeats-database-inserts.md) after an unrelated `DELETE`. Open after a subprocess, which may have emptied the table. |
-| A resume does not see what `-libjars` classes do in a driver | Open. A driver reaches them only by reflection, since Hadoop puts them in a child loader. |
+| A resume does not see what `-libjars` classes do in a driver | [Fixed](bug-libjars-classes-escape-driver-guards.md). |
 | A kill calls no abort method; an orphaned subprocess survives it | Open, not tried. The job's changes of the cluster are undone without the committer. |

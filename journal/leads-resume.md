@@ -38,7 +38,7 @@ manual allows a rerun of a job whose output is gone, but here the resume's own c
 | A driver first moves files one by one to an existing directory, deletes its output, and gives its job only the files that it has just moved | **Not fixed**, and not reproduced. The resume deletes the output before it refuses the empty job. The input stays. |
 | A driver uploads and removes local input, deletes the upload after its job, and is then interrupted | **Not fixed**, and not reproduced. Only the end of a call records that an upload is gone. |
 | A failed task's move of its input stays, and the resumed job does not read that file | **Not fixed**, and not reproduced. It cannot be told from the quarantine of a bad file. |
-| Tasks' reads outside the cluster, and the calls of `-libjars` classes in a driver | **Not fixed.** A resume cannot tell whether a table has changed without running the job, and Hadoop's own loader defines those classes. |
+| Tasks' reads outside the cluster | [Open](bug-resume-ignores-local-file-of-task.md). |
 
 The tests of the fixes are `ResumeTest.skippedDriverSeesWhatOnlyHadoopReadsAndSkippedJobKeepsItsId` and `ExitRewriterTest`.
 

@@ -17,13 +17,9 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - A disk error that a shared library swallows other than in a quiet `close` is not seen.
 - A read of a tree misses a reload that only deletes and adds files, if it commits between two listings before the first file is opened, or if `setTimes` or a clock step then dates its additions after its deletions.
 - `setTimes` is [not isolated or undone](bug-set-times-changes-nothing.md) in a task, or on ingested files and job outputs; a commit drops the times of a task's output.
-- From reading: after a restore, a resume [repeats](bug-resume-after-restore-repeats-driver-writes.md) a driver's appends to local files.
-- A restart of a job keeps a local marker that a task has made with `createNewFile` alone, so the next attempt finds it.
-- A resume does not see what tasks read outside the cluster, or what `-libjars` classes do in a driver.
 
 ## Seen once by testers
 
-- A driver's `addDeprecation` reaches tasks on the reference only.
 - `batch --reference` can lose a driver's zone when its threads run jobs concurrently. The reference's tasks share one
   working directory, and its `rename` replaces an existing file.
 - After a downgrade, a reused job ID reported about twice its link bytes.
@@ -32,7 +28,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 ## Availability and lesser promises
 
 - A catalog that is empty by mistake has the untrusted pool delete its blocks, so they are uploaded again after the restore.
-- A kill or timeout calls neither `abortJob` nor `abortTask`. `addDeprecation` and `setLoginUser` are shared between drivers.
+- A kill or timeout calls neither `abortJob` nor `abortTask`. `setLoginUser`, `Limits.init` and `WritableComparator.define` for one of Hadoop's classes are shared between drivers, and reach the reference's tasks.
 - Several running jobs, each within the limits on class files and settings, may together exhaust a worker's or the leader's heap.
 - `MergeScheduler.onSegmentFinished` drops a segment during a commit. By reading, one refused commit cannot hang a job: lost map output
   voids every reduce task but one that writes outside, and that job fails. A hang would need a commit refused for conflicting writes

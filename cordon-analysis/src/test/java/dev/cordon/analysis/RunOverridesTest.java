@@ -5,15 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.hadoop.mapreduce.MapContext;
 import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.lib.map.WrappedMapper;
 import org.junit.jupiter.api.Test;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
 class RunOverridesTest {
@@ -51,6 +57,36 @@ class RunOverridesTest {
                 .run(new WrappedMapper<>().getMapContext(context));
 
         assertThat(emissions).containsExactly("number 1", "malformed 1", "number 3");
+    }
+
+    @Test
+    void conversionRetainsNoConstantsOfTheMappersThatItHasRead() throws Exception {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx64m",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        LargeJarConversion.class.getName())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+        assertThat(process.waitFor()).as(output).isZero();
+    }
+
+    /** Converts mappers that share one class file of 60 KB, and whose decoded constants would take 240 MB in total. */
+    public static final class LargeJarConversion {
+        private LargeJarConversion() {}
+
+        public static void main(String[] arguments) {
+            ClassWriter writer = new ClassWriter(0);
+            writer.visit(Opcodes.V11, Opcodes.ACC_PUBLIC, "Large", null, "org/apache/hadoop/mapreduce/Mapper", null);
+            writer.visitField(Opcodes.ACC_STATIC, "TEXT", "Ljava/lang/String;", null, "x".repeat(60_000));
+            byte[] classFile = writer.toByteArray();
+            RunOverrides.convertOverrides(IntStream.range(0, 4000)
+                    .boxed()
+                    .collect(Collectors.toMap(index -> "Large" + index, _ -> classFile)));
+        }
     }
 
     private static Map<String, byte[]> convertClass(Class<?> type) throws IOException {

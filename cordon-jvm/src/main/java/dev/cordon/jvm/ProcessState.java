@@ -14,6 +14,7 @@ public record ProcessState(
         Locale formatLocale,
         Locale displayLocale,
         Properties properties,
+        Deprecations deprecations,
         InputStream input,
         PrintStream output,
         PrintStream errors,
@@ -25,6 +26,7 @@ public record ProcessState(
                 Locale.getDefault(Locale.Category.FORMAT),
                 Locale.getDefault(Locale.Category.DISPLAY),
                 (Properties) System.getProperties().clone(),
+                Deprecations.capture(),
                 System.in,
                 System.out,
                 System.err,
@@ -37,6 +39,7 @@ public record ProcessState(
         Locale.setDefault(Locale.Category.FORMAT, formatLocale);
         Locale.setDefault(Locale.Category.DISPLAY, displayLocale);
         System.setProperties((Properties) properties.clone());
+        deprecations.restore();
         System.setIn(input);
         System.setOut(output);
         System.setErr(errors);

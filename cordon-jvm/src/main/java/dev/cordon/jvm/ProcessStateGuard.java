@@ -34,6 +34,7 @@ public final class ProcessStateGuard {
     private static final Pattern REPLACING_METHODS =
             Pattern.compile("java/util/(TimeZone|SimpleTimeZone|Locale)\\.setDefault"
                     + "|java/lang/System\\.(set(Property|Properties|In|Out|Err)|clearProperty)"
+                    + "|org/apache/hadoop/(conf/Configuration|mapred/JobConf)\\.addDeprecations?"
                     + "|java/lang/Thread\\.setDefaultUncaughtExceptionHandler");
 
     private static final Pattern OUTLIVING_METHODS =
@@ -45,7 +46,7 @@ public final class ProcessStateGuard {
                     + "|java/security/Security\\.(set|add|insert|remove).*"
                     + "|java/time/zone/ZoneRulesProvider\\.registerProvider"
                     + "|javax?/net/.*\\.set(Default|URLStreamHandlerFactory|ContentHandlerFactory|DefaultSSLSocketFactory|DefaultHostnameVerifier)"
-                    + "|org/apache/hadoop/(conf/Configuration|mapred/JobConf)\\.(addDefaultResource|addDeprecations?)"
+                    + "|org/apache/hadoop/(conf/Configuration|mapred/JobConf)\\.addDefaultResource"
                     + "|org/apache/hadoop/fs/FileSystem\\.closeAll.*"
                     + "|org/apache/hadoop/security/UserGroupInformation\\.(set(LoginUser|Configuration)|login.*)"
                     + "|org/apache/hadoop/mapreduce/counters/Limits\\.(init|reset)"
@@ -130,6 +131,9 @@ public final class ProcessStateGuard {
         if (findEffect(owner, name) instanceof Effect effect
                 && !(isVendorWrite(owner, name) && JdbcDrivers.isCaller())) {
             notifyListener(owner.substring(owner.lastIndexOf('/') + 1) + "." + name, effect);
+            if (name.startsWith("addDeprecation")) {
+                Deprecations.beforeAddition();
+            }
         }
     }
 

@@ -83,4 +83,15 @@ public final class ReferenceFileSystem extends LocalFileSystem {
         boolean wasMarked = OPEN_FILES.get() instanceof OpenFiles files && files.cancelDeleteOnExit(this, path);
         return super.cancelDeleteOnExit(path) || wasMarked;
     }
+
+    /** Hadoop caches one local file system, and compares with it to find the {@code -libjars} that a driver can load. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof ReferenceFileSystem;
+    }
+
+    @Override
+    public int hashCode() {
+        return getScheme().hashCode();
+    }
 }

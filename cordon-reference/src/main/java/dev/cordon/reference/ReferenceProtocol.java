@@ -1,5 +1,7 @@
 package dev.cordon.reference;
 
+import com.google.common.io.Files;
+import dev.cordon.jvm.Deprecations;
 import java.io.File;
 import java.io.IOException;
 import java.util.Map;
@@ -51,6 +53,7 @@ final class ReferenceProtocol extends TasklessProtocol {
         File directory = new File(new Path(submitDirectory).toUri().getPath());
         try {
             JobConf configuration = new JobConf(new Path(new File(directory, "job.xml").toURI()));
+            Deprecations.copyDeprecatedSettings(Files.asByteSource(new File(directory, "job.xml")), configuration);
             configuration.setCredentials(credentials);
             Counters counters = new Counters();
             String failure = "";

@@ -6,9 +6,7 @@ import dev.cordon.jvm.HadoopClassPath;
 import dev.cordon.jvm.PackageLoader;
 import dev.cordon.jvm.ProcessStateRewriter;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URL;
-import java.net.URLConnection;
 import java.util.List;
 import org.apache.hadoop.mapred.JobConf;
 import org.jspecify.annotations.Nullable;
@@ -53,15 +51,10 @@ final class TaskClassLoader extends PackageLoader implements DefaultResources.Ow
 
     private Class<?> defineRewrittenClass(String name, URL source) throws ClassNotFoundException {
         try {
-            URLConnection connection = source.openConnection();
-            // The JVM-wide cache would keep each job's jar open.
-            connection.setUseCaches(false);
-            try (InputStream input = connection.getInputStream()) {
-                byte[] bytecode = ProcessStateRewriter.rewriteClass(
-                        PinningRewriter.rewriteClass(input.readAllBytes()), DefaultResources::redirectCalls);
-                definePackageOf(name);
-                return defineClass(name, bytecode, 0, bytecode.length);
-            }
+            byte[] bytecode = ProcessStateRewriter.rewriteClass(
+                    PinningRewriter.rewriteClass(readClassFile(source)), DefaultResources::redirectCalls);
+            definePackageOf(name);
+            return defineClass(name, bytecode, 0, bytecode.length);
         } catch (IOException e) {
             throw new ClassNotFoundException(name, e);
         }

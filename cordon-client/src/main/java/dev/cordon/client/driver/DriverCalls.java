@@ -57,6 +57,7 @@ public final class DriverCalls {
     private static final Pattern SQL_METHOD = Pattern.compile(
             "java/sql/(\\w*Statement\\.(execute\\w*|(add|clear)Batch)|Connection\\.(prepare\\w+|commit|rollback|setSavepoint))");
     private static final Pattern LIBRARY_CLASS = Pattern.compile("org\\.(h2|hsqldb|apache\\.(derby|logging))\\..*");
+    private static final Pattern LOG_APPENDER_CLASS = Pattern.compile(".*\\.(apache\\.log4j|qos\\.logback)\\..*");
     private static final Pattern COMMAND_METHOD = Pattern.compile(
             "java/lang/(ProcessBuilder\\.start\\w*|Runtime\\.exec)|org/apache/hadoop/util/Shell\\S*\\.exec\\w*"
                     + "|java/net/(http/HttpClient\\.send\\w*|HttpURLConnection\\.setRequestMethod|\\w*URLConnection\\.getOutputStream)"
@@ -73,6 +74,12 @@ public final class DriverCalls {
             Pattern.compile("java/(io/(File(Writer|OutputStream)|Print(Writer|Stream))|util/Formatter)\\.<init>"
                     + "|(java|com/(google|fasterxml)|org/apache)/.*\\.((write|copy|move|rename)\\w*"
                     + "|(new|open)\\w*(Writer|OutputStream)|as\\w+Sink|create|truncate)");
+
+    private static final Pattern APPENDING_METHOD =
+            Pattern.compile("(com/google/common/io/Files|org/apache/hadoop/fs/\\w*FileSystem)\\.append\\w*");
+    /** Their boolean parameter selects appending. */
+    private static final Pattern APPEND_FLAG_METHOD = Pattern.compile(
+            "(java|org/apache/commons)/io/(.*File(OutputStream|Writer\\w*)\\.<init>|.*Utils\\.(write\\w*|\\w+OutputStream))");
 
     /** These may change a file that was opened for update. */
     private static final Pattern UPDATING_METHOD =
@@ -140,6 +147,13 @@ public final class DriverCalls {
         if (DriverClassLoader.find(caller.getClassLoader()).orElse(null) instanceof DriverClassLoader loader
                 && !LIBRARY_CLASS.matcher(caller.getName()).matches()) {
             checkCall(loader.getEnvironment(), method, Arrays.asList(operands));
+            if (loader.getEnvironment().findLocalFileListener().orElse(null) instanceof LocalFileListener listener
+                    && isAppend(method, Arrays.asList(operands))
+                    && !LOG_APPENDER_CLASS.matcher(caller.getName()).matches()) {
+                for (String path : listLocalPaths(method, Arrays.asList(operands))) {
+                    listener.beforeLocalAppend(path);
+                }
+            }
         }
         if (findAccesses(caller).orElse(null) instanceof ExternalAccesses accesses) {
             recordCall(accesses, method, Arrays.asList(operands));
@@ -286,6 +300,12 @@ public final class DriverCalls {
         // Hadoop's boolean parameters select overwriting, and the others appending.
         return !hasOption(operands, StandardOpenOption.APPEND)
                 && (method.startsWith("org/apache/hadoop/") || !operands.contains(true));
+    }
+
+    private static boolean isAppend(String method, List<@Nullable Object> operands) {
+        return APPENDING_METHOD.matcher(method).matches()
+                || hasOption(operands, StandardOpenOption.APPEND)
+                || (APPEND_FLAG_METHOD.matcher(method).matches() && operands.contains(true));
     }
 
     /** Compares names, since libraries have enums of their own. */

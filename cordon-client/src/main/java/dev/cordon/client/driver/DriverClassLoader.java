@@ -64,6 +64,10 @@ public final class DriverClassLoader extends PackageLoader implements DefaultRes
         return environment;
     }
 
+    void addRewrittenClass(String name) {
+        rewrittenClassNames.add(name);
+    }
+
     OpenConnections getConnections() {
         return connections;
     }
@@ -106,8 +110,13 @@ public final class DriverClassLoader extends PackageLoader implements DefaultRes
         String internalName = name.replace('.', '/');
         if (isDefinedPerLoader(internalName)
                 && HadoopClassPath.readClassFile(internalName) instanceof byte[] classFile) {
-            byte[] bytecode = ExitRewriter.rewrite(classFile);
-            rewrittenClassNames.add(name);
+            byte[] bytecode;
+            if (LibraryClassLoader.isOptionParser(internalName)) {
+                bytecode = LibraryClassLoader.rewriteOptionParser(classFile);
+            } else {
+                bytecode = ExitRewriter.rewrite(classFile);
+                addRewrittenClass(name);
+            }
             return defineClass(name, bytecode, 0, bytecode.length);
         }
         if (!jar.containsClass(name)) {
@@ -116,7 +125,7 @@ public final class DriverClassLoader extends PackageLoader implements DefaultRes
         try {
             definePackageOf(name);
             byte[] bytecode = jar.readRewrittenClass(name);
-            rewrittenClassNames.add(name);
+            addRewrittenClass(name);
             return defineClass(
                     name,
                     bytecode,
@@ -131,6 +140,7 @@ public final class DriverClassLoader extends PackageLoader implements DefaultRes
     /** JobControl is rewritten as the driver's own classes are, so that its sleeps let other drivers run. */
     private static boolean isDefinedPerLoader(String internalName) {
         return HadoopClassPath.isDefinedPerLoader(internalName)
+                || LibraryClassLoader.isOptionParser(internalName)
                 || internalName.matches("org/apache/hadoop/mapred(uce/lib)?/jobcontrol/.*");
     }
 }

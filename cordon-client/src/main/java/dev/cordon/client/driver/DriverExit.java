@@ -3,7 +3,6 @@ package dev.cordon.client.driver;
 import java.lang.StackWalker.Option;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
-import org.apache.hadoop.util.ToolRunner;
 
 /**
  * Replaces {@code System.exit} in a driver's classes: it ends that driver, and not the JVM. As with the original, the
@@ -34,9 +33,8 @@ public final class DriverExit {
     private static boolean canUnwind() {
         return StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_REFLECT_FRAMES))
                 .walk(frames -> frames.<Class<?>>map(StackWalker.StackFrame::getDeclaringClass)
-                        .dropWhile(type -> type == DriverExit.class
-                                || type == ToolRunner.class
-                                || type.getClassLoader() instanceof DriverClassLoader)
+                        .dropWhile(
+                                type -> type == DriverExit.class || type.getClassLoader() instanceof DriverClassLoader)
                         .dropWhile(type -> type.getPackageName().endsWith(".reflect") && type.getClassLoader() == null)
                         .findFirst())
                 .filter(type -> type == Driver.class)

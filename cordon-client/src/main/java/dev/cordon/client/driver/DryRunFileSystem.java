@@ -14,6 +14,7 @@ import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.jspecify.annotations.Nullable;
 
 /** The local file system of an explained driver. It shows {@link DryRunGuard} the calls of Hadoop's classes, which are not rewritten. */
 public final class DryRunFileSystem extends LocalFileSystem {
@@ -81,5 +82,16 @@ public final class DryRunFileSystem extends LocalFileSystem {
 
     public DryRunFileSystem() {
         super(new GuardedFileSystem());
+    }
+
+    /** Hadoop caches one local file system, and compares with it to find the {@code -libjars} that a driver can load. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof DryRunFileSystem;
+    }
+
+    @Override
+    public int hashCode() {
+        return getScheme().hashCode();
     }
 }

@@ -35,6 +35,7 @@ public final class ExternalAccesses {
     private final Map<String, String> firstStatesByKey = new ConcurrentHashMap<>();
 
     private final Set<String> writtenPaths = ConcurrentHashMap.newKeySet();
+    private final Set<String> appendedPaths = ConcurrentHashMap.newKeySet();
     private final Set<String> writtenProperties = ConcurrentHashMap.newKeySet();
     private final SqlChanges sqlChanges = new SqlChanges();
     private volatile boolean hasUnverifiableRead;
@@ -68,6 +69,17 @@ public final class ExternalAccesses {
 
     void recordFileWrite(String path) {
         writtenPaths.add(path);
+    }
+
+    /** Precedes an append to the absolute {@code path}, and throws to prevent it. An empty file has no append of a lost call. */
+    public void recordAppend(String path) {
+        if ((path.startsWith("/dev/") && !path.startsWith("/dev/shm/")) || appendedPaths.contains(path)) {
+            return;
+        }
+        if (new File(path).length() > 0) {
+            reloadGuard.checkLostCalls("append to " + path);
+        }
+        appendedPaths.add(path);
     }
 
     /** An empty {@code name} stands for all variables. */
@@ -115,7 +127,7 @@ public final class ExternalAccesses {
     }
 
     public boolean hasWritten() {
-        return hasWritten;
+        return hasWritten || !appendedPaths.isEmpty();
     }
 
     /** {@code text} may hold several statements. */

@@ -7,6 +7,9 @@ public interface LocalFileListener {
     /** Precedes the driver's deletion, move or replacement of the local file or directory {@code path}, and throws to prevent it. */
     void beforeLocalChange(String path) throws IOException;
 
+    /** Precedes an append to the local file {@code path}, and throws to prevent it. */
+    void beforeLocalAppend(String path);
+
     /** Precedes a read of the local {@code path}; with {@code isUpload}, a copy to the cluster by Hadoop. */
     void beforeLocalRead(String path, boolean isUpload);
 

@@ -187,7 +187,7 @@ public final class ReloadGuard {
     }
 
     /** A deletion is refused too, since the write that replaces its rows would be. */
-    private void checkLostCalls(String changeName) {
+    synchronized void checkLostCalls(String changeName) {
         try {
             if (history.mayHaveLostCall()) {
                 refusal = new IOException(

@@ -128,7 +128,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         readSet = new ReadSet(runner.getStorage().catalog());
         inputs = new DriverInputs(runner.getStorage().catalog(), versionsByPath);
         recorder = runner.createRecorder(driver, inputs);
-        localInputs = recorder.map(calls -> new LocalInputs(calls, guard));
+        localInputs = recorder.map(calls -> new LocalInputs(calls, guard, external));
         workingDirectory = files.getHomeDirectory();
         // Hadoop's own classes read the files of options such as -conf.
         for (String argument : driver.arguments()) {

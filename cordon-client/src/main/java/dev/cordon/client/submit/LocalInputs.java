@@ -1,6 +1,7 @@
 package dev.cordon.client.submit;
 
 import com.google.common.io.Files;
+import dev.cordon.client.driver.ExternalAccesses;
 import dev.cordon.client.driver.LocalFileListener;
 import java.io.File;
 import java.io.IOException;
@@ -19,8 +20,10 @@ final class LocalInputs implements LocalFileListener {
     private final Set<String> uploadedTrees = ConcurrentHashMap.newKeySet();
     private final CallRecorder recorder;
     private final ConsumedInputGuard guard;
+    private final ExternalAccesses external;
 
-    LocalInputs(CallRecorder recorder, ConsumedInputGuard guard) {
+    LocalInputs(CallRecorder recorder, ConsumedInputGuard guard, ExternalAccesses external) {
+        this.external = external;
         this.recorder = recorder;
         this.guard = guard;
     }
@@ -33,6 +36,11 @@ final class LocalInputs implements LocalFileListener {
     public void beforeLocalChange(String path) throws IOException {
         guard.checkLocalChange(resolvePath(path));
         recorder.recordLocalChange(resolvePath(path));
+    }
+
+    @Override
+    public void beforeLocalAppend(String path) {
+        external.recordAppend(resolvePath(path));
     }
 
     @Override

@@ -13,6 +13,7 @@ import dev.cordon.client.driver.ExternalAccesses;
 import dev.cordon.client.driver.HadoopResources;
 import dev.cordon.client.driver.JobJar;
 import dev.cordon.client.driver.OutputTables;
+import dev.cordon.jvm.Deprecations;
 import dev.cordon.protocol.InputManifest;
 import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.job.JobSpec;
@@ -83,7 +84,9 @@ final class StagedJob {
         this.directory = directory;
         this.driverConfiguration = driverConfiguration;
         job.setClassLoader(driverConfiguration.getClassLoader());
-        job.addResource(readStagedFile(MRJobConfig.JOB_CONF_FILE).openStream());
+        ByteSource jobXml = readStagedFile(MRJobConfig.JOB_CONF_FILE);
+        job.addResource(jobXml.openStream());
+        Deprecations.copyDeprecatedSettings(jobXml, job);
     }
 
     /** Reads the staged splits, or with {@code recompute} those of the current input. */

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cordon.protocol.job.JobReport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -116,6 +120,21 @@ class SqlChangesTest {
         assertThatThrownBy(accesses::recordCommand).hasMessageContaining("subprocess or request was not run");
         assertThat(accesses.getSqlChanges().mayHaveDeleted()).isFalse();
         assertThat(accesses.getReloadGuard().findFailure().orElseThrow()).hasMessageContaining("restored");
+    }
+
+    @Test
+    void appendIsRefusedAfterARestoreUnlessTheFileWasEmpty(@TempDir Path directory) throws IOException {
+        Path ledger = directory.resolve("ledger");
+        ExternalAccesses firstCall = createAccessesAfterRestore();
+        firstCall.recordAppend(ledger.toString());
+        Files.writeString(ledger, "total");
+        firstCall.recordAppend(ledger.toString());
+        ExternalAccesses secondCall = createAccessesAfterRestore();
+
+        assertThatThrownBy(() -> secondCall.recordAppend(ledger.toString()))
+                .hasMessageContaining("append to " + ledger + " was not run");
+        assertThat(firstCall.getReloadGuard().findFailure()).isEmpty();
+        assertThat(secondCall.getReloadGuard().findFailure()).isPresent();
     }
 
     @Test

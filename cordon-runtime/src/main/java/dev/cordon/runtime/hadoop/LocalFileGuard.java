@@ -52,6 +52,9 @@ public final class LocalFileGuard {
     private static final Pattern APPEND_FLAG_METHOD =
             Pattern.compile("new \\w*File(OutputStream|Writer\\w*)|(File|Path)Utils\\.(write\\w*|\\w+OutputStream)");
 
+    private static final Pattern EXCLUSIVE_CREATE_METHOD =
+            Pattern.compile("Files\\.(create(File|(Symbolic)?Link)|copy|move)");
+
     private static final Pattern PROCESS_ID =
             Pattern.compile("(?<!\\p{Alnum})" + ProcessHandle.current().pid() + "(?!\\p{Alnum})");
 
@@ -71,6 +74,9 @@ public final class LocalFileGuard {
             requireOwnDirectory(method);
         }
         if (isExternal && !JobGuard.hasExemptCaller()) {
+            if (requiresAbsentFile(method, operands)) {
+                JobExecution.recordFileInspection();
+            }
             for (int index = 0; index < paths.size(); index++) {
                 reportChange(method, paths.get(index), changes.get(index).kind());
             }
@@ -129,12 +135,24 @@ public final class LocalFileGuard {
         return method.contains(".append")
                 || (APPEND_FLAG_METHOD.matcher(method).matches()
                         && Arrays.asList(operands).contains(true))
-                || Arrays.stream(operands)
-                        .flatMap(operand -> operand instanceof Object[] options
-                                ? Arrays.stream(options)
-                                : operand instanceof Set<?> options ? options.stream() : Stream.empty())
-                        .anyMatch(option -> option instanceof Enum<?> constant
-                                && constant.name().equals("APPEND"));
+                || hasOption(operands, "APPEND");
+    }
+
+    /** Whether the call throws if its target exists, which it does when the call is repeated. */
+    private static boolean requiresAbsentFile(String method, @Nullable Object[] operands) {
+        return hasOption(operands, "CREATE_NEW")
+                || (EXCLUSIVE_CREATE_METHOD.matcher(method).matches()
+                        && !hasOption(operands, "REPLACE_EXISTING")
+                        && !hasOption(operands, "ATOMIC_MOVE"));
+    }
+
+    private static boolean hasOption(@Nullable Object[] operands, String optionName) {
+        return Arrays.stream(operands)
+                .flatMap(operand -> operand instanceof Object[] options
+                        ? Arrays.stream(options)
+                        : operand instanceof Set<?> options ? options.stream() : Stream.empty())
+                .anyMatch(option ->
+                        option instanceof Enum<?> constant && constant.name().equals(optionName));
     }
 
     private static boolean opensForReading(String method, @Nullable Object[] operands) {

@@ -66,6 +66,10 @@ final class LocalFileRewriter implements Opcodes {
                     + "(exists|notExists|is(File|Directory|RegularFile|\\w+able)|can[A-Z]\\w+|length|size|lastModified"
                     + "|getLastModifiedTime|getFileStatus|list(Files|Status)?)");
 
+    /** These return whether the file was absent. */
+    private static final Pattern CREATE_IF_ABSENT_CALL =
+            Pattern.compile("(java/io/File|org/apache/hadoop/fs/\\w*FileSystem)\\.createNewFile");
+
     private static final Pattern REFLECTIVE_CALL =
             Pattern.compile("java/lang/reflect/(Method\\.invoke|Constructor\\.newInstance)");
 
@@ -168,7 +172,9 @@ final class LocalFileRewriter implements Opcodes {
         boolean scans = call.owner.equals("java/util/Scanner") && call.name.startsWith("hasNext");
         boolean formats = call.owner.equals("java/util/Formatter") && call.name.matches("format|flush|close");
         boolean closesQuietly = QUIET_CLOSE.matcher(name + call.desc).matches();
-        boolean inspects = INSPECTING_CALL.matcher(name).matches();
+        boolean inspects = INSPECTING_CALL.matcher(name).matches()
+                || (CREATE_IF_ABSENT_CALL.matcher(name).matches()
+                        && call.getNext().getOpcode() != POP);
         boolean reflects = REFLECTIVE_CALL.matcher(name).matches();
         if (!changesFile && !createsPrinter && !scans && !formats && !closesQuietly && !inspects && !reflects) {
             return;
@@ -183,15 +189,15 @@ final class LocalFileRewriter implements Opcodes {
             method.maxLocals = Math.max(method.maxLocals, next + types[index].getSize());
             before.add(new VarInsnNode(types[index].getOpcode(ISTORE), next));
         }
+        if (inspects) {
+            before.add(new VarInsnNode(ALOAD, locals[0]));
+            before.add(callGuard("beforeInspection", "(Ljava/lang/Object;)V"));
+        }
         if (changesFile) {
             addOperandCheck(before, describeMethod(call.owner, call.name), types, locals);
             if (LocalOperands.mayRemoveFile(describeMethod(call.owner, call.name))) {
                 method.instructions.insert(call, callGuard("afterRemoval", "()V"));
             }
-        }
-        if (inspects) {
-            before.add(new VarInsnNode(ALOAD, locals[0]));
-            before.add(callGuard("beforeInspection", "(Ljava/lang/Object;)V"));
         }
         if (reflects) {
             loadOperands(before, types, locals, 0);

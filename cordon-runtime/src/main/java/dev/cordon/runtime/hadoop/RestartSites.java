@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.jvm.ProcessStateGuard;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,7 +15,9 @@ import org.objectweb.asm.Handle;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /** Finds the call sites that may restart a job in a process of its own. Each change of a local file is one. */
 public final class RestartSites {
@@ -27,7 +30,7 @@ public final class RestartSites {
 
     private RestartSites() {}
 
-    /** Whether {@code code} has such a site besides the one that is changing a local file. */
+    /** Whether {@code code} has such a site besides the one that is changing a local file, or may call that one again. */
     public static boolean hasSeveralSites(JobCode code) {
         return RESULTS.get(code, _ -> {
             List<String> callers = findCallers(code, RestartSites::mayRestartJob);
@@ -42,7 +45,10 @@ public final class RestartSites {
         });
     }
 
-    /** Returns the enclosing methods of at most two calls of {@code targets}, as OWNER.NAME with the descriptor appended. */
+    /**
+     * Returns the enclosing methods of at most two calls of {@code targets}, as OWNER.NAME with the descriptor appended.
+     * A call that {@link #mayRepeatCall may be repeated} counts twice.
+     */
     private static List<String> findCallers(JobCode code, MethodFilter targets) {
         return code.getClassNames().stream()
                 .flatMap(name -> Stream.ofNullable(code.findClassFile(name)))
@@ -62,7 +68,21 @@ public final class RestartSites {
         return node.methods.stream()
                 .flatMap(method -> Arrays.stream(method.instructions.toArray())
                         .filter(instruction -> isCallSite(instruction, targets))
-                        .map(_ -> node.name + "." + method.name + method.desc));
+                        .flatMap(call -> Collections.nCopies(
+                                mayRepeatCall(method, call) ? 2 : 1, node.name + "." + method.name + method.desc)
+                                .stream()));
+    }
+
+    /** Whether {@code call} creates a lambda, is in a loop, or is in a method that Hadoop calls for each record or key. */
+    private static boolean mayRepeatCall(MethodNode method, AbstractInsnNode call) {
+        if (call instanceof InvokeDynamicInsnNode || method.name.matches("map|reduce")) {
+            return true;
+        }
+        int callIndex = method.instructions.indexOf(call);
+        return Arrays.stream(method.instructions.toArray())
+                .skip(callIndex)
+                .anyMatch(later ->
+                        later instanceof JumpInsnNode jump && method.instructions.indexOf(jump.label) < callIndex);
     }
 
     private static boolean isCallSite(AbstractInsnNode instruction, MethodFilter targets) {

@@ -53,6 +53,7 @@ import org.apache.commons.io.function.IOBiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodVisitor;
@@ -169,6 +170,35 @@ class ExternalWriteTest {
     @Test
     void eachCallOfAWritingHelperIsARestartSite() throws IOException {
         assertThat(hasSeveralRestartSites(HelperWrites.class)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(classes = {LoopWrites.class, LambdaWrites.class, KeyWrites.class})
+    void repeatedCallCountsAsSeveralRestartSites(Class<?> jobClass) throws IOException {
+        assertThat(hasSeveralRestartSites(jobClass)).isTrue();
+    }
+
+    /** Job code. */
+    public static final class LoopWrites {
+        public void writeFiles(List<Path> files) throws IOException {
+            for (Path file : files) {
+                Files.writeString(file, "done");
+            }
+        }
+    }
+
+    /** Job code. */
+    public static final class LambdaWrites {
+        public void createDirectories(List<File> directories) {
+            directories.forEach(File::mkdir);
+        }
+    }
+
+    /** Job code. */
+    public static final class KeyWrites {
+        public void reduce(String key) throws IOException {
+            Files.writeString(Path.of(key), "done");
+        }
     }
 
     /** Job code. */

@@ -6,11 +6,13 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.SimpleFileServer;
 import dev.cordon.tests.CommandResult;
 import dev.cordon.tests.TestCluster.RunningCommand;
+import dev.cordon.tests.TestJars;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -181,6 +183,42 @@ class ResumeSideEffectsTest extends ResumeFixture {
             server.stop(0);
         }
         assertThat(readOutput("/queried/out/*")).isEqualTo("ICU\t30\n".repeat(2));
+    }
+
+    @Test
+    void driverThatAppendsToALocalFileIsCalledAgainOnlyIfAFileOfItsLibraryChanges() throws IOException {
+        createInput("ledger");
+        Path manifest = writeManifest("- {name: job, jar: ledger.jar, class: %s, args: [%s, /ledger, ledger.txt]}\n"
+                .formatted(LedgerJob.class.getName(), String.join(", ", createPluginOptions())));
+        String runId = getRunId(cordon.run("batch", manifest).assertSuccess());
+
+        cordon.run("batch", "--resume", runId, manifest).assertSuccess();
+        assertThat(directory.resolve("ledger.txt")).hasContent("1\n");
+
+        Files.writeString(directory.resolve("plugin-rate"), "20");
+        cordon.run("batch", "--resume", runId, manifest).assertSuccess();
+        assertThat(directory.resolve("ledger.txt")).hasContent("1\n20\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void driverLoadsALibraryClassInAnExplanationAndOnTheReference(boolean usesReference) throws IOException {
+        String root = "plugin-" + usesReference;
+        createInput(root);
+        List<String> words = new ArrayList<>(usesReference ? List.of("jar", "--reference") : List.of("explain"));
+        words.addAll(List.of("ledger.jar", LedgerJob.class.getName()));
+        words.addAll(createPluginOptions());
+        words.addAll(List.of(usesReference ? root : "/" + root, root + ".txt"));
+
+        cordon.run(words.toArray()).assertSuccess();
+    }
+
+    /** Writes the jars of {@link LedgerJob} and {@link RatePlugin}, and returns the generic options that select the plugin. */
+    private static List<String> createPluginOptions() throws IOException {
+        TestJars.writeJar(directory.resolve("ledger.jar"), LedgerJob.class);
+        TestJars.writeJar(directory.resolve("plugin.jar"), RatePlugin.class);
+        Files.writeString(directory.resolve("plugin-rate"), "1");
+        return List.of("-libjars", "plugin.jar", "-Dplugin=" + RatePlugin.class.getName());
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.cordon.tests.CommandResult;
 import dev.cordon.tests.TestCluster;
 import dev.cordon.tests.TestJars;
 import dev.cordon.tests.wiring.jobs.CommitterFormats;
+import dev.cordon.tests.wiring.jobs.DeprecationJob;
 import dev.cordon.tests.wiring.jobs.EnvironmentJobs;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -263,19 +264,57 @@ class TaskEnvironmentTest {
                 - {name: first, jar: jobs.jar, class: %1$s, args: [defaults, "${IN}", "${OUT}/first"]}
                 - {name: second, jar: jobs.jar, class: %1$s, args: [plain, "${IN}", "${OUT}/second"], after: [first]}
                 """.formatted(JOBS));
-        Map<String, String> files;
-        if (usesReference) {
-            Path output = directory.resolve("defaults");
-            cordon.run("batch", "--reference", "--set=IN=" + input, "--set=OUT=" + output, manifest)
-                    .assertSuccess();
-            files = TestCluster.readTree(output);
-        } else {
-            cordon.run("batch", "--set=IN=/input", "--set=OUT=/defaults", manifest)
-                    .assertSuccess();
-            files = cordon.downloadTree("/defaults");
-        }
+        Map<String, String> files = runBatch(manifest, "defaults", usesReference);
         assertThat(files.get("first/part-r-00002")).contains("a\t200\n");
         assertThat(files.get("second/part-r-00002")).contains("a\t2\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deprecationStaysWithItsDriverOrTask(boolean usesReference) throws IOException {
+        TestJars.writeJar(directory.resolve("deprecation.jar"), DeprecationJob.class);
+        Path manifest = Files.writeString(
+                directory.resolve("deprecations.yaml"), """
+                jobs:
+                - {name: first, jar: deprecation.jar, class: %1$s, args: [first.name, "${IN}", "${OUT}/1"]}
+                - {name: second, jar: deprecation.jar, class: %1$s, args: [second.name, "${IN}", "${OUT}/2"]}
+                """.formatted(DeprecationJob.class.getName()));
+
+        Map<String, String> files = runBatch(manifest, "deprecations", usesReference);
+
+        for (String value : List.of("1", "2")) {
+            for (int partition = 0; partition < 4; partition++) {
+                assertThat(files.get(value + "/part-r-0000" + partition).lines())
+                        .containsExactly(
+                                "first.name=1",
+                                "second.name=2",
+                                "new.name=" + value,
+                                "task.name=null",
+                                "mapred.reduce.tasks=4");
+            }
+        }
+    }
+
+    /** Returns the files below the manifest's variable OUT. */
+    private static Map<String, String> runBatch(Path manifest, String outputName, boolean usesReference)
+            throws IOException {
+        if (usesReference) {
+            Path output = directory.resolve(outputName);
+            cordon.run("batch", "--reference", "--set=IN=" + input, "--set=OUT=" + output, manifest)
+                    .assertSuccess();
+            return TestCluster.readTree(output);
+        }
+        cordon.run("batch", "--set=IN=/input", "--set=OUT=/" + outputName, manifest)
+                .assertSuccess();
+        return cordon.downloadTree("/" + outputName);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"tested-marker", "exclusive-marker"})
+    void jobRestartsBeforeItCreatesALocalMarker(String kind) throws IOException {
+        cordon.run("jar", jar, JOBS, "-Dmarker=" + directory.resolve(kind), "-Dreducers=1", kind, "/input", "/" + kind)
+                .assertSuccess();
+        assertThat(cordon.downloadTree("/" + kind).get("part-r-00000")).contains("is new: true");
     }
 
     @Test

@@ -8,8 +8,11 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.UUID;
@@ -188,9 +191,24 @@ public final class EnvironmentJobs {
                             null);
                 }
                 case "first-attempt" -> {
-                    if (new File(context.getConfiguration().get("marker")).createNewFile()) {
-                        FileSystem.get(context.getConfiguration()).createNewFile(new Path("/discarded"));
+                    // A test for the marker before it is opened would restart the job before the write of /discarded.
+                    try (FileChannel marker = FileChannel.open(
+                            java.nio.file.Path.of(context.getConfiguration().get("marker")),
+                            StandardOpenOption.CREATE,
+                            StandardOpenOption.WRITE)) {
+                        if (marker.size() == 0) {
+                            marker.write(ByteBuffer.allocate(1));
+                            FileSystem.get(context.getConfiguration()).createNewFile(new Path("/discarded"));
+                        }
                     }
+                    File.createTempFile("values", ".tmp").delete();
+                }
+                case "tested-marker", "exclusive-marker" -> {
+                    File marker = new File(context.getConfiguration().get("marker"));
+                    boolean isNew = getKind(context).equals("tested-marker")
+                            ? marker.createNewFile()
+                            : Files.exists(Files.createFile(marker.toPath()));
+                    context.write(new Text("is new: " + isNew), null);
                     File.createTempFile("values", ".tmp").delete();
                 }
                 case "spool" ->

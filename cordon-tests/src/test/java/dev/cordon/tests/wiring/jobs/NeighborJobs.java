@@ -3,8 +3,12 @@ package dev.cordon.tests.wiring.jobs;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayDeque;
@@ -270,9 +274,20 @@ public final class NeighborJobs extends Configured implements Tool {
 
     /** Once, ends a thread with an exception that the worker cannot trace to a job, as if the thread were its own. */
     public static class FailingThread extends Plain {
+        /** Unlike {@code createNewFile}, this leaves the job in the worker's JVM. Each task has its own copy of this class. */
+        private static boolean tryClaimMarker(File file) throws IOException {
+            synchronized (FileChannel.class) {
+                try (FileChannel marker =
+                                FileChannel.open(file.toPath(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                        FileLock _ = marker.lock()) {
+                    return marker.size() == 0 && marker.write(ByteBuffer.allocate(1)) == 1;
+                }
+            }
+        }
+
         @Override
         protected void setup(Context context) throws IOException, InterruptedException {
-            if (new File(context.getConfiguration().get("marker.file")).createNewFile()) {
+            if (tryClaimMarker(new File(context.getConfiguration().get("marker.file")))) {
                 Thread thread = Thread.ofPlatform()
                         .name("essential")
                         .inheritInheritableThreadLocals(false)
