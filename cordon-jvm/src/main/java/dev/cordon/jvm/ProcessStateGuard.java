@@ -122,7 +122,8 @@ public final class ProcessStateGuard {
         return owner.endsWith("Statement") && VENDOR_STATEMENT.matcher(owner).matches();
     }
 
-    private static boolean isVendorWrite(String owner, String name) {
+    /** {@code owner} is an internal name. */
+    public static boolean isVendorWrite(String owner, String name) {
         return VENDOR_WRITE_METHODS.matcher(owner + "." + name).matches();
     }
 

@@ -58,6 +58,8 @@ final class AccessRewriter extends BufferedMethod {
             } else if (instruction instanceof MethodInsnNode call
                     && DriverCalls.mayUpdateFile(call.owner + "." + call.name)) {
                 instructions.insertBefore(call, createCall("beforeUpdate", "()V"));
+            } else if (instruction instanceof MethodInsnNode call && DriverCalls.changesRows(call.owner, call.name)) {
+                instructions.insertBefore(call, createCall("beforeRowChange", "()V"));
             } else if (instruction instanceof InvokeDynamicInsnNode lambda) {
                 for (Object argument : lambda.bsmArgs) {
                     if (argument instanceof Handle target

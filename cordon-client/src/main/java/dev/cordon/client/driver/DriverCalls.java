@@ -1,5 +1,7 @@
 package dev.cordon.client.driver;
 
+import dev.cordon.jvm.JdbcDrivers;
+import dev.cordon.jvm.ProcessStateGuard;
 import dev.cordon.protocol.catalog.PathDepth;
 import java.io.File;
 import java.io.IOException;
@@ -172,6 +174,18 @@ public final class DriverCalls {
                 .ifPresent(DryRunGuard::checkUpdate);
     }
 
+    static boolean changesRows(String owner, String name) {
+        return ProcessStateGuard.isVendorWrite(owner, name)
+                || (owner.matches("javax?/sql/.*Set") && name.matches("(insert|update|delete)Row"));
+    }
+
+    /** Precedes a call that {@link #changesRows}. */
+    public static void beforeRowChange() {
+        findAccesses(WALKER.getCallerClass())
+                .filter(_ -> !JdbcDrivers.isCaller())
+                .ifPresent(ExternalAccesses::recordRowChange);
+    }
+
     public static void afterConnect(@Nullable Connection connection) {
         if (connection != null) {
             DriverClassLoader.find(WALKER.getCallerClass().getClassLoader())
@@ -198,8 +212,15 @@ public final class DriverCalls {
                 .flatMap(loader -> loader.getEnvironment().findDryRunGuard());
     }
 
-    /** {@code signature} is OWNER.NAME with the descriptor appended. */
-    static boolean mayDiscardFile(String signature) {
+    /** Whether a reference to {@code signature}, which is OWNER.NAME with the descriptor appended, must show its operands. */
+    static boolean requiresBridge(String signature) {
+        int ownerEnd = signature.indexOf('.');
+        return mayDiscardFile(signature)
+                || isObservedReference(
+                        signature.substring(0, ownerEnd), signature.substring(ownerEnd + 1, signature.indexOf('(')));
+    }
+
+    private static boolean mayDiscardFile(String signature) {
         String method = signature.substring(0, signature.indexOf('('));
         if (mayUpdateFile(method)) {
             return true;
@@ -250,7 +271,7 @@ public final class DriverCalls {
                 listener.beforeLocalRead(paths.getFirst(), false);
             }
             if (overwrites) {
-                listener.beforeLocalChange(resolveTarget(method, operands, paths.getLast()));
+                listener.beforeLocalOverwrite(resolveTarget(method, operands, paths.getLast()));
             }
             reportUpload(listener, method, operands);
         }
@@ -378,7 +399,7 @@ public final class DriverCalls {
             if (method.endsWith("getenv")) {
                 accesses.recordEnvironmentVariable(text.orElse(""));
             } else if (method.endsWith("getProperties")) {
-                accesses.recordUnverifiableRead();
+                accesses.recordProperty("", false);
             } else {
                 text.filter(name -> !name.isEmpty())
                         .ifPresent(name -> accesses.recordProperty(name, !method.contains(".get")));
@@ -388,7 +409,9 @@ public final class DriverCalls {
                 text.ifPresent(name -> recordVariables(accesses, settings, name, new HashSet<>()));
             }
         } else if (CALENDAR_METHOD.matcher(method).matches()) {
-            accesses.recordDate();
+            if (!JdbcDrivers.isCaller()) {
+                accesses.recordDate();
+            }
         } else if (SQL_METHOD.matcher(method).matches()) {
             findSql(method, operands).ifPresent(accesses::recordSql);
             if (operands.getFirst() instanceof Connection connection

@@ -46,7 +46,7 @@ final class ExitRewriter extends MethodVisitor {
         }
         ClassNode node = new ClassNode();
         new ClassReader(bytecode).accept(node, 0);
-        MethodReferences.addBridges(node, DriverCalls::mayDiscardFile);
+        MethodReferences.addBridges(node, DriverCalls::requiresBridge);
         ClassWriter writer = new ClassWriter(0);
         node.accept(writer);
         return writer.toByteArray();

@@ -7,10 +7,13 @@ import dev.cordon.client.TemporaryFiles;
 import dev.cordon.jvm.SqlStatements;
 import dev.cordon.protocol.catalog.PathDepth;
 import java.io.File;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -87,6 +90,7 @@ public final class ExternalAccesses {
         recordState(VARIABLE + ":" + name);
     }
 
+    /** An empty {@code name} stands for all properties that the JVM's options set. */
     void recordProperty(String name, boolean isWrite) {
         if (isWrite) {
             writtenProperties.add(name);
@@ -107,6 +111,12 @@ public final class ExternalAccesses {
     private void recordWrite() {
         writeCheck.run();
         hasWritten = true;
+    }
+
+    /** Precedes a bulk load, or another change of rows whose SQL is not seen. */
+    void recordRowChange() {
+        recordWrite();
+        reloadGuard.checkLostCalls("change of rows");
     }
 
     /** A subprocess or a request, which may read or delete anything, or nothing. */
@@ -161,15 +171,22 @@ public final class ExternalAccesses {
     /** After the driver has ended: what it read as it found it, and what it wrote as it left it. */
     public Map<String, String> listStates() {
         Map<String, String> states = new HashMap<>(firstStatesByKey);
+        Set<String> changedKeys = new HashSet<>();
         for (String path : writtenPaths) {
             for (PathDepth depth : PathDepth.values()) {
-                states.computeIfPresent(depth + ":" + path, (key, _) -> readState(key));
+                changedKeys.add(normalizeKey(depth + ":" + path));
             }
-            states.computeIfPresent(
-                    PathDepth.PATH_DEPTH_LISTING + ":" + new File(path).getParent(), (key, _) -> readState(key));
+            changedKeys.add(normalizeKey(PathDepth.PATH_DEPTH_LISTING + ":" + path + "/.."));
             states.put(EXISTENCE + ":" + path, readState(EXISTENCE + ":" + path));
         }
+        states.replaceAll((key, state) -> changedKeys.contains(normalizeKey(key)) ? readState(key) : state);
         return states;
+    }
+
+    /** Equal for all spellings of one local path. */
+    private static String normalizeKey(String key) {
+        int nameStart = key.indexOf(':') + 1;
+        return key.substring(0, nameStart) + Files.simplifyPath(new File(key.substring(nameStart)).getAbsolutePath());
     }
 
     /**
@@ -195,11 +212,17 @@ public final class ExternalAccesses {
         Object state = switch (kind) {
             case EXISTENCE -> new File(name).exists();
             case VARIABLE -> name.isEmpty() ? new TreeMap<>(System.getenv()) : Arrays.asList(System.getenv(name));
-            case PROPERTY -> Arrays.asList(System.getProperty(name));
+            case PROPERTY -> name.isEmpty() ? listPropertyOptions() : Arrays.asList(System.getProperty(name));
             case DATE -> LocalDate.now();
             default -> describeFiles(new File(name), PathDepth.valueOf(kind));
         };
         return Hashing.sha256().hashString(key + state, StandardCharsets.UTF_8).toString();
+    }
+
+    private static List<String> listPropertyOptions() {
+        return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .filter(option -> option.startsWith("-D") && !option.startsWith("-Dcordon."))
+                .toList();
     }
 
     private static String describeFiles(File root, PathDepth depth) {

@@ -7,6 +7,9 @@ public interface LocalFileListener {
     /** Precedes the driver's deletion, move or replacement of the local file or directory {@code path}, and throws to prevent it. */
     void beforeLocalChange(String path) throws IOException;
 
+    /** As {@link #beforeLocalChange}, for a call that may discard the content of {@code path} and keep the file. */
+    void beforeLocalOverwrite(String path) throws IOException;
+
     /** Precedes an append to the local file {@code path}, and throws to prevent it. */
     void beforeLocalAppend(String path);
 

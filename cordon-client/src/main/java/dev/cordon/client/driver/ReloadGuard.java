@@ -1,11 +1,14 @@
 package dev.cordon.client.driver;
 
+import static org.apache.hadoop.util.functional.FunctionalIO.uncheckIOExceptions;
+
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import dev.cordon.protocol.job.CounterValue;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.job.OutputTable;
+import dev.cordon.protocol.run.DriverCompletion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
@@ -31,6 +34,15 @@ public final class ReloadGuard {
     public interface History {
         /** The latest job of each stage that has had a write permit, has ended, and was not submitted or reused by this call. */
         List<JobReport> listWriters() throws IOException;
+
+        /** As {@link #listWriters}, for the drivers that are after this one. */
+        List<JobReport> listDownstreamWriters() throws IOException;
+
+        /** Throws if the driver of {@code job}, an element of {@link #listDownstreamWriters}, cannot write its rows again. */
+        void checkDownstreamInput(JobReport job) throws IOException;
+
+        /** Whether the latest job that has written the table {@code name} belongs to this call or to a driver that this one is after. */
+        boolean isFilledTable(String name) throws IOException;
 
         /** For each job whose rows an earlier call may have deleted, whether it has deleted all of them. */
         Map<Long, Boolean> listRemovals();
@@ -77,16 +89,23 @@ public final class ReloadGuard {
     private final Set<OutputTable> rolledBackTables = new HashSet<>();
     private final Set<OutputTable> reloadedTables = new HashSet<>();
     private final Set<Long> checkedJobIds = new HashSet<>();
+    private final List<JobReport> checkedDownstreamJobs = new ArrayList<>();
     /** By the connection, and the savepoint's object or name. */
     private final Table<Connection, Object, List<Removal>> removalsBySavepoint = HashBasedTable.create();
 
-    private final StagingTables stagingTables = new StagingTables();
+    private final StagingTables stagingTables;
     private boolean hasDrainedOwnTable;
     private boolean mayHaveChangedAnyTable;
     private @Nullable IOException refusal;
 
     public ReloadGuard(History history) {
         this.history = history;
+        stagingTables = new StagingTables(name -> uncheckIOExceptions(() -> history.isFilledTable(name)));
+    }
+
+    /** See {@link StagingTables#describeCopies}. */
+    public void describeCopies(DriverCompletion.Builder completion, Set<String> jobTables) {
+        stagingTables.describeCopies(completion, jobTables);
     }
 
     /**
@@ -95,6 +114,48 @@ public final class ReloadGuard {
      * @param followsDeletion whether the same JDBC call has an earlier statement for which this returned a deletion
      */
     synchronized List<Deletion> checkStatement(Connection connection, String statement, boolean followsDeletion)
+            throws SQLException {
+        List<Deletion> deletions = new ArrayList<>(checkOwnWriters(connection, statement, followsDeletion));
+        if (SqlDeletion.parseStatement(statement).orElse(null) instanceof SqlDeletion parsed) {
+            addDownstreamDeletions(deletions, connection, parsed, statement.startsWith("delete"));
+        }
+        return deletions;
+    }
+
+    /** A selective deletion from a table of the driver's own job is left out, since its row count must equal that job's. */
+    private void addDownstreamDeletions(
+            List<Deletion> deletions, Connection connection, SqlDeletion parsed, boolean isTransactional)
+            throws SQLException {
+        for (JobReport job : uncheckIOExceptions(history::listDownstreamWriters)) {
+            OutputTable table = getTable(job);
+            for (String name : parsed.tables()) {
+                if (OutputTables.isSameTable(table, connection, name)
+                        && (parsed.isComplete()
+                                || listWriters().stream()
+                                        .noneMatch(own -> getTable(own).equals(table)))) {
+                    recordDownstreamIntent(job);
+                    Deletion deletion = new Deletion(table, connection, parsed.isComplete(), isTransactional, false);
+                    if (!deletions.contains(deletion)) {
+                        deletions.add(deletion);
+                    }
+                }
+            }
+        }
+    }
+
+    private void recordDownstreamIntent(JobReport job) {
+        if (!checkedDownstreamJobs.contains(job)) {
+            try {
+                history.checkDownstreamInput(job);
+                history.recordRemoval(job.getId());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            checkedDownstreamJobs.add(job);
+        }
+    }
+
+    private List<Deletion> checkOwnWriters(Connection connection, String statement, boolean followsDeletion)
             throws SQLException {
         SqlChanges changes = new SqlChanges();
         changes.recordStatement(statement);
@@ -169,7 +230,7 @@ public final class ReloadGuard {
         List<String> deletedTables = StagingTables.listDeletedTables(statement);
         if (!drainedTables.isEmpty() && (deletedTables.isEmpty() || !drainedTables.containsAll(deletedTables))) {
             refusal = new IOException(
-                    ("an earlier call of the driver has moved the rows of a job of this run out of the table %s, and the driver's"
+                    ("an earlier call of a driver has moved the rows of a job of this run out of the table %s, and the driver's"
                                     + " SQL was not run: it may delete their only copy; check the tables, and call the driver in a new run")
                             .formatted(String.join(", ", drainedTables)));
             throw new UncheckedIOException(refusal);
@@ -295,8 +356,13 @@ public final class ReloadGuard {
     public synchronized Map<Long, Boolean> listRemovals() {
         Map<Long, Boolean> removals = new HashMap<>();
         if (!checkedJobIds.isEmpty()) {
-            listWriters().stream().filter(this::mayBeRemoved).forEach(job -> removals.put(job.getId(), isRemoved(job)));
+            listWriters().stream()
+                    .filter(this::mayBeRemoved)
+                    .forEach(job -> removals.put(job.getId(), isRemoved(job, listWriters())));
         }
+        checkedDownstreamJobs.stream()
+                .filter(this::mayBeRemoved)
+                .forEach(job -> removals.put(job.getId(), isRemoved(job, checkedDownstreamJobs)));
         return removals;
     }
 
@@ -306,7 +372,7 @@ public final class ReloadGuard {
             return Optional.ofNullable(refusal);
         }
         return listWriters().stream()
-                .filter(job -> reloadedTables.contains(getTable(job)) && !isRemoved(job))
+                .filter(job -> reloadedTables.contains(getTable(job)) && !isRemoved(job, listWriters()))
                 .findFirst()
                 .map(job -> new IOException(
                         ("the driver has deleted rows, so its jobs have run again, but nothing shows that"
@@ -322,15 +388,15 @@ public final class ReloadGuard {
                 || !selectRemovals(openRemovals, table).isEmpty();
     }
 
-    /** Whether the table was emptied, or has lost as many rows as the earlier jobs wrote to it. */
-    private boolean isRemoved(JobReport job) {
+    /** Whether the table was emptied, or has lost as many rows as {@code earlierJobs} wrote to it. */
+    private boolean isRemoved(JobReport job, List<JobReport> earlierJobs) {
         List<Removal> removals = selectRemovals(committedRemovals, getTable(job)).stream()
                 .filter(removal -> !removal.deletion.isIndirect)
                 .toList();
         if (isRemovedEarlier(job) || removals.stream().anyMatch(removal -> removal.deletion.isComplete)) {
             return true;
         }
-        List<JobReport> writers = listWriters().stream()
+        List<JobReport> writers = earlierJobs.stream()
                 .filter(writer -> getTable(writer).equals(getTable(job)) && !isRemovedEarlier(writer))
                 .toList();
         return !removals.isEmpty()

@@ -25,6 +25,12 @@ final class StatementTracker {
     private static final Pattern SAVEPOINT = Pattern.compile("(?:savepoint|(?:release|rollback" + TRANSACTION_SUFFIX
             + "\\s+to)(?:\\s+savepoint)?)\\s+(?<name>[\\w$#]+)");
 
+    private static final Pattern TABLE_SOURCE = Pattern.compile("\\bfrom\\s+(?!dual\\b)[\\w$#.]++(?!\\s*\\()");
+    /** Built-in functions for locks, sequences and settings, which delete no row. */
+    private static final Pattern SESSION_FUNCTION = Pattern.compile(
+            "\\b(pg_[\\w.]+|(next|curr|last|set)val|(get|release)_lock|last_insert_(row)?id|scope_identity|set_config"
+                    + "|current_\\w+|sys_context|\\w*uuid|newid|curdate|sysdate|user)\\s*\\(");
+
     private final ReloadGuard guard;
     private final Map<Object, String> textsByStatement =
             new MapMaker().weakKeys().makeMap();
@@ -44,6 +50,13 @@ final class StatementTracker {
     static boolean isTransactionControl(String statement) {
         return Stream.of(BEGIN, COMMIT, ROLLBACK, SAVEPOINT)
                 .anyMatch(pattern -> pattern.matcher(statement).matches());
+    }
+
+    /** Whether the query {@code statement} reads no table and calls a stored function, as a CALL would. */
+    private static boolean isFunctionCall(String statement) {
+        return statement.startsWith("select")
+                && !TABLE_SOURCE.matcher(statement).find()
+                && SqlStatements.mayWrite(SESSION_FUNCTION.matcher(statement).replaceAll(" ("));
     }
 
     /** Precedes the JDBC call {@code methodName}. {@code text} is null if it has no such argument. */
@@ -91,7 +104,9 @@ final class StatementTracker {
                     } else {
                         guard.recordTransactionEnd(receiver.getConnection(), false);
                     }
-                } else if (!SqlStatements.isQuery(statement) && !SqlChanges.isAddition(statement)) {
+                } else if (SqlStatements.isQuery(statement)
+                        ? isFunctionCall(statement)
+                        : !SqlChanges.isAddition(statement)) {
                     followsDeletion |= deletions.addAll(
                             guard.checkStatement(receiver.getConnection(), statement, followsDeletion));
                 }

@@ -7,6 +7,7 @@ import static dev.cordon.client.submit.PathStates.isWithin;
 import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.run.DriverCall;
 import dev.cordon.protocol.run.PathChange;
+import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Tells the changes that a run's own drivers have made to the files of one of them from those of users. */
@@ -38,9 +40,27 @@ final class CallHistory {
 
     /** Latest first. */
     List<DriverCall> listCalls(String driverName) {
+        return listCalls(driverName::equals);
+    }
+
+    List<DriverCall> listCalls(Predicate<String> driverNameFilter) {
         return calls.stream()
-                .filter(call -> call.getDriverName().equals(driverName))
+                .filter(call -> driverNameFilter.test(call.getDriverName()))
                 .toList();
+    }
+
+    /** The versions of the files that the selected drivers have written, and not merely moved. */
+    Set<Long> listCreatedVersions(Predicate<String> driverNameFilter) {
+        Set<Long> versions = new HashSet<>();
+        for (DriverCall call : listCalls(driverNameFilter)) {
+            Set<Long> oldStates =
+                    call.getChangesList().stream().map(PathChange::getOldState).collect(Collectors.toSet());
+            call.getChangesList().stream()
+                    .map(PathChange::getNewState)
+                    .filter(state -> state > 0 && !oldStates.contains(state))
+                    .forEach(versions::add);
+        }
+        return versions;
     }
 
     Optional<DriverCall> findLastCall(String driverName) {
@@ -106,6 +126,8 @@ final class CallHistory {
             }
         }
         SortedMap<String, Long> consumedInputs = new TreeMap<>();
+        listConsumedLocalFiles(ownCalls, laterCalls)
+                .forEach(path -> consumedInputs.put(LocalInputs.PREFIX + path, LocalInputs.VERSION));
         for (Map.Entry<String, Long> input : versionsByPath.entrySet()) {
             long state = cluster.readState(input.getKey());
             if (state != input.getValue()
@@ -119,6 +141,21 @@ final class CallHistory {
             }
         }
         return consumedInputs;
+    }
+
+    /** The local inputs that the driver has emptied, or that a later one has emptied or removed. */
+    private static List<String> listConsumedLocalFiles(List<DriverCall> ownCalls, List<DriverCall> laterCalls) {
+        Set<String> ownPaths = collectLocalPaths(ownCalls);
+        Set<String> laterPaths = collectLocalPaths(laterCalls);
+        return ownCalls.stream()
+                .flatMap(call -> call.getLocalInputPathsList().stream())
+                .filter(path -> isWithin(path, laterPaths) || (ownPaths.contains(path) && new File(path).exists()))
+                .filter(path -> new File(path).length() == 0)
+                .toList();
+    }
+
+    private static Set<String> collectLocalPaths(List<DriverCall> calls) {
+        return calls.stream().flatMap(call -> call.getLocalPathsList().stream()).collect(Collectors.toSet());
     }
 
     /** Whether all {@code consumedPaths} are still where the driver moved them before it read them, so that it can read them again. */

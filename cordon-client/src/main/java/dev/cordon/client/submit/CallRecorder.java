@@ -46,6 +46,8 @@ final class CallRecorder {
     private final Map<String, List<InputFile>> writtenInputsByOutput = new HashMap<>();
     private final DriverCall.Builder localRemovals = DriverCall.newBuilder();
     private final Set<String> localPaths = new HashSet<>();
+    private final Set<String> localInputPaths = new HashSet<>();
+    private final Set<String> changedTables = new HashSet<>();
     private final Set<String> unstoredLocalPaths = new HashSet<>();
 
     private boolean hasReplacedInput;
@@ -138,6 +140,15 @@ final class CallRecorder {
                 .build();
         localRemovals.mergeFrom(removal);
         storeChanges(identity.toBuilder().mergeFrom(removal));
+    }
+
+    synchronized void recordLocalInput(String absolutePath) {
+        localInputPaths.add(absolutePath);
+    }
+
+    /** See {@link DriverCall#getChangedTablesList}. */
+    synchronized void recordChangedTable(String name) {
+        changedTables.add(name);
     }
 
     /** Precedes a change of the absolute local {@code path}. */
@@ -235,6 +246,8 @@ final class CallRecorder {
                 .addAllSucceededJobIds(succeededJobIds)
                 .putAllOutputPathsByVersion(outputPathsByVersion)
                 .addAllLocalPaths(localPaths)
+                .addAllLocalInputPaths(localInputPaths)
+                .addAllChangedTables(changedTables)
                 .addAllWrittenPaths(writtenTrees)
                 .addAllOutputPaths(outputPaths);
         addWrittenInputs(record, newStates);
@@ -266,7 +279,10 @@ final class CallRecorder {
                         && !isWithin(file.getPath(), outputPaths)) {
                     record.clearRelocatedPaths();
                 }
-                if (outputPaths.contains(outputPath) && newStates.containsKey(outputPath)) {
+                if (outputPaths.contains(outputPath)
+                        ? newStates.containsKey(outputPath)
+                        : newStates.getOrDefault(file.getPath(), ABSENT) == file.getVersion()
+                                && !isWithin(file.getPath(), outputPaths)) {
                     record.addWrittenInputs(WrittenInput.newBuilder()
                             .setOutputPath(outputPath)
                             .setPath(file.getPath())

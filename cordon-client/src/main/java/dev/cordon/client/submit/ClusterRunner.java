@@ -7,10 +7,12 @@ import dev.cordon.client.JobClient;
 import dev.cordon.client.driver.Driver;
 import dev.cordon.client.driver.DriverResult;
 import dev.cordon.client.driver.DriverRunner;
+import dev.cordon.client.driver.OutputTables;
 import dev.cordon.loader.LostBlobs;
 import dev.cordon.protocol.catalog.RunClient;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobState;
+import dev.cordon.protocol.run.DriverCall;
 import dev.cordon.protocol.transport.Failures;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.StorageClient;
@@ -102,11 +104,18 @@ public final class ClusterRunner implements DriverRunner {
                 throw guard.refuse(
                         "its code, its arguments or something else that it used has changed since it succeeded");
             }
-            DriverSession session = new DriverSession(this, driver, guard, history.listCalls(driver.name()));
+            boolean repeatsLoad =
+                    history.listCalls(driver.name()).stream().anyMatch(call -> call.getChangedTablesCount() > 0)
+                            && planner.isUnchanged(driver);
+            OtherDrivers others = new OtherDrivers(driver, driversByName, history, guard, storage.catalog());
+            DriverSession session = new DriverSession(this, driver, guard, history.listCalls(driver.name()), others);
             if (history.findLastCall(driver.name()).isPresent()) {
                 session.getRecorder().orElseThrow().recordStart(!consumedInputs.isEmpty());
             }
             DriverResult result = session.finish(driver.run(session));
+            if (!repeatsLoad) {
+                recordChangedTables(session, history.listCalls(driver.name()));
+            }
             if (result.exitStatus() != Failures.EXIT_UNAVAILABLE) {
                 result = recordEnd(session, result);
             }
@@ -136,6 +145,17 @@ public final class ClusterRunner implements DriverRunner {
 
     InterruptedCalls getInterruptedCalls() {
         return interruptedCalls;
+    }
+
+    private static void recordChangedTables(DriverSession session, List<DriverCall> earlierCalls) {
+        for (JobReport job : session.getReports().values()) {
+            String table = OutputTables.removeSchema(job.getOutputTable().getName());
+            if (!table.isEmpty()
+                    && earlierCalls.stream()
+                            .noneMatch(call -> call.getSucceededJobIdsList().contains(job.getId()))) {
+                session.getRecorder().ifPresent(recorder -> recorder.recordChangedTable(table));
+            }
+        }
     }
 
     private static DriverResult recordEnd(DriverSession session, DriverResult result) {

@@ -83,6 +83,13 @@ final class ConsumedInputGuard {
             consumedAncestors.addAll(listAncestors(path));
             oldPathsByVersion.put(version, path);
         });
+        if (isRepeatable && !consumedInputs.isEmpty()) {
+            for (DriverCall call : ownCalls) {
+                for (WrittenInput input : call.getWrittenInputsList()) {
+                    addRequiredInput(input);
+                }
+            }
+        }
         if (!isRepeatable) {
             ownTrees.addAll(ownOutputs);
             for (DriverCall call : ownCalls) {
@@ -117,16 +124,20 @@ final class ConsumedInputGuard {
         boolean areIntact = ownCalls.stream().allMatch(DriverCall::getEnded);
         for (WrittenInput input : inputs) {
             areIntact = areIntact && cluster.readState(input.getPath()) == input.getVersion();
-            Set<String> requiredPaths =
-                    requiredInputsByOutput.computeIfAbsent(input.getOutputPath(), _ -> new HashSet<>());
-            if (!isWithin(input.getPath(), ownOutputs)) {
-                requiredPaths.add(input.getPath());
-            }
+            addRequiredInput(input);
         }
         if (areIntact) {
             recomputableOutputs.addAll(requiredInputsByOutput.keySet());
             // No job restores what the driver has added to an output.
             ownTrees.forEach(tree -> listAncestors(tree).stream().skip(1).forEach(recomputableOutputs::remove));
+        }
+    }
+
+    /** A user may have deleted a relocated input, as one that has failed the job. */
+    private void addRequiredInput(WrittenInput input) throws IOException {
+        Set<String> requiredPaths = requiredInputsByOutput.computeIfAbsent(input.getOutputPath(), _ -> new HashSet<>());
+        if (!isWithin(input.getPath(), ownOutputs) && (!isRepeatable || cluster.readState(input.getPath()) != ABSENT)) {
+            requiredPaths.add(input.getPath());
         }
     }
 
@@ -236,7 +247,7 @@ final class ConsumedInputGuard {
         if (consumedInputs.isEmpty()) {
             return;
         }
-        if (files.isEmpty() || (!isRepeatable && hasOtherInput(spec, files))) {
+        if (files.isEmpty() || lacksRequiredInput(spec, files) || (!isRepeatable && hasOtherInput(spec, files))) {
             throw refuse("its job would not read the input that the earlier one did");
         }
         files.forEach(file -> findTree(file.getPath(), ownTrees).ifPresent(intermediateTrees::add));
@@ -246,14 +257,15 @@ final class ConsumedInputGuard {
         }
     }
 
-    private boolean hasOtherInput(JobSpec spec, List<InputFile> files) {
-        if (requiredInputsByOutput.get(spec.getOutputPath()) instanceof Set<String> requiredPaths
+    private boolean lacksRequiredInput(JobSpec spec, List<InputFile> files) {
+        return requiredInputsByOutput.get(spec.getOutputPath()) instanceof Set<String> requiredPaths
                 && !files.stream()
                         .map(InputFile::getPath)
                         .collect(Collectors.toSet())
-                        .containsAll(requiredPaths)) {
-            return true;
-        }
+                        .containsAll(requiredPaths);
+    }
+
+    private boolean hasOtherInput(JobSpec spec, List<InputFile> files) {
         Set<Long> consumedVersions = Set.copyOf(consumedInputs.values());
         if (files.stream()
                 .anyMatch(file -> !consumedVersions.contains(file.getVersion()) && isReplacement(file.getPath()))) {
@@ -301,9 +313,14 @@ final class ConsumedInputGuard {
         return refuse(consumedInputs.firstKey(), reason);
     }
 
-    private synchronized IOException refuse(String inputPath, String reason) {
-        refusal = new IOException("This run has moved, deleted or replaced the driver's input " + inputPath + ", and "
-                + reason + "; restore that input, or leave the driver out of the manifest");
+    IOException refuse(String inputPath, String reason) {
+        return recordRefusal(
+                "This run has moved, deleted or replaced the driver's input " + inputPath + ", and " + reason);
+    }
+
+    /** Returns the exception to throw. */
+    synchronized IOException recordRefusal(String message) {
+        refusal = new IOException(message + "; restore that input, or leave the driver out of the manifest");
         return refusal;
     }
 }

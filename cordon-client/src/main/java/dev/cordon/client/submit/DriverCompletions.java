@@ -2,11 +2,13 @@ package dev.cordon.client.submit;
 
 import com.google.protobuf.ByteString;
 import dev.cordon.client.driver.ExternalAccesses;
+import dev.cordon.client.driver.OutputTables;
 import dev.cordon.protocol.DeflatedMessages;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.run.DriverCompletion;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.stream.Collectors;
 
 /** Describes a driver that has succeeded, so that {@link ResumePlanner} can tell whether to call it again. */
 final class DriverCompletions {
@@ -34,7 +36,15 @@ final class DriverCompletions {
                         || jobs.size() != 1
                         || session.hasUnrepeatableChange()
                         || (session.hasChangedFiles() && !jobs.stream().allMatch(JobReport::getSideEffectFree));
-        return DeflatedMessages.deflate(DriverCompletion.newBuilder()
+        DriverCompletion.Builder completion = DriverCompletion.newBuilder();
+        external.getReloadGuard()
+                .describeCopies(
+                        completion,
+                        jobs.stream()
+                                .map(job -> OutputTables.removeSchema(
+                                        job.getOutputTable().getName()))
+                                .collect(Collectors.toSet()));
+        return DeflatedMessages.deflate(completion
                 .setDriverKey(session.getRunner().computeDriverKey(session.getDriver()))
                 .putAllClusterStates(session.getInputs().listStates())
                 .putAllExternalStates(external.listStates())

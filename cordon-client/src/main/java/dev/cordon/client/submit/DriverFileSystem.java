@@ -11,6 +11,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -166,29 +167,30 @@ public final class DriverFileSystem extends ClusterFileSystem {
                 .filter(PathStatus::getDirectory)
                 .isPresent();
         String sourcePath = getAbsolutePath(source);
-        session.recordRename(
+        return renamePath(
                 sourcePath,
                 entersDirectory
                         ? getAbsolutePath(new Path(target, new Path(null, null, "./" + source.getName())))
-                        : getAbsolutePath(target));
-        return isExplaining() || call(() -> getCluster().rename(makeQualified(source), makeQualified(target)));
+                        : getAbsolutePath(target),
+                () -> isExplaining() || call(() -> getCluster().rename(makeQualified(source), makeQualified(target))));
     }
 
     @Override
     @SuppressWarnings("deprecation")
     protected void rename(Path source, Path target, Options.Rename... options) throws IOException {
         publishSyncedLengths(source);
-        session.recordRename(getAbsolutePath(source), getAbsolutePath(target));
-        if (!isExplaining()) {
-            call(() -> {
-                ((ClusterFileSystem) getCluster())
-                        .renameExactly(
-                                makeQualified(source),
-                                makeQualified(target),
-                                List.of(options).contains(Options.Rename.OVERWRITE));
-                return target;
-            });
-        }
+        renamePath(
+                getAbsolutePath(source),
+                getAbsolutePath(target),
+                () -> isExplaining()
+                        || call(() -> {
+                            ((ClusterFileSystem) getCluster())
+                                    .renameExactly(
+                                            makeQualified(source),
+                                            makeQualified(target),
+                                            List.of(options).contains(Options.Rename.OVERWRITE));
+                            return true;
+                        }));
     }
 
     @Override
@@ -199,6 +201,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
         }
         boolean isDeferred = recursive && session.tryDeferDeletion(getAbsolutePath(path));
         if (!isDeferred) {
+            session.checkDeletion(getAbsolutePath(path));
             recordWrite(path);
         }
         session.getRecorder().ifPresent(CallRecorder::recordDeletion);
@@ -271,19 +274,43 @@ public final class DriverFileSystem extends ClusterFileSystem {
 
     /** A publication copies the whole file, so a status request causes only the first one of a stream. */
     private void publishNewStreams(Predicate<String> isSelected) throws IOException {
-        Map<String, Long> lengthsByPath = session.getUnpublishedLengths();
+        Map<String, Long> lengthsByPath = getUnpublishedLengths();
         session.publishSyncedStreams(file -> isSelected.test(file) && !lengthsByPath.containsKey(file));
     }
 
     /** Precedes a rename of {@code source}, whose files must have the lengths that their statuses have shown. */
     private void publishSyncedLengths(Path source) throws IOException {
-        Map<String, Long> lengthsByPath = session.getUnpublishedLengths();
+        Map<String, Long> lengthsByPath = getUnpublishedLengths();
         Set<String> trees = Set.of(getAbsolutePath(source));
         session.publishSyncedStreams(file -> lengthsByPath.containsKey(file) && PathStates.isWithin(file, trees));
     }
 
+    /** Records and calls {@code rename}, and returns its result. Open streams follow their files. */
+    private boolean renamePath(String source, String target, CallableRaisingIOE<Boolean> rename) throws IOException {
+        Map<DriverStream, String> pathsByStream = new HashMap<>();
+        for (DriverStream stream : session.listOpenStreams()) {
+            stream.findPath()
+                    .filter(path -> PathStates.isWithin(path, Set.of(source)))
+                    .ifPresent(path -> pathsByStream.put(stream, path));
+        }
+        session.recordRename(source, target);
+        pathsByStream.forEach(DriverStream::setPath);
+        boolean isRenamed = rename.apply();
+        if (isRenamed) {
+            pathsByStream.forEach((stream, path) -> stream.setPath(target + path.substring(source.length())));
+        }
+        return isRenamed;
+    }
+
+    /** The synced length of each open file whose published version lacks the latest sync, by path. */
+    private Map<String, Long> getUnpublishedLengths() {
+        Map<String, Long> lengthsByPath = new HashMap<>();
+        session.listOpenStreams().forEach(stream -> stream.addUnpublishedLength(lengthsByPath));
+        return lengthsByPath;
+    }
+
     private FileStatus[] applySyncedLengths(FileStatus... statuses) {
-        Map<String, Long> lengthsByPath = session.getUnpublishedLengths();
+        Map<String, Long> lengthsByPath = getUnpublishedLengths();
         if (lengthsByPath.isEmpty() || DriverSession.isSubmitting()) {
             return statuses;
         }

@@ -40,7 +40,6 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -76,6 +75,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     private final DriverInputs inputs;
     private final Optional<CallRecorder> recorder;
     private final ConsumedInputGuard guard;
+    private final OtherDrivers others;
     private final DriverKnowledge knowledge;
     private final ReadSet readSet;
     private final DryRunGuard dryRunGuard = new DryRunGuard(Instant.now());
@@ -111,12 +111,18 @@ final class DriverSession implements DriverEnvironment, AccessListener {
 
     private record Submission(JobSpec spec, InputManifest manifest) {}
 
-    DriverSession(ClusterRunner runner, Driver driver, ConsumedInputGuard guard, List<DriverCall> ownCalls)
+    DriverSession(
+            ClusterRunner runner,
+            Driver driver,
+            ConsumedInputGuard guard,
+            List<DriverCall> ownCalls,
+            OtherDrivers others)
             throws IOException {
+        this.others = others;
         this.guard = guard;
         external = new ExternalAccesses(
                 this::checkExternalWrite,
-                new ReloadGuard(new ReloadHistory(this, guard, ownCalls)),
+                new ReloadGuard(new ReloadHistory(this, guard, ownCalls, others)),
                 runner.getOptions().mode() == RunOptions.Mode.RESUME);
         this.runner = runner;
         this.driver = driver;
@@ -230,6 +236,11 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         recordOwnChange(path);
     }
 
+    /** See {@link OtherDrivers#checkDeletion}. */
+    void checkDeletion(String path) throws IOException {
+        others.checkDeletion(path);
+    }
+
     /** See {@link ConsumedInputGuard#tryDeferDeletion}. */
     boolean tryDeferDeletion(String path) throws IOException {
         return guard.tryDeferDeletion(path);
@@ -299,7 +310,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         unclosedFileSystems.add(fileSystem);
     }
 
-    private List<DriverStream> listOpenStreams() {
+    List<DriverStream> listOpenStreams() {
         return unclosedFileSystems.stream()
                 .flatMap(fileSystem -> fileSystem.getOpenStreams().stream())
                 .toList();
@@ -318,13 +329,6 @@ final class DriverSession implements DriverEnvironment, AccessListener {
                 return output;
             });
         }
-    }
-
-    /** The synced length of each open file whose published version lacks the latest sync, by path. */
-    Map<String, Long> getUnpublishedLengths() {
-        Map<String, Long> lengthsByPath = new HashMap<>();
-        listOpenStreams().forEach(stream -> stream.addUnpublishedLength(lengthsByPath));
-        return lengthsByPath;
     }
 
     Set<DriverFileSystem> getUnclosedFileSystems() {

@@ -3,6 +3,7 @@ package dev.cordon.client.submit;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -19,7 +20,7 @@ final class DriverStream extends OutputStream implements Syncable {
 
     private final Consumer<DriverStream> onClosed;
     private OutputStream file;
-    /** Null once the driver has moved, deleted or replaced the file. */
+    /** Null once the driver has deleted or replaced the file. */
     private @Nullable String path;
 
     private long byteCount;
@@ -33,6 +34,14 @@ final class DriverStream extends OutputStream implements Syncable {
         this.path = path;
         this.file = file;
         this.onClosed = onClosed;
+    }
+
+    synchronized Optional<String> findPath() {
+        return Optional.ofNullable(path);
+    }
+
+    synchronized void setPath(String path) {
+        this.path = path;
     }
 
     /** Precedes a change of anything at or below {@code changedPath}. */

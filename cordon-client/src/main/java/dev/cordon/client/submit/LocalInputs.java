@@ -5,6 +5,7 @@ import dev.cordon.client.driver.ExternalAccesses;
 import dev.cordon.client.driver.LocalFileListener;
 import java.io.File;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -12,7 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class LocalInputs implements LocalFileListener {
     /** Precedes a local path in a call's record. */
     static final String PREFIX = "file:";
-    /** The state of any local file that exists. */
+    /** The state of any local file that is not empty. */
     static final long VERSION = Long.MAX_VALUE;
 
     private final long startMillis = System.currentTimeMillis();
@@ -39,6 +40,20 @@ final class LocalInputs implements LocalFileListener {
     }
 
     @Override
+    public void beforeLocalOverwrite(String path) throws IOException {
+        beforeLocalChange(path);
+        File file = new File(resolvePath(path));
+        if (PathStates.isWithin(file.getPath(), uploadedTrees) && isEarlierFile(file)) {
+            // A further call would replace the upload.
+            recorder.recordLocalRemoval(file.getPath(), false);
+        }
+    }
+
+    private boolean isEarlierFile(File file) {
+        return file.isFile() && file.length() > 0 && file.lastModified() < startMillis;
+    }
+
+    @Override
     public void beforeLocalAppend(String path) {
         external.recordAppend(resolvePath(path));
     }
@@ -49,15 +64,18 @@ final class LocalInputs implements LocalFileListener {
         if (isUpload) {
             uploadedTrees.add(resolvePath(path));
         }
+        File root = new File(resolvePath(path));
+        for (File file : isUpload ? Files.fileTraverser().breadthFirst(root) : List.of(root)) {
+            if (isEarlierFile(file)) {
+                recorder.recordLocalInput(file.getPath());
+            }
+        }
     }
 
     @Override
     public void beforeLocalRemoval(String path) throws IOException {
         for (File file : Files.fileTraverser().breadthFirst(new File(resolvePath(path)))) {
-            if (PathStates.isWithin(file.getPath(), readTrees)
-                    && file.isFile()
-                    && file.length() > 0
-                    && file.lastModified() < startMillis) {
+            if (PathStates.isWithin(file.getPath(), readTrees) && isEarlierFile(file)) {
                 recorder.recordLocalRemoval(file.getPath(), PathStates.isWithin(file.getPath(), uploadedTrees));
             }
         }

@@ -27,7 +27,7 @@ interface PathStates {
 
     default long readState(String path) throws IOException {
         if (path.startsWith(LocalInputs.PREFIX)) {
-            return new File(path.substring(LocalInputs.PREFIX.length())).exists() ? LocalInputs.VERSION : ABSENT;
+            return new File(path.substring(LocalInputs.PREFIX.length())).length() > 0 ? LocalInputs.VERSION : ABSENT;
         }
         return readStates(path, PathDepth.PATH_DEPTH_STATUS).getOrDefault(path, ABSENT);
     }

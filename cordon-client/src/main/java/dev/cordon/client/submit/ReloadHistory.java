@@ -1,5 +1,6 @@
 package dev.cordon.client.submit;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.cordon.client.driver.OutputTables;
@@ -10,12 +11,15 @@ import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.run.DriverCall;
 import dev.cordon.protocol.run.DriverCompletion;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,22 +27,28 @@ import org.jspecify.annotations.Nullable;
 final class ReloadHistory implements ReloadGuard.History {
     private final DriverSession session;
     private final ConsumedInputGuard inputGuard;
+    private final OtherDrivers others;
     private final Map<Long, Boolean> removalsByJobId = new HashMap<>();
     private final Set<Long> drainedJobIds = new HashSet<>();
     /** Empty unless the driver's last recorded call has succeeded. */
     private final ByteString lastCompletion;
 
     private @Nullable List<JobReport> writers;
+    private @Nullable List<JobReport> downstreamWriters;
     private @Nullable Boolean runPrecedesRecovery;
 
-    ReloadHistory(DriverSession session, ConsumedInputGuard inputGuard, List<DriverCall> ownCalls) {
+    ReloadHistory(
+            DriverSession session, ConsumedInputGuard inputGuard, List<DriverCall> ownCalls, OtherDrivers others) {
+        this.others = others;
         this.session = session;
         this.inputGuard = inputGuard;
         lastCompletion =
                 ownCalls.isEmpty() ? ByteString.EMPTY : ownCalls.getFirst().getCompletion();
-        ownCalls.forEach(call -> drainedJobIds.addAll(call.getDrainedJobIdsList()));
-        ownCalls.forEach(call -> call.getRemovalsByJobIdMap()
-                .forEach((jobId, isComplete) -> removalsByJobId.merge(jobId, isComplete, Boolean::logicalOr)));
+        Iterables.concat(ownCalls, others.listDownstreamCalls())
+                .forEach(call -> drainedJobIds.addAll(call.getDrainedJobIdsList()));
+        Iterables.concat(ownCalls, others.listUpstreamCalls())
+                .forEach(call -> call.getRemovalsByJobIdMap()
+                        .forEach((jobId, isComplete) -> removalsByJobId.merge(jobId, isComplete, Boolean::logicalOr)));
     }
 
     @Override
@@ -47,10 +57,30 @@ final class ReloadHistory implements ReloadGuard.History {
             return List.of();
         }
         if (writers == null) {
-            writers = loadWriters();
+            writers = loadWriters(session.getDriver().name()::equals);
         }
         Set<Long> ownIds = listOwnIds();
         return writers.stream().filter(job -> !ownIds.contains(job.getId())).toList();
+    }
+
+    @Override
+    public List<JobReport> listDownstreamWriters() throws IOException {
+        if (downstreamWriters == null) {
+            downstreamWriters = loadWriters(others::isDownstream);
+        }
+        return downstreamWriters;
+    }
+
+    @Override
+    public void checkDownstreamInput(JobReport job) throws IOException {
+        others.checkInput(InterruptedCalls.getDriverName(job), true, "the rows of its job " + job.getId());
+    }
+
+    @Override
+    public boolean isFilledTable(String name) throws IOException {
+        return listLatestJobsByTable().get(name) instanceof JobReport job
+                && (listOwnIds().contains(job.getId())
+                        || session.getDriver().upstreamNames().contains(InterruptedCalls.getDriverName(job)));
     }
 
     private Set<Long> listOwnIds() {
@@ -58,13 +88,12 @@ final class ReloadHistory implements ReloadGuard.History {
     }
 
     /** Waits for a running writer, which could otherwise commit its rows after the driver's deletion. */
-    private List<JobReport> loadWriters() throws IOException {
+    private List<JobReport> loadWriters(Predicate<String> driverNameFilter) throws IOException {
         Map<String, JobReport> writersByStage = new TreeMap<>();
         Set<Long> ownIds = listOwnIds();
         for (JobReport listed :
                 session.getRunner().getJobs().listJobs(session.getOptions().runId())) {
-            if (!InterruptedCalls.getDriverName(listed)
-                    .equals(session.getDriver().name())) {
+            if (!driverNameFilter.test(InterruptedCalls.getDriverName(listed))) {
                 continue;
             }
             JobReport job = listed;
@@ -93,27 +122,37 @@ final class ReloadHistory implements ReloadGuard.History {
 
     @Override
     public boolean recordDrain(String name) throws IOException {
-        if (!(listLatestJobIdsByTable().get(name) instanceof Long jobId)) {
+        if (!(listLatestJobsByTable().get(name) instanceof JobReport job)) {
             return false;
         }
-        session.getRecorder().orElseThrow().recordDrain(jobId);
-        return listOwnIds().contains(jobId);
+        session.getRecorder().orElseThrow().recordDrain(job.getId());
+        return listOwnIds().contains(job.getId());
     }
 
     @Override
     public Set<String> listDrainedTables() throws IOException {
         return drainedJobIds.isEmpty()
                 ? Set.of()
-                : Maps.filterValues(listLatestJobIdsByTable(), drainedJobIds::contains)
+                : Maps.filterValues(listLatestJobsByTable(), job -> drainedJobIds.contains(job.getId()))
                         .keySet();
     }
 
-    /** Includes the jobs of the run's other drivers. */
-    private Map<String, Long> listLatestJobIdsByTable() throws IOException {
+    private boolean isOfRelatedDriver(JobReport job) {
+        String name = InterruptedCalls.getDriverName(job);
+        return name.equals(session.getDriver().name())
+                || session.getDriver().upstreamNames().contains(name)
+                || others.isDownstream(name);
+    }
+
+    /** Includes the jobs of the run's other drivers. Prefers related drivers, since others may use the name in another database. */
+    private Map<String, JobReport> listLatestJobsByTable() throws IOException {
         return session.getRunner().getJobs().listJobs(session.getOptions().runId()).stream()
                 .filter(JobReport::getHadWritePermit)
                 .collect(Collectors.toMap(
-                        job -> OutputTables.removeSchema(job.getOutputTable().getName()), JobReport::getId, Math::max));
+                        job -> OutputTables.removeSchema(job.getOutputTable().getName()),
+                        job -> job,
+                        BinaryOperator.maxBy(
+                                Comparator.comparing(this::isOfRelatedDriver).thenComparingLong(JobReport::getId))));
     }
 
     @Override

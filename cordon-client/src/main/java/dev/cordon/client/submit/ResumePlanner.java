@@ -62,15 +62,44 @@ final class ResumePlanner {
                 .isPresent();
     }
 
+    /** Whether {@code driver} has succeeded, and nothing that it is known to have used differs. */
+    boolean isUnchanged(Driver driver) throws IOException {
+        return hasSucceeded(driver) && new CompletedCall(driver).isUnchanged(false);
+    }
+
+    /** Throws if the driver's result is outdated, and a further call would not replace it. */
     boolean canSkip(Driver driver) throws IOException {
         if (!hasSucceeded(driver)) {
             return false;
         }
         CompletedCall call = new CompletedCall(driver);
+        if (call.completion.getHasUnrepeatableCopy()) {
+            if (!call.isUnchanged(false) || call.hasRemovedRows() || call.hasChangedSourceTable()) {
+                throw new IOException(
+                        "Something that the driver used has changed since it succeeded, and a further call would copy"
+                                + " the table of its job a second time; check the tables, and call the driver in a new run");
+            }
+            return true;
+        }
+        if (!hasCurrentFiles(call)) {
+            return false;
+        }
+        boolean hasChangedTable = call.hasRemovedRows() || call.hasChangedSourceTable();
+        if (hasChangedTable && call.completion.getAppendsCopiedRows()) {
+            throw new IOException(
+                    "Another driver of this run has emptied or reloaded a table since this driver's SQL may have copied it,"
+                            + " and a further call may add those rows twice; check the tables, and call the driver in a new run");
+        }
+        return !hasChangedTable;
+    }
+
+    private boolean hasCurrentFiles(CompletedCall call) throws IOException {
+        Driver driver = call.driver;
         if (!listConsumedInputs(driver).isEmpty()) {
             return call.isUnchanged(false);
         }
         return (call.completion.getSkippable()
+                        || call.call.getRelocatedPathsCount() > 0
                         || !call.changesByKey.isEmpty()
                         || (call.completion.getChangedFiles() && call.hasUnrepeatableReader(new HashSet<>())))
                 && isCurrent(driver);
@@ -135,6 +164,27 @@ final class ResumePlanner {
                             .computeIfAbsent(key, _ -> new LinkedHashMap<>())
                             .computeIfAbsent(callId, _ -> new ArrayList<>())
                             .add(change));
+        }
+
+        private Stream<DriverCall> streamLaterUpstreamCalls() {
+            return history.listCalls(driver.upstreamNames()::contains).stream()
+                    .filter(upstream -> upstream.getSequence() > call.getCallId());
+        }
+
+        /** Whether a driver that this one is after may since have deleted undrained rows of this call's jobs. */
+        boolean hasRemovedRows() {
+            Set<Long> jobIds = new HashSet<>(call.getSucceededJobIdsList());
+            history.listCalls(name -> !driver.upstreamNames().contains(name))
+                    .forEach(other -> other.getDrainedJobIdsList().forEach(jobIds::remove));
+            return streamLaterUpstreamCalls()
+                    .anyMatch(upstream -> jobIds.stream().anyMatch(upstream::containsRemovalsByJobId));
+        }
+
+        boolean hasChangedSourceTable() {
+            List<String> sources = completion.getCopiedTablesList();
+            return streamLaterUpstreamCalls()
+                    .flatMap(upstream -> upstream.getChangedTablesList().stream())
+                    .anyMatch(table -> sources.contains(table) || sources.contains("*"));
         }
 
         boolean isCurrent() throws IOException {

@@ -68,6 +68,7 @@ class SqlChangesTest {
         "insert into published select * from public.visits; truncate visits, true",
         "call publish(); delete from visits where day = ?, true",
         "alter table visits rename to published, true",
+        "with moved as (delete from visits returning *) insert into published select * from moved, true",
         "alter table visits rename column ward to unit, false",
         "delete from visits where amount = 0, false",
         "insert into totals select count(*) from visits; delete from visits where day < ?, false",

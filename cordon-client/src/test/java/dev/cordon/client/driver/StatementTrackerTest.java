@@ -137,6 +137,19 @@ class StatementTrackerTest {
         public void checkInput() {}
 
         @Override
+        public List<JobReport> listDownstreamWriters() {
+            return List.of();
+        }
+
+        @Override
+        public void checkDownstreamInput(JobReport job) {}
+
+        @Override
+        public boolean isFilledTable(String name) {
+            return false;
+        }
+
+        @Override
         public boolean mayHaveLostCall() {
             return false;
         }

@@ -6,8 +6,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
@@ -40,6 +43,10 @@ public final class FileSteps {
         for (int index = 1; index < arguments.length; index++) {
             runStep(new Path(arguments[0]), arguments[index].split(" "));
         }
+    }
+
+    private static List<File> listLocalFiles(Path root) {
+        return List.of(new File("." + root, "local").listFiles());
     }
 
     private static void runStep(Path root, String... words) throws Exception {
@@ -79,6 +86,26 @@ public final class FileSteps {
                     files.moveFromLocalFile(file.getPath(), paths[0]);
                 }
             }
+            case "copy-local" -> {
+                files.mkdirs(paths[0]);
+                for (File file : listLocalFiles(root)) {
+                    files.copyFromLocalFile(new Path(file.getPath()), paths[0]);
+                }
+            }
+            case "delete-local" -> listLocalFiles(root).forEach(File::delete);
+            case "truncate-local" -> new FileOutputStream(listLocalFiles(root).getFirst()).close();
+            case "job-with-uploads" -> {
+                List<String> step = new ArrayList<>(List.of("job", words[1], words[2]));
+                listLocalFiles(root).forEach(file -> step.add(1, "uploads/" + file.getName()));
+                runStep(root, "upload", "uploads");
+                runStep(root, step.toArray(String[]::new));
+            }
+            case "sync" -> {
+                FSDataOutputStream stream = files.create(paths[0]);
+                stream.writeBytes("synced");
+                stream.hsync();
+            }
+            case "subprocess" -> new ProcessBuilder("true").start().waitFor();
             case "gate" -> ResumeJobs.passGate(localPrefix + "-driver-gate");
             case "fail" -> {
                 if (Files.exists(java.nio.file.Path.of("fails"))) {

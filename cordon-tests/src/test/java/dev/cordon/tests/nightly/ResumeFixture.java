@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Gives each subclass a cluster of its own, and the jar of {@link ResumeJobs}. */
 @Timeout(900)
 abstract class ResumeFixture {
-    private static final Path DATABASE_LIBRARY =
+    static final Path DATABASE_LIBRARY =
             Path.of("target/bundled-libraries/h2.jar").toAbsolutePath();
 
     @TempDir
@@ -35,7 +35,7 @@ abstract class ResumeFixture {
     @BeforeAll
     static void startCluster() throws IOException {
         try (FileSystem jar = FileSystems.newFileSystem(
-                TestJars.writeJar(directory.resolve("jobs.jar"), ResumeJobs.class, FileSteps.class))) {
+                TestJars.writeJar(directory.resolve("jobs.jar"), ResumeJobs.class, FileSteps.class, SqlSteps.class))) {
             Files.copy(
                     DATABASE_LIBRARY, Files.createDirectory(jar.getPath("lib")).resolve("h2.jar"));
         }
@@ -122,12 +122,15 @@ abstract class ResumeFixture {
     }
 
     static int countRows(String table) throws Exception {
+        return countRows(getDatabaseUrl(table) + ";DB_CLOSE_ON_EXIT=FALSE", table);
+    }
+
+    static int countRows(String url, String table) throws Exception {
         try (URLClassLoader loader =
                 new URLClassLoader(new URL[] {DATABASE_LIBRARY.toUri().toURL()})) {
             Driver driver =
                     (Driver) loader.loadClass("org.h2.Driver").getConstructor().newInstance();
-            try (Connection connection =
-                            driver.connect(getDatabaseUrl(table) + ";DB_CLOSE_ON_EXIT=FALSE", new Properties());
+            try (Connection connection = driver.connect(url, new Properties());
                     ResultSet count = connection.createStatement().executeQuery("select count(*) from " + table)) {
                 count.next();
                 return count.getInt(1);

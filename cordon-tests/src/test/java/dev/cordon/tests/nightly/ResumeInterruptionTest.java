@@ -251,6 +251,20 @@ class ResumeInterruptionTest extends ResumeFixture {
     }
 
     @Test
+    void jobReadsASyncedStreamThatWasRenamed() throws IOException {
+        cordon.run(
+                        "jar",
+                        "jobs.jar",
+                        FileSteps.class.getName(),
+                        "/renamed",
+                        "sync in/_new",
+                        "rename in/_new in/rows",
+                        "job in out")
+                .assertSuccess();
+        assertThat(readOutput("/renamed/out")).isEqualTo("0\tsynced\n");
+    }
+
+    @Test
     void jobReadsASyncedStreamAndEndOfADriverClosesItsConnections() throws IOException {
         createInput("synced");
         // Each driver has its own copy of the database's classes, and the first one locks the file until it is closed.

@@ -1,0 +1,73 @@
+package dev.cordon.client.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+
+class DriverCallsTest implements Opcodes {
+    private static final String OWNER = "org/postgresql/copy/CopyManager";
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bulkLoadAndDateAreRecordedUnlessAJdbcDriverIsTheCaller(boolean isJdbcDriver, @TempDir Path directory)
+            throws Exception {
+        Path path = directory.resolve("driver.jar");
+        try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(path))) {
+            output.putNextEntry(new JarEntry(OWNER + ".class"));
+            output.write(createClass(isJdbcDriver));
+        }
+        ExternalAccesses accesses =
+                new ExternalAccesses(() -> {}, new ReloadGuard(new StatementTrackerTest.SucceededLoadHistory()), false);
+        DriverEnvironment environment = new DriverEnvironment() {
+            @Override
+            public Map<String, String> getSiteSettings() {
+                return Map.of();
+            }
+
+            @Override
+            public Optional<ExternalAccesses> findExternalAccesses() {
+                return Optional.of(accesses);
+            }
+        };
+
+        try (JobJar jar = new JobJar(path);
+                DriverClassLoader loader = new DriverClassLoader(jar, environment)) {
+            loader.loadClass(OWNER.replace('/', '.')).getMethod("loadRows").invoke(null);
+        }
+
+        assertThat(accesses.hasWritten()).isEqualTo(!isJdbcDriver);
+        assertThat(accesses.listStates().containsKey("date:")).isEqualTo(!isJdbcDriver);
+    }
+
+    /** Its method {@code loadRows} gets a calendar, and calls {@code copyIn}. */
+    private static byte[] createClass(boolean isJdbcDriver) {
+        ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
+        writer.visit(
+                V11,
+                ACC_PUBLIC,
+                OWNER,
+                null,
+                "java/lang/Object",
+                isJdbcDriver ? new String[] {"java/sql/Wrapper"} : null);
+        MethodVisitor target = writer.visitMethod(ACC_PRIVATE | ACC_STATIC, "copyIn", "()V", null, null);
+        target.visitInsn(RETURN);
+        target.visitMaxs(0, 0);
+        MethodVisitor caller = writer.visitMethod(ACC_PUBLIC | ACC_STATIC, "loadRows", "()V", null, null);
+        caller.visitMethodInsn(INVOKESTATIC, "java/util/Calendar", "getInstance", "()Ljava/util/Calendar;", false);
+        caller.visitMethodInsn(INVOKESTATIC, OWNER, "copyIn", "()V", false);
+        caller.visitInsn(RETURN);
+        caller.visitMaxs(0, 0);
+        return writer.toByteArray();
+    }
+}
