@@ -78,7 +78,7 @@ enum CallKind {
     /** Whether the code uses a result of {@code method} that tells whether a set or a map already had the key. */
     static boolean testsMembership(Operation operation, Handle method) {
         return method.getOwner().matches("java/util/.*(Set|Map|Collection|Hashtable)")
-                && method.getName().matches("add|addAll|put|putIfAbsent|merge")
+                && method.getName().matches("add|addAll|put|putIfAbsent|merge|compute(IfAbsent)?")
                 && operation.instruction().getNext().getOpcode() != Opcodes.POP;
     }
 
@@ -95,6 +95,11 @@ enum CallKind {
     /** Whether the call creates an object that writes to its first argument. */
     static boolean wrapsOutput(String owner, String name) {
         return name.equals("<init>") && owner.matches(".*(Writer|OutputStream|Printer|/Formatter)");
+    }
+
+    /** Whether the result may call the lambdas among the operands later, as that of {@code andThen} does. */
+    static boolean returnsFunction(Handle method) {
+        return method.getDesc().matches(".*\\)Ljava/util/(function/\\w+|Comparator|stream/Collector);");
     }
 
     static boolean returnsObject(Handle method) {

@@ -33,10 +33,10 @@ final class ExecutionOrder implements Opcodes {
         }
     }
 
-    /** The callees of a {@code map} method do not count if {@code write} is in it, since their call sites do. */
+    /** The callees of a {@code map} method do not count if {@code write} is in it, since their call sites do. Lambdas do. */
     boolean mayFollow(Operation read, Operation write) {
         if (isMap(write.method())) {
-            return mayFollowKnownCall(read, write, new HashSet<>());
+            return lambdaTargets.contains(read.method()) || mayFollowKnownCall(read, write, new HashSet<>());
         }
         return !runsOncePerRecord(read.method()) || mayFollowCall(read, write, new HashSet<>());
     }

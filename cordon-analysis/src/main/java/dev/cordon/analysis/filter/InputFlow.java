@@ -17,7 +17,6 @@ import com.google.common.collect.Sets;
 import dev.cordon.analysis.filter.Origin.Allocation;
 import dev.cordon.analysis.filter.Origin.Constant;
 import dev.cordon.analysis.filter.Origin.Marker;
-import dev.cordon.analysis.filter.Origin.Setting;
 import dev.cordon.analysis.filter.Origin.Unprobed;
 import dev.cordon.analysis.filter.OriginGraph.Capture;
 import dev.cordon.analysis.filter.OriginGraph.Content;
@@ -30,6 +29,7 @@ import dev.cordon.bytecode.JobMethod;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -295,6 +295,8 @@ public final class InputFlow implements Opcodes {
             int jump = opcode <= DCMPG ? operation.instruction().getNext().getOpcode() : opcode;
             boolean testsEquality = jump == IFEQ || jump == IFNE || jump == IF_ICMPEQ || jump == IF_ICMPNE;
             addOperands(operation, values, testsEquality ? CallKind.COMPARISON : CallKind.ORDERING, true);
+        } else if (opcode == IF_ACMPEQ || opcode == IF_ACMPNE) {
+            addOperands(operation, values, CallKind.COMPARISON, false);
         } else if (opcode >= I2L && opcode <= I2S) {
             return values.getFirst();
         } else if (opcode >= IADD && opcode <= IINC) {
@@ -353,7 +355,8 @@ public final class InputFlow implements Opcodes {
         List<Set<Origin>> parts = new ArrayList<>(values);
         for (Object argument : dynamic.bsmArgs) {
             if (argument instanceof Handle getter) {
-                parts.add(graph.getOrigins(getter.getOwner() + "." + getter.getName()));
+                // A record's equals compares a component with the same one of another instance.
+                parts.addAll(Collections.nCopies(2, graph.getOrigins(getter.getOwner() + "." + getter.getName())));
             } else if (argument instanceof String text
                     && !dynamic.bsm.getOwner().endsWith("/ObjectMethods")) {
                 parts.add(markUnprobed(dynamic, Set.of(new Constant(text))));
@@ -469,7 +472,8 @@ public final class InputFlow implements Opcodes {
                     values.getFirst()
                             .forEach(map -> graph.addOrigins(new Keys(unwrap(map)), Set.of(Marker.UNRESOLVED)));
                 }
-                if (testsMembership(operation, method)) {
+                if (testsMembership(operation, method)
+                        && (!name.startsWith("compute") || graph.hasInputKey(flattened.get(0), flattened.get(1)))) {
                     addOperands(operation, flattened.subList(0, 2), CallKind.LOOKUP, false);
                 }
                 if (!owner.endsWith("Format")) {
@@ -521,7 +525,9 @@ public final class InputFlow implements Opcodes {
                 arguments.forEach(argument -> sources.add(
                         returnsInt
                                 ? selectInput(argument)
-                                : Sets.filter(argument, origin -> !Origins.isLambda(origin))));
+                                : Sets.filter(
+                                        argument,
+                                        origin -> !Origins.isLambda(origin) || CallKind.returnsFunction(method))));
             }
         }
         Set<Origin> result = derive(sources);
@@ -561,24 +567,10 @@ public final class InputFlow implements Opcodes {
 
     private Set<Origin> readSetting(Operation operation, Handle method, List<Set<Origin>> values) {
         Set<Origin> names = graph.flatten(values.get(1));
-        boolean isNumber = method.getName().matches("get(Ints?|Long|Float|Double)");
         Set<Origin> result = new HashSet<>();
         values.stream().skip(2).map(graph::flatten).forEach(result::addAll);
         names.removeIf(Origins::isDependence);
-        boolean readsFamily = method.getName().matches("getPropsWithPrefix|getValByRegex");
-        for (Origin origin : names) {
-            String name = unwrap(origin) instanceof Constant(String text) ? text : null;
-            if (readsFamily) {
-                String prefix = name == null || method.getName().equals("getValByRegex") ? "" : name;
-                result.add(new Setting(prefix + "\u0001", false));
-                result.add(new Origin.SettingNames(prefix, false));
-            } else {
-                result.add(new Setting(name, isNumber));
-            }
-        }
-        if (names.isEmpty()) {
-            result.add(new Setting(null, isNumber));
-        }
+        result.addAll(Origins.listSettings(method, names));
         // Such a read tests whether the field is among the names of a family of settings.
         if (!selectInput(names).isEmpty()) {
             boolean hasDefault = values.size() > 2 && !method.getName().equals("getBoolean");

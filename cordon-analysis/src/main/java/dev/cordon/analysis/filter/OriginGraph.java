@@ -193,6 +193,14 @@ final class OriginGraph implements Opcodes {
                                         || creation instanceof InvokeDynamicInsnNode));
     }
 
+    /** Whether {@code key}, or a key that the code has stored in {@code map}, may be a part of the record. */
+    boolean hasInputKey(Set<Origin> map, Set<Origin> key) {
+        return Origins.hasInput(key)
+                || map.stream()
+                        .anyMatch(
+                                origin -> !getOrigins(new Keys(unwrap(origin))).isEmpty());
+    }
+
     /** Returns {@code value} and all that its objects hold. */
     Set<Origin> flatten(Set<Origin> value) {
         Set<Origin> origins = new HashSet<>(value);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 
@@ -53,6 +54,27 @@ final class Origins {
             case Origin.Setting _ -> true;
             default -> false;
         };
+    }
+
+    /** Returns the settings that {@code method} of a configuration reads under {@code names}. */
+    static Set<Origin> listSettings(Handle method, Set<Origin> names) {
+        Set<Origin> result = new HashSet<>();
+        boolean isNumber = method.getName().matches("get(Ints?|Long|Float|Double)");
+        boolean readsFamily = method.getName().matches("getPropsWithPrefix|getValByRegex");
+        for (Origin origin : names) {
+            String name = unwrap(origin) instanceof Origin.Constant(String text) ? text : null;
+            if (readsFamily) {
+                String prefix = name == null || method.getName().equals("getValByRegex") ? "" : name;
+                result.add(new Origin.Setting(prefix + "\u0001", false));
+                result.add(new Origin.SettingNames(prefix, false));
+            } else {
+                result.add(new Origin.Setting(name, isNumber));
+            }
+        }
+        if (names.isEmpty()) {
+            result.add(new Origin.Setting(null, isNumber));
+        }
+        return result;
     }
 
     static boolean isDependence(Origin origin) {

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Filters that meet the sensitive column only in rows that no probe sees: {@code isRare} is false in every row. */
@@ -81,7 +82,9 @@ class RareFiltersTest {
                 "try { if (isRare) { LocalDate.parse(fields[0]); } } catch (java.time.format.DateTimeParseException e) {"
                         + " field = e.getParsedString(); }",
                 "if (isRare) { field = \"\" + new IllegalStateException(fields[0]); }",
-                "currentLine = line; if (isRare) { line.set(\",\" + fields[0]); } field = readCurrentField();"
+                "currentLine = line; if (isRare) { line.set(\",\" + fields[0]); } field = readCurrentField();",
+                "Supplier<String> reader = () -> line.toString().split(\",\")[1];"
+                        + " if (isRare) { line.set(\",\" + fields[0]); } field = reader.get();"
             })
     void operandStaysInsideIfARareRowSuppliesTheSensitiveField(String statements) throws IOException {
         assertThat(SourceJob.readSentText(planFilter(statements))).doesNotContain("OPRQ7");
@@ -186,6 +189,43 @@ class RareFiltersTest {
                 .plan();
 
         assertThat(SourceJob.readSentText(plan)).doesNotContain("OPRX5");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            record Key(String code) {} static final Key EXCLUDED = new Key("OPRQ7"); | EXCLUDED.equals(new Key(FIELD))
+            final Map<String, Integer> weights = new HashMap<>(Map.of("OPRQ7", 0)); | weights.computeIfAbsent(FIELD, _ -> 1) == 0
+            '' | new HashMap<>(Map.of("OPRQ7", 0)).compute(FIELD, (_, weight) -> weight) != null
+            '' | FIELD == "OPRQ7"
+            '' | Arrays.asList(FIELD).stream().collect(java.util.stream.Collectors.toMap(_ -> 1, code -> code.matches("OPRQ7.*"))).get(1)
+            """)
+    void operandOfAnImplicitComparisonLeavesOnlyForAPublicColumn(
+            String members, String condition, @TempDir Path directory) throws IOException {
+        String body =
+                "if (fields[1].equals(\"ICU\") && %s) { return; } count(context, fields[1]);".formatted(condition);
+        for (int index = 0; index < 2; index++) {
+            String field = "fields[%d].substring(1)".formatted(index);
+            createJob(directory);
+            JobPlan plan = job.addMapper("/visits", members.replace("FIELD", field), body.replace("FIELD", field))
+                    .plan();
+
+            assertThat(SourceJob.readSentText(plan).contains("OPRQ7"))
+                    .as("%s: %s", field, plan.getExplanation())
+                    .isEqualTo(index == 1);
+        }
+    }
+
+    @Test
+    void operandOfAComposedFunctionStaysInside() throws IOException {
+        String members = """
+                static final Function<String[], String> CODE = fields -> fields[0].substring(1);
+                static final Function<String[], Boolean> TEST = CODE.andThen(code -> code.matches("OPRQ7.*"));
+                """;
+        String body = "if (fields[1].equals(\"ICU\") && TEST.apply(fields)) { return; } count(context, fields[1]);";
+
+        assertThat(SourceJob.readSentText(
+                        job.addMapper("/visits", members, body).plan()))
+                .doesNotContain("OPRQ7");
     }
 
     private JobPlan planFilter(String statements) throws IOException {
