@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -59,9 +61,13 @@ final class RelabelCommand implements Callable<Integer> {
             List<Ingester.Rescan> rescans = ingester.relabelFiles(path, policy);
             List<FileEntry> files = rescans.stream().map(Ingester.Rescan::after).toList();
             bar.close();
-            // The audit log is final for these blocks only then.
-            IngestOptions.waitForGateways(transport, ingester.hasOutdatedBlocks());
-            printOutdatedBlocks(transport, rescans);
+            printOutdatedBlocks(
+                    rescans.stream()
+                            .flatMap(rescan -> listOutdatedBlocks(rescan).stream())
+                            .toList(),
+                    blocks -> readAuditLog(transport, blocks),
+                    () -> IngestOptions.waitForGateways(transport, ingester.hasOutdatedBlocks()),
+                    System.out::println);
             options.reportLabels(transport, ingester, bar);
             options.awaitUpload(transport, files, bar);
             bar.close();
@@ -70,16 +76,61 @@ final class RelabelCommand implements Callable<Integer> {
         return 0;
     }
 
-    private record OutdatedBlock(String path, Block block, long firstRow) {}
+    record OutdatedBlock(String path, Block block, long firstRow) {}
 
-    /** Says of each block that is no longer current whether a gateway has sent it. */
-    private static void printOutdatedBlocks(Transport transport, List<Ingester.Rescan> rescans) {
-        List<OutdatedBlock> blocks = rescans.stream()
-                .flatMap(rescan -> listOutdatedBlocks(rescan).stream())
-                .toList();
+    /** @param unrecordedStatus the status of a block that {@code sentMillisById} lacks */
+    record AuditResult(Map<String, Long> sentMillisById, String unrecordedStatus) {
+        boolean isSent(OutdatedBlock outdated) {
+            return sentMillisById.containsKey(outdated.block().getSanitizedId());
+        }
+
+        String describeBlock(OutdatedBlock outdated) {
+            Long sentMillis = sentMillisById.get(outdated.block().getSanitizedId());
+            return "%s: block %s (%d rows from row %d) is outdated; %s"
+                    .formatted(
+                            outdated.path(),
+                            outdated.block().getSanitizedId(),
+                            outdated.block().getRowCount(),
+                            outdated.firstRow(),
+                            sentMillis == null ? unrecordedStatus : "it left at " + Instant.ofEpochMilli(sentMillis));
+        }
+    }
+
+    interface GatewayBarrier {
+        void waitForGateways() throws IOException;
+    }
+
+    /**
+     * Says of each of {@code blocks} whether a gateway has sent it. The audit log is final only after {@code barrier},
+     * but a repeated command cannot list these blocks, so they are printed even if {@code barrier} fails.
+     */
+    static void printOutdatedBlocks(
+            List<OutdatedBlock> blocks,
+            Function<List<OutdatedBlock>, AuditResult> readAuditLog,
+            GatewayBarrier barrier,
+            Consumer<String> printLine)
+            throws IOException {
         if (blocks.isEmpty()) {
+            barrier.waitForGateways();
             return;
         }
+        AuditResult before = readAuditLog.apply(blocks);
+        blocks.stream().filter(before::isSent).map(before::describeBlock).forEach(printLine);
+        List<OutdatedBlock> remaining =
+                blocks.stream().filter(block -> !before.isSent(block)).toList();
+        try {
+            barrier.waitForGateways();
+        } finally {
+            AuditResult after = remaining.isEmpty() ? before : readAuditLog.apply(remaining);
+            remaining.stream().map(after::describeBlock).forEach(printLine);
+            long sentCount = blocks.stream()
+                    .filter(block -> before.isSent(block) || after.isSent(block))
+                    .count();
+            printLine.accept("%d of %d outdated blocks had already left.".formatted(sentCount, blocks.size()));
+        }
+    }
+
+    private static AuditResult readAuditLog(Transport transport, List<OutdatedBlock> blocks) {
         Set<String> outdatedIds = blocks.stream()
                 .map(outdated -> outdated.block().getSanitizedId())
                 .collect(Collectors.toSet());
@@ -94,24 +145,7 @@ final class RelabelCommand implements Callable<Integer> {
                 .forEachRemaining(record -> record.getSanitizedIdsList().stream()
                         .filter(outdatedIds::contains)
                         .forEach(id -> sentMillisById.merge(id, record.getTimeMillis(), Math::min)));
-        String unrecorded = describeUnrecordedBlock(reader);
-        for (OutdatedBlock outdated : blocks) {
-            Long sentMillis = sentMillisById.get(outdated.block().getSanitizedId());
-            System.out.printf(
-                    "%s: block %s (%d rows from row %d) is outdated; %s%n",
-                    outdated.path(),
-                    outdated.block().getSanitizedId(),
-                    outdated.block().getRowCount(),
-                    outdated.firstRow(),
-                    sentMillis == null ? unrecorded : "it left at " + Instant.ofEpochMilli(sentMillis));
-        }
-        System.out.printf(
-                "%d of %d outdated blocks had already left.%n",
-                blocks.stream()
-                        .filter(outdated ->
-                                sentMillisById.containsKey(outdated.block().getSanitizedId()))
-                        .count(),
-                blocks.size());
+        return new AuditResult(sentMillisById, describeUnrecordedBlock(reader));
     }
 
     private static List<OutdatedBlock> listOutdatedBlocks(Ingester.Rescan rescan) {
