@@ -212,6 +212,9 @@ class ExcludedValueTest {
     @ValueSource(
             strings = {
                 "ConsumerRecord(topic='visits', offset=4, value=b'%s')",
+                "Message(headers={'retry': 1}, body='%s')",
+                "{'offset': 4, 'body': '%s'}",
+                "Event{offset=4, body=%s}",
                 "Row(value='%s')",
                 "Message(id=4, body=%s)",
                 "  body='%s'",
@@ -227,6 +230,23 @@ class ExcludedValueTest {
                 + "\n";
 
         assertThat(sanitize(policy, file)).containsExactly("#|#|\"nobody called\"", "#|#|#");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"topic\": \"v\", \"value\": %s, \"offset\": 4}",
+                "{\"log\": \"{\\\"id\\\": \\\"P70001\\\", \\\"name\\\": \\\"Zelda Drevany\\\"}\"}"
+            })
+    void keepsSubjectOfRecordInJsonEnvelope(String envelope) throws IOException {
+        String policy = "{format: jsonl, subject: id, match_words: [name], columns: {note: scan}}";
+        String row = "{\"id\": \"%s\", \"name\": \"\", \"note\": \"Mrs Drevany called\"}\n";
+        String file = row.formatted("P70001")
+                + row.formatted("P70002")
+                + envelope.formatted("{\"id\": \"P70001\", \"name\": \"Zelda Drevany\"}")
+                + "\n";
+
+        assertThat(sanitize(policy, file)).map(line -> line.contains("Drevany")).containsExactly(false, true, false);
     }
 
     @Test

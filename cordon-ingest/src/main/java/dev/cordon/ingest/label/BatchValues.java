@@ -62,6 +62,7 @@ final class BatchValues {
                 addMalformedRecord(labels.record);
             }
             addEnclosedRecord(labels.record);
+            addEnvelopedRecords(labels.record);
         }
     }
 
@@ -171,8 +172,7 @@ final class BatchValues {
     private void addMalformedRecord(RecordParser record) {
         int start = record.getRecordStart();
         if (schema.getDelimiter() < 0) {
-            String line = new String(records.bytes(), start, record.getContentEnd() - start, schema.getEncoding());
-            addFragments(Fragments.readMembers(line, schema));
+            addFragments(Fragments.readMembers(decodeLine(record), schema));
             return;
         }
         // Whatever else the record may be, the values of its reading under RFC 4180 are labeled.
@@ -246,6 +246,28 @@ final class BatchValues {
                 addFields(enclosed);
             }
         }
+    }
+
+    /** A line of JSON Lines may be an envelope of records if it is malformed, or has no column that the policy names. */
+    private void addEnvelopedRecords(RecordParser line) {
+        if (schema.getPolicy().format() != Policy.Format.JSONL || schema.getSubjectColumn() < 0) {
+            return;
+        }
+        if (!labels.framing.isAligned()
+                || (line.getFieldLength(schema.getSubjectColumn()) == 0
+                        && schema.getPolicy().listNamedColumns().stream()
+                                .mapToInt(schema::findColumn)
+                                .allMatch(column -> column < 0 || line.getFieldLength(column) == 0))) {
+            Fragments.readEnvelopedRecords(decodeLine(line), schema).forEach(this::addFragments);
+        }
+    }
+
+    private String decodeLine(RecordParser line) {
+        return new String(
+                records.bytes(),
+                line.getRecordStart(),
+                line.getContentEnd() - line.getRecordStart(),
+                schema.getEncoding());
     }
 
     private RecordParser parseLine(String line) {

@@ -21,6 +21,7 @@ final class Fragments {
     static final int NO_COLUMN = -1;
 
     private static final int MAX_JOINED_FIELDS = 16;
+    private static final int MAX_INNER_OBJECTS = 64;
     /** A string, which may lack its closing quote, or a bare word. */
     private static final Pattern JSON_VALUE =
             Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\\\\?(\")?|[^\"{}\\[\\],\\t]++");
@@ -177,6 +178,30 @@ final class Fragments {
                 .flatMap(candidate -> splitMembers(candidate, schema).stream())
                 .distinct()
                 .toList();
+    }
+
+    /** Returns the columns' members of each object within {@code line} that has the subject column, as a record in an envelope has. */
+    static List<List<Fragment>> readEnvelopedRecords(String line, Schema schema) {
+        List<List<Fragment>> enveloped = new ArrayList<>();
+        int start = line.indexOf('{');
+        for (int count = 0; count < MAX_INNER_OBJECTS && (start = line.indexOf('{', start + 1)) >= 0; count++) {
+            List<Fragment> members = readMembers(line.substring(start, findObjectEnd(line, start)), schema).stream()
+                    .filter(member -> member.column() != NO_COLUMN && !member.isMapKey())
+                    .toList();
+            if (members.stream().anyMatch(member -> member.column() == schema.getSubjectColumn())) {
+                enveloped.add(members);
+            }
+        }
+        return enveloped;
+    }
+
+    /** Returns the index after the brace that closes the one at {@code start}, or the length of {@code line}. */
+    private static int findObjectEnd(String line, int start) {
+        int end = start + 1;
+        for (int depth = 1; depth > 0 && end < line.length(); end++) {
+            depth += line.charAt(end) == '{' ? 1 : line.charAt(end) == '}' ? -1 : 0;
+        }
+        return end;
     }
 
     /** Cuts {@code line} at each name, so a stray quote spoils one member. */
