@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cordon.ingest.testing.MemoryIngest;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What tells a record from a header. A slash ends a line. */
 class HeaderEvidenceTest {
+    private static final String EXPORT_POLICY =
+            "{format: csv, default: public, columns: {mrn: sensitive, day: public, charge: public}}";
     private static final String OPTIONAL_POLICY =
             "{format: csv, default: public, title_rows: 1, columns: {patient: sensitive}, optional: [patient]}";
 
@@ -162,5 +166,57 @@ class HeaderEvidenceTest {
                 "pending,Cy,Annex\n" + swappedRecords)) {
             assertThat(sanitize(policy.formatted(""), firstExport + records)).hasSize(5);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "%s",
+                "February/%s",
+                "(10 rows)/%s",
+                "Total,,8370,/%s",
+                "%s/",
+                "%s/---,---,---,---",
+                "%s/7,,5,ICU"
+            })
+    void refusesRenamedHeaderBesideOtherLines(String boundary) {
+        for (List<String> values : List.of(
+                List.of("MR1000%1$d", "2026-01-%1$d"),
+                List.of("219-09-40%1$d", "2026-01-%1$d"),
+                List.of("4821%1$d", "7300%1$d"),
+                List.of("Secret Pell", "Salem"))) {
+            String file = joinExports(
+                    values.getFirst() + "," + values.getLast(),
+                    boundary.formatted("origin,member,cost,unit"),
+                    values.getLast() + "," + values.getFirst());
+
+            assertThatThrownBy(() -> sanitize(EXPORT_POLICY, file), "values %s", values)
+                    .hasMessageContaining("a second header");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(10 rows)/Facility,North,Month,March/mrn,day,charge,ward",
+                "/Facility,North,Month,March/Printed,2026-02-01,Page,2/mrn,day,charge,ward",
+                "mrn,day,charge,ward/code,date,USD,text",
+                "Total,,8370,//North wing,,,/---,---,---,---",
+                "/unknown,pending,waived,ICU/NA,NA,NA,NA/"
+            })
+    void acceptsLinesOfWordsBetweenExportsOfOneOrder(String boundary) throws IOException {
+        String values = "4821%1$d,7300%1$d";
+
+        assertThat(sanitize(EXPORT_POLICY, joinExports(values, boundary, values)))
+                .contains("#|730028|5|ICU");
+    }
+
+    /** Each of the two value templates formats the first two fields from a row number. */
+    private static String joinExports(String firstValues, String boundary, String secondValues) {
+        return IntStream.range(10, 29)
+                .mapToObj(row -> row == 19
+                        ? boundary.replace('/', '\n')
+                        : (row < 19 ? firstValues : secondValues).formatted(row) + ",5,ICU")
+                .collect(Collectors.joining("\n", "mrn,day,charge,ward\n", "\n"));
     }
 }

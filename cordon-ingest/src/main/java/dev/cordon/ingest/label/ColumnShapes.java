@@ -50,6 +50,12 @@ final class ColumnShapes {
         return computeShape(record.getFieldData(), record.getFieldStart(field), record.getFieldLength(field));
     }
 
+    static int[] computeShapes(RecordParser record) {
+        return IntStream.range(0, record.getFieldCount())
+                .map(field -> computeShape(record, field))
+                .toArray();
+    }
+
     static int computeShape(String field) {
         byte[] bytes = field.getBytes(UTF_8);
         return computeShape(bytes, 0, bytes.length);

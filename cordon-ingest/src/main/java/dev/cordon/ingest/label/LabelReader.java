@@ -38,7 +38,7 @@ final class LabelReader {
     }
 
     private @Nullable Exclusion findExclusion() {
-        RepeatedHeaders.Kind header = headers.classifyRecord(record);
+        RepeatedHeaders.Kind header = headers.classifyRecord(record, framing.mayBeWithinQuotes());
         if (header == RepeatedHeaders.Kind.DIFFERENT) {
             problem = "a second header has other columns, or another order; ingest each export as a file."
                     + " If this line is the header below a title, set the policy's key 'title_rows'; if it is a record,"

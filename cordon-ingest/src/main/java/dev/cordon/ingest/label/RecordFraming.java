@@ -78,6 +78,11 @@ final class RecordFraming {
                 : defect == null || defect == Exclusion.UNDECODABLE || schema.isParquet();
     }
 
+    /** Whether the record may be a line of a misquoted field. */
+    boolean mayBeWithinQuotes() {
+        return record.getRecordStart() < quotedEnd;
+    }
+
     ColumnShapes getShapes() {
         if (shapes == null) {
             ColumnShapes sample = new ColumnShapes(schema);

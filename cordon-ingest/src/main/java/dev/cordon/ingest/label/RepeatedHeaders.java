@@ -15,6 +15,7 @@ import dev.cordon.ingest.table.RecordParser.Status;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +46,7 @@ final class RepeatedHeaders {
     private static final int SAMPLE_RECORDS = 2_000;
     private static final int MOVED_RECORDS = 3;
     private static final int MAX_RENAMED_HEADERS = 3;
+    private static final int MAX_TITLE_LINES = 8;
 
     enum Kind {
         NONE,
@@ -63,6 +65,12 @@ final class RepeatedHeaders {
     private int structuredStart = -1;
     /** The offset of the last well-formed record with a number or a code, or -1. */
     private int referenceStart = -1;
+    /** A ring buffer of the last values of {@link #referenceStart}, which has had {@code referenceCount} values. */
+    private final int[] recentStarts = new int[RecordSample.MAX_RECORDS];
+
+    private int referenceCount;
+    /** Whether the file's header or the start of a broken record, which lines of words may continue, followed {@link #referenceStart}. */
+    private boolean mayContinueEarlierLine;
     /** The distinct lines of a sample that have a column's name as a value, by that field's index and that column. */
     private @Nullable SetMultimap<List<Integer>, List<String>> linesByNamedField;
 
@@ -88,7 +96,7 @@ final class RepeatedHeaders {
     }
 
     /** Takes every record of the batch, in order. */
-    Kind classifyRecord(RecordParser record) {
+    Kind classifyRecord(RecordParser record, boolean mayBeWithinQuotes) {
         if (record.getStatus() == Status.BLANK || schema.getDelimiter() < 0 || schema.isParquet()) {
             return Kind.NONE;
         }
@@ -101,16 +109,21 @@ final class RepeatedHeaders {
         }
         if (kind == Kind.NONE
                 && !hasNumber
-                && previousStart >= 0
-                && (separatesSwappedColumns(previousStart, record)
-                        || precedesMovedValues(record)
-                        || replacesNumbers(previousStart, record))) {
+                && record.getFieldCount() == schema.getColumnCount()
+                && (isHeaderBetweenAdjacentRecords(previousStart, record)
+                        || (!mayBeWithinQuotes && isHeaderBetweenSamples(record)))) {
             kind = Kind.DIFFERENT;
         }
         structuredStart = hasNumber || hasStructuredField(record) ? record.getRecordStart() : -1;
         if (kind == Kind.NONE && structuredStart >= 0 && record.getStatus() == Status.WELL_FORMED) {
             referenceStart = structuredStart;
+            recentStarts[referenceCount++ % recentStarts.length] = referenceStart;
+            mayContinueEarlierLine = false;
         }
+        mayContinueEarlierLine |= kind == Kind.SAME
+                || (record.getStatus() == Status.MISALIGNED
+                        && record.getFieldCount() > 1
+                        && ColumnShapes.isStructured(ColumnShapes.computeShape(record, 0)));
         return kind == Kind.DIFFERENT && schema.getPolicy().hasSingleHeader() ? Kind.NONE : kind;
     }
 
@@ -335,13 +348,74 @@ final class RepeatedHeaders {
         return linesByNamedField.get(List.of(field, column)).size() >= 2;
     }
 
-    /** Finds a header of other names: after it, a column that may leave has the shape that a sensitive one had. */
-    private boolean separatesSwappedColumns(int previousStart, RecordParser line) {
-        if (line.getFieldCount() != schema.getColumnCount()) {
+    /** Finds a header of other names by the records directly before and after {@code line}. */
+    private boolean isHeaderBetweenAdjacentRecords(int previousStart, RecordParser line) {
+        return previousStart >= 0
+                && isRenamedHeader(
+                        line, readShapes(previousStart), readShapes(line.getRecordEnd()), line.getRecordEnd());
+    }
+
+    /** As {@link #isHeaderBetweenAdjacentRecords}, if a title, total, rule, blank line or sparse record is adjacent. */
+    private boolean isHeaderBetweenSamples(RecordParser line) {
+        if (referenceCount == 0 || mayContinueEarlierLine || hasStructuredField(line) || !hasFewUnstructuredLines()) {
             return false;
         }
-        int[] before = readShapes(previousStart);
-        int[] after = readShapes(line.getRecordEnd());
+        List<String> fields = listNames(line);
+        if (fields.lastIndexOf("") > 0
+                || Set.copyOf(fields).size() < fields.size()
+                || fields.stream().anyMatch(MISSING_VALUE.asMatchPredicate())) {
+            return false;
+        }
+        RecordSample before = sampleEarlierRecords(line);
+        RecordSample after = sampleLaterRecords(line);
+        return before.hasEnoughRecords()
+                && after.hasEnoughRecords()
+                && isRenamedHeader(
+                        line, before.computeModalShapes(), after.computeModalShapes(), after.getFirstRecordStart());
+    }
+
+    private RecordSample sampleEarlierRecords(RecordParser line) {
+        int start = referenceCount < recentStarts.length
+                ? records.preambleBytes()
+                : recentStarts[referenceCount % recentStarts.length];
+        return new RecordSample(records, start, line.getRecordStart());
+    }
+
+    private RecordSample sampleLaterRecords(RecordParser line) {
+        return new RecordSample(records, line.getRecordEnd(), records.length());
+    }
+
+    /**
+     * Whether {@code line} may belong to the title above a repetition of the file's header: no line between them has as
+     * many numbers or codes as {@code shapes}.
+     */
+    private boolean precedesSameHeader(RecordParser line, int[] shapes) {
+        RecordParser later = schema.createParser(records.bytes(), line.getRecordEnd(), records.length());
+        for (int count = 0; count < MAX_TITLE_LINES && later.parseNextRecord(); count++) {
+            if (later.getStatus() != Status.BLANK && countNames(later) > 0 && compareNames(later) == Kind.SAME) {
+                return true;
+            }
+            if (countStructuredShapes(readShapes(later.getRecordStart())) >= countStructuredShapes(shapes)) {
+                return false;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * @param before the shapes of the columns before {@code line}
+     * @param after their shapes after {@code line}
+     * @param nextStart the offset of the next record
+     */
+    private boolean isRenamedHeader(RecordParser line, int[] before, int[] after, int nextStart) {
+        return (separatesSwappedColumns(line, before, after)
+                        || precedesMovedValues(line, nextStart)
+                        || replacesNumbers(line, before, after))
+                && !precedesSameHeader(line, before);
+    }
+
+    /** Whether, after {@code line}, a column that may leave has the shape that a sensitive one had. */
+    private boolean separatesSwappedColumns(RecordParser line, int[] before, int[] after) {
         List<Integer> changed = IntStream.range(0, Math.min(before.length, after.length))
                 .filter(column -> before[column] != after[column] && line.getFieldLength(column) > 0)
                 .boxed()
@@ -357,10 +431,9 @@ final class RepeatedHeaders {
      * As {@link #separatesSwappedColumns}, for columns of one shape: in each of the next records, a sensitive column has an
      * earlier value of a column that may leave, and that column has a new one.
      */
-    private boolean precedesMovedValues(RecordParser line) {
+    private boolean precedesMovedValues(RecordParser line, int nextStart) {
         int columnCount = schema.getColumnCount();
-        if (line.getFieldCount() != columnCount
-                || IntStream.range(1, columnCount).anyMatch(field -> line.getFieldLength(field) == 0)) {
+        if (IntStream.range(1, columnCount).anyMatch(field -> line.getFieldLength(field) == 0)) {
             return false;
         }
         RecordParser earlier = schema.createParser(
@@ -371,7 +444,7 @@ final class RepeatedHeaders {
                 columnsByValue.put(earlier.getFieldText(field), field);
             }
         }
-        RecordParser later = schema.createParser(records.bytes(), line.getRecordEnd(), records.length());
+        RecordParser later = schema.createParser(records.bytes(), nextStart, records.length());
         Set<List<Integer>> moves = Set.of();
         int recordCount = 0;
         while (recordCount < MOVED_RECORDS && later.parseNextRecord() && later.getStatus() == Status.WELL_FORMED) {
@@ -384,35 +457,19 @@ final class RepeatedHeaders {
     }
 
     /**
-     * For a table in which a sensitive column and one that may leave both hold words, so that no shape shows their swap:
-     * whether {@code line} has only distinct new words, between records that have several numbers or codes. One
-     * number or code suffices if the word counts of two such columns are swapped after {@code line}.
+     * For a table in which a sensitive column and one that may leave both hold words or have one shape, so that
+     * no shape shows their swap: whether {@code line} has only distinct new words, between records that have several
+     * numbers or codes. One number or code suffices if the word counts of two such columns are swapped after {@code line}.
      */
-    private boolean replacesNumbers(int previousStart, RecordParser line) {
-        if (line.getFieldCount() != schema.getColumnCount()
-                || schema.getPolicy().hasSingleHeader()
-                || hasStructuredField(line)) {
+    private boolean replacesNumbers(RecordParser line, int[] before, int[] after) {
+        if (schema.getPolicy().hasSingleHeader() || hasStructuredField(line)) {
             return false;
         }
-        int[] before = readShapes(previousStart);
-        List<Schema.Column> wordColumns = IntStream.range(0, before.length)
-                .filter(column -> !ColumnShapes.isStructured(before[column]))
-                .mapToObj(schema::getColumn)
-                .toList();
         List<String> fields = listNames(line);
-        boolean isContinuation = new String(
-                        records.bytes(), previousStart, line.getRecordStart() - previousStart, ISO_8859_1)
-                .stripTrailing()
-                .endsWith("\\");
-        long structuredCount = Math.min(
-                before.length - wordColumns.size(),
-                IntStream.of(readShapes(line.getRecordEnd()))
-                        .filter(ColumnShapes::isStructured)
-                        .count());
-        return !isContinuation
+        long structuredCount = Math.min(countStructuredShapes(before), countStructuredShapes(after));
+        return !isContinuation(line)
                 && structuredCount > 0
-                && wordColumns.stream().anyMatch(Schema.Column::isSensitive)
-                && !wordColumns.stream().allMatch(Schema.Column::isSensitive)
+                && hasInterchangeableColumns(before)
                 && !fields.contains("")
                 && Set.copyOf(fields).size() == fields.size()
                 && fields.stream().noneMatch(MAIL_ADDRESS.asMatchPredicate())
@@ -423,11 +480,32 @@ final class RepeatedHeaders {
                                         .matches()
                                 || isCodeWithoutDigits(line.getFieldText(column), column))
                 && (structuredCount > 1
-                        || (hasFewUnstructuredLines() && WordCounts.areColumnsSwappedAfter(line, records)))
+                        || (hasFewUnstructuredLines()
+                                && sampleEarlierRecords(line).areWordCountsSwappedIn(sampleLaterRecords(line))))
                 && !sharesValueWithRecord(line, fields);
     }
 
-    /** Among many records without a number or code, one would precede swapped word counts by chance. */
+    /** Whether the last non-blank line before {@code line} ends with a backslash. */
+    private boolean isContinuation(RecordParser line) {
+        int index = line.getRecordStart() - 1;
+        while (index >= 0 && Character.isWhitespace(records.bytes()[index])) {
+            index--;
+        }
+        return index >= 0 && records.bytes()[index] == '\\';
+    }
+
+    /** Whether a sensitive column and one that may leave have equal {@code shapes}, or both have no number or code. */
+    private boolean hasInterchangeableColumns(int[] shapes) {
+        SetMultimap<Boolean, Integer> shapesBySensitivity = HashMultimap.create();
+        for (int column = 0; column < shapes.length; column++) {
+            shapesBySensitivity.put(
+                    schema.getColumn(column).isSensitive(),
+                    ColumnShapes.isStructured(shapes[column]) ? shapes[column] : 0);
+        }
+        return !Collections.disjoint(shapesBySensitivity.get(true), shapesBySensitivity.get(false));
+    }
+
+    /** Among many records without a number or code, one would resemble a header by chance. */
     private boolean hasFewUnstructuredLines() {
         if (unstructuredLineCount < 0) {
             Set<List<String>> lines = new HashSet<>();
@@ -486,13 +564,15 @@ final class RepeatedHeaders {
         return moves;
     }
 
+    private static long countStructuredShapes(int[] shapes) {
+        return IntStream.of(shapes).filter(ColumnShapes::isStructured).count();
+    }
+
     /** Empty unless a well-formed record starts at {@code offset}. */
     private int[] readShapes(int offset) {
         RecordParser record = schema.createParser(records.bytes(), offset, records.length());
         return record.parseNextRecord() && record.getStatus() == Status.WELL_FORMED
-                ? IntStream.range(0, record.getFieldCount())
-                        .map(field -> ColumnShapes.computeShape(record, field))
-                        .toArray()
+                ? ColumnShapes.computeShapes(record)
                 : new int[0];
     }
 
