@@ -7,8 +7,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 - From reading: `link open` misses a lost purge, deletion or replacing ingest that followed [a task's lost rename](bug-restore-loses-rename-by-task.md).
 - A catalog that is empty by mistake accepts ingests if two workers have new disks and no worker with an earlier disk runs.
-- Labels under faults were tried only briefly: no copy left after 12 ingests, each with a worker or coordinator killed or paused
-  1 to 3 s after its start. Faults during a `relabel` or a withdrawal were not tried.
 - The search for filter operands is no proof. It assumes that all parsers of the line, and all branches of one, give the same columns.
 
 ## Possible wrong answers and loss
