@@ -42,6 +42,8 @@ final class ReplicaPlanner {
     private static final class Block {
         final String id;
         long holders;
+        /** Former holders that have not confirmed the deletion of their replica. */
+        long undeleted;
         /** Members that are fetching a replica. */
         long copying;
 
@@ -62,7 +64,7 @@ final class ReplicaPlanner {
     private final SequencedSet<Block> staged = new LinkedHashSet<>();
 
     private final SequencedSet<Block> unreconciled = new LinkedHashSet<>();
-    /** For each removed block, the members that have not confirmed its deletion. */
+    /** For each block, the members that have not confirmed a deletion, or whose copy was running at its removal. */
     private final Map<String, Long> deletingMembersByBlock = new HashMap<>();
 
     /** For each block that is being copied from another group, the member that fetches it. */
@@ -127,7 +129,7 @@ final class ReplicaPlanner {
     OptionalInt startImport(String blockId) {
         long owners = chooseOwners(blockId, findHolders(blockId));
         if (owners == 0) {
-            output.withdrawBlock(blockId);
+            withdrawUnlessDeleting(blockId);
             return OptionalInt.empty();
         }
         int member = Long.numberOfTrailingZeros(owners);
@@ -160,6 +162,7 @@ final class ReplicaPlanner {
 
     /** The member, whose disk may be full, owns no further block for a while. */
     void onCopyFailed(int member, String blockId) {
+        endDeletion(blockId, member);
         failImport(member, blockId);
         Block block = blocks.get(blockId);
         if (block != null) {
@@ -170,14 +173,14 @@ final class ReplicaPlanner {
     }
 
     /**
-     * Withdraws the block once its holders have deleted it. A replica that appears later, from a copy or a member that
-     * returns, is announced again.
+     * Withdraws the block once all replicas, surplus ones included, are deleted and its running copies have ended. A
+     * replica that appears later, from a copy or a member that returns, is announced again.
      */
     void removeBlock(String blockId) {
         Block block = blocks.get(blockId);
         if (block != null) {
-            deletingMembersByBlock.merge(blockId, block.holders, (first, second) -> first | second);
-            MemberSets.toList(block.holders).forEach(member -> output.removeReplica(member, blockId));
+            removeReplicas(block, block.holders);
+            addDeletingMembers(blockId, block.copying);
             forget(block);
         }
     }
@@ -202,7 +205,7 @@ final class ReplicaPlanner {
 
     private void failImport(int member, String blockId) {
         if (importingMemberByBlock.remove(blockId, member) && !blocks.containsKey(blockId)) {
-            output.withdrawBlock(blockId);
+            withdrawUnlessDeleting(blockId);
         }
     }
 
@@ -237,8 +240,7 @@ final class ReplicaPlanner {
                 announceBlock(block);
             }
             if (clockNanos.getAsLong() >= block.retainUntilNanos) {
-                MemberSets.toList(block.holders & ~owners).forEach(member -> output.removeReplica(member, block.id));
-                block.holders = owners;
+                removeReplicas(block, block.holders & ~owners);
             }
             return true;
         }
@@ -286,6 +288,11 @@ final class ReplicaPlanner {
 
     private void dropHolder(Block block, int member) {
         block.holders &= ~MemberSets.of(member);
+        block.undeleted &= ~MemberSets.of(member);
+        if (block.holders == 0) {
+            // The block must stay announced while a replica exists, or no purge would wait for its deletion.
+            block.holders = block.undeleted;
+        }
         if (block.holders == 0) {
             forget(block);
         } else {
@@ -305,8 +312,26 @@ final class ReplicaPlanner {
         blocks.remove(block.id);
         staged.remove(block);
         unreconciled.remove(block);
-        if (!deletingMembersByBlock.containsKey(block.id)) {
-            output.withdrawBlock(block.id);
+        withdrawUnlessDeleting(block.id);
+    }
+
+    /** The coordinator takes a withdrawal as the confirmation that no live member has a replica. */
+    private void withdrawUnlessDeleting(String blockId) {
+        if (!deletingMembersByBlock.containsKey(blockId)) {
+            output.withdrawBlock(blockId);
+        }
+    }
+
+    private void removeReplicas(Block block, long members) {
+        block.holders &= ~members;
+        block.undeleted |= members;
+        addDeletingMembers(block.id, members);
+        MemberSets.toList(members).forEach(member -> output.removeReplica(member, block.id));
+    }
+
+    private void addDeletingMembers(String blockId, long members) {
+        if (members != 0) {
+            deletingMembersByBlock.merge(blockId, members, (first, second) -> first | second);
         }
     }
 

@@ -172,6 +172,10 @@ public final class BlockStore {
     /** Reports the removal only once the file is gone, and repeats a deletion that fails. */
     synchronized void removeBlock(String blockId) {
         if (!blockIds.contains(blockId) && !undeletedIds.contains(blockId)) {
+            // The leader waits for this report, and may have learned of an upload after the block's deletion.
+            if (listener != null) {
+                listener.onBlockRemoved(blockId);
+            }
             return;
         }
         try {

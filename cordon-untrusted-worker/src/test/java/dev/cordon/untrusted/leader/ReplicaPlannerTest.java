@@ -24,6 +24,7 @@ class ReplicaPlannerTest implements ReplicaPlanner.Output {
             Stream.<Set<String>>generate(HashSet::new).limit(MEMBER_COUNT).toList();
     private final Set<String> announced = new HashSet<>();
     private final Set<Integer> fullDisks = new HashSet<>();
+    private final Set<Integer> readOnlyDisks = new HashSet<>();
     private final Deque<Runnable> pendingCopies = new ArrayDeque<>();
     private long nowNanos;
     private int copyCount;
@@ -138,6 +139,69 @@ class ReplicaPlannerTest implements ReplicaPlanner.Output {
         assertThat(disks).noneMatch(disk -> disk.contains("block0"));
     }
 
+    @Test
+    void removalWaitsForAnUndeletedSurplusReplica() {
+        int member = addUndeletedSurplusReplica("block0");
+
+        planner.removeBlock("block0");
+        runFor(1);
+        assertThat(announced).contains("block0");
+
+        readOnlyDisks.clear();
+        removeReplica(member, "block0");
+        runFor(1);
+        assertThat(announced).doesNotContain("block0");
+    }
+
+    @Test
+    void undeletedSurplusReplicaRepairsABlockWhoseOwnersAreLost() {
+        addUndeletedSurplusReplica("block0");
+
+        MemberSets.toList(planner.findHolders("block0")).forEach(planner::removeMember);
+        runFor(30);
+
+        assertThat(announced).contains("block0");
+        assertThat(MemberSets.toList(planner.findHolders("block0")))
+                .hasSize(2)
+                .allMatch(member -> disks.get(member).contains("block0"));
+    }
+
+    @Test
+    void failedImportDoesNotConfirmAPendingDeletion() {
+        readOnlyDisks.addAll(MemberSets.toList(planner.findHolders("block0")));
+        planner.removeBlock("block0");
+
+        planner.onCopyFailed(planner.startImport("block0").orElseThrow(), "block0");
+
+        assertThat(announced).contains("block0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removalWaitsForARunningCopy(boolean copySucceeds) {
+        int member = Long.numberOfTrailingZeros(planner.findHolders("block0"));
+        disks.get(member).remove("block0");
+        planner.onReplicaRemoved(member, "block0");
+        planner.tick();
+        Runnable runningCopy = pendingCopies.removeFirst();
+
+        planner.removeBlock("block0");
+        runFor(1);
+        assertThat(announced).contains("block0");
+
+        if (copySucceeds) {
+            runningCopy.run();
+            runFor(1);
+            // The coordinator answers the new announcement with another removal.
+            planner.removeBlock("block0");
+        } else {
+            planner.onCopyFailed(member, "block0");
+        }
+        runFor(1);
+        assertThat(announced).doesNotContain("block0");
+        assertThat(disks).noneMatch(disk -> disk.contains("block0"));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5})
     void losesNoBlockWhileOneDiskAtATimeIsErased(int seed) {
@@ -175,7 +239,7 @@ class ReplicaPlannerTest implements ReplicaPlanner.Output {
 
     @Override
     public void removeReplica(int member, String blockId) {
-        if (disks.get(member).remove(blockId)) {
+        if (!readOnlyDisks.contains(member) && disks.get(member).remove(blockId)) {
             pendingCopies.add(() -> planner.onReplicaRemoved(member, blockId));
         }
     }
@@ -188,6 +252,16 @@ class ReplicaPlannerTest implements ReplicaPlanner.Output {
     @Override
     public void withdrawBlock(String blockId) {
         announced.remove(blockId);
+    }
+
+    /** Returns the member that has the replica. */
+    private int addUndeletedSurplusReplica(String blockId) {
+        int member = Long.numberOfTrailingZeros(~planner.findHolders(blockId));
+        readOnlyDisks.add(member);
+        disks.get(member).add(blockId);
+        planner.onReplicaAdded(member, blockId);
+        runFor(1);
+        return member;
     }
 
     private void startMember(int member) {

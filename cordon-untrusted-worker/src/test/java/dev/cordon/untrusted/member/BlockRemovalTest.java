@@ -32,6 +32,17 @@ class BlockRemovalTest implements BlockStore.Listener {
         assertThat(file).doesNotExist();
     }
 
+    @Test
+    void theRemovalOfAnAbsentBlockIsConfirmed(@TempDir Path directory) throws Exception {
+        String blockId = "0".repeat(32);
+        BlockStore store = new BlockStore(directory);
+        store.setListener(this);
+
+        store.removeBlock(blockId);
+
+        assertThat(removedIds).containsExactly(blockId);
+    }
+
     @Override
     public void onInventory(List<String> blockIds) {}
 
