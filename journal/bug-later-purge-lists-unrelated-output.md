@@ -5,4 +5,4 @@
 - **Cause:** `StoredJob.purged_paths` was never cleared.
 - **Fix:** A purge that erases versions first clears the overlapping entries.
 - **Test:** The last assertion of `PurgeAndReplaceTest.repeatedPurgeListsTheOutputsDerivedUnderAFormerPath`. It was not run without the fix; the tester's script failed without it.
-- **Cost:** An interrupted purge lists those outputs again only if it is repeated before its path gets new files.
+- **Cost:** It caused [parent-purge-loses-derived-outputs](bug-parent-purge-loses-derived-outputs.md).

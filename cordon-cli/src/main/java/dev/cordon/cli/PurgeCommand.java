@@ -53,6 +53,7 @@ final class PurgeCommand implements Callable<Integer> {
         try (Transport transport = cluster.openTransport()) {
             ObjectNode json = Json.createObject();
             List<String> lines = new ArrayList<>();
+            boolean hasDerivedOutputs = false;
             if (!target.isStatus) {
                 String path = target.path;
                 ChangeResult result = new CatalogClient(transport.getCoordinator()).purgePath(path);
@@ -60,6 +61,7 @@ final class PurgeCommand implements Callable<Integer> {
                     throw new FileNotFoundException(path + " has no file and no old version");
                 }
                 describePurge(path, result, json, lines);
+                hasDerivedOutputs = result.getDerivedOutputsCount() > 0;
             }
             boolean isDictionaryErased = true;
             try {
@@ -83,10 +85,23 @@ final class PurgeCommand implements Callable<Integer> {
             } else {
                 lines.forEach(System.out::println);
             }
+            if (hasDerivedOutputs && !System.out.checkError()) {
+                acknowledgePurge(transport, target.path);
+            }
             return !isDictionaryErased
                             || (target.isStatus && !receipt.pendingNodeIds().isEmpty())
                     ? Failures.EXIT_FAILURE
                     : 0;
+        }
+    }
+
+    /** The purge is complete without the acknowledgement, so a failure does not change the exit status. */
+    private static void acknowledgePurge(Transport transport, String path) {
+        try {
+            new CatalogClient(transport.getCoordinator()).acknowledgePurge(path);
+        } catch (IOException e) {
+            System.err.println(
+                    "cordon: warning: the next purge of " + path + " may list these outputs again. " + e.getMessage());
         }
     }
 

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cordon.protocol.DeflatedMessages;
 import dev.cordon.protocol.TableReferences;
+import dev.cordon.protocol.catalog.AcknowledgePurge;
 import dev.cordon.protocol.catalog.BackUpRequest;
 import dev.cordon.protocol.catalog.CatalogServiceGrpc;
 import dev.cordon.protocol.catalog.CatalogServiceGrpc.CatalogServiceBlockingStub;
@@ -321,6 +322,12 @@ public final class CatalogClient {
     /** Removes the path and its old versions from the catalog. Workers then delete the replicas. */
     public ChangeResult purgePath(String path) throws IOException {
         return applyChange(Change.newBuilder().setPurge(Purge.newBuilder().setPath(path)));
+    }
+
+    /** Until this call, every purge that overlaps {@code path} lists the derived outputs of the purge of {@code path}. */
+    public void acknowledgePurge(String path) throws IOException {
+        applyChange(Change.newBuilder()
+                .setAcknowledgePurge(AcknowledgePurge.newBuilder().setPath(path)));
     }
 
     public PurgeState getPurgeState() throws IOException {

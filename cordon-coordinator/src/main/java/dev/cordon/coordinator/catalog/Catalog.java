@@ -201,6 +201,8 @@ public final class Catalog {
             case RENAME -> result.setFileCount(namespace.renamePath(change.getRename(), timeMillis));
             case SET_HELD -> result.setFileCount(namespace.setHeld(change.getSetHeld()));
             case PURGE -> result = purgePath(change.getPurge().getPath(), timeMillis);
+            case ACKNOWLEDGE_PURGE ->
+                jobs.acknowledgePurge(change.getAcknowledgePurge().getPath());
             case DECLARE_INGEST -> publisher.declareIngest(change.getDeclareIngest(), timeMillis);
             case COMMIT_DICTIONARY_MERGE ->
                 publisher.commitDictionaryMerge(change.getCommitDictionaryMerge(), timeMillis, user);

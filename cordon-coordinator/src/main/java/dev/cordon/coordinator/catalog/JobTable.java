@@ -502,7 +502,25 @@ final class JobTable {
         }
     }
 
-    /** A purge that erases versions at {@code path} repeats no earlier purge. */
+    /** Records that a receipt has listed the outputs that depend on the purged paths at or below {@code path}. */
+    void acknowledgePurge(String path) {
+        jobs.replaceAll((_, job) -> {
+            if (job.getUnacknowledgedPurgedPathsCount() == 0) {
+                return job;
+            }
+            StoredJob.Builder updated = job.toBuilder().clearUnacknowledgedPurgedPaths();
+            for (String purgedPath : job.getUnacknowledgedPurgedPathsList()) {
+                if (CatalogPaths.isWithin(purgedPath, path)) {
+                    updated.addPurgedPaths(purgedPath);
+                } else {
+                    updated.addUnacknowledgedPurgedPaths(purgedPath);
+                }
+            }
+            return updated.build();
+        });
+    }
+
+    /** A purge that erases versions at {@code path} repeats no acknowledged purge. */
     void clearPurgedPaths(String path) {
         jobs.replaceAll((_, job) -> job.getPurgedPathsCount() == 0
                 ? job
@@ -525,7 +543,9 @@ final class JobTable {
             }
             boolean isMissed = firstPurge.isTainted(job) && !repeatedPurge.isTainted(job);
             return repeatedPurge.redactIfTainted(
-                    isMissed ? job.toBuilder().addPurgedPaths(path).build() : job);
+                    isMissed
+                            ? job.toBuilder().addUnacknowledgedPurgedPaths(path).build()
+                            : job);
         });
     }
 

@@ -47,7 +47,11 @@ final class ReportRedactor {
     }
 
     boolean isTainted(StoredJob job) {
-        return Stream.of(job.getReport().getInputPathsList(), job.getSideFilePathsList(), job.getPurgedPathsList())
+        return Stream.of(
+                                job.getReport().getInputPathsList(),
+                                job.getSideFilePathsList(),
+                                job.getPurgedPathsList(),
+                                job.getUnacknowledgedPurgedPathsList())
                         .flatMap(List::stream)
                         .anyMatch(input -> CatalogPaths.isOverlappingAny(input, taintedPaths))
                 || job.getPathStatesList().stream().anyMatch(this::isTainted);

@@ -257,6 +257,7 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
             case MAKE_DIRECTORY, SET_MODIFIED_TIME, DELETE, RENAME, START_RUN, UPDATE_RUN -> true;
             case SET_HELD,
                     PURGE,
+                    ACKNOWLEDGE_PURGE,
                     COMMIT_DICTIONARY_MERGE,
                     CHANGE_DICTIONARY,
                     WITHDRAW_BLOCKS,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
+import dev.cordon.protocol.catalog.AcknowledgePurge;
 import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.ClusterSetting;
 import dev.cordon.protocol.catalog.Delete;
@@ -70,8 +71,31 @@ class PurgeAndReplaceTest {
                         .extracting(DerivedOutput::getOutputPath)
                         .containsExactly("/first", "/second"));
         assertThat(purgePath("/other").getDerivedOutputsList()).isEmpty();
+        acknowledgePurge("/archive");
+        assertThat(purgePath("/archive").getDerivedOutputsList()).hasSize(2);
         writeFiles("/archive");
         assertThat(purgePath("/archive").getDerivedOutputsList()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/visits/other, /visits", "/visits/day1/new, /visits/day1", "/visits/day1/new, /visits/day1/new"})
+    void overlappingPurgeKeepsTheOutputsOfAnInterruptedPurge(String newPath, String overlappingPath) {
+        writeFiles("/staging/file", "/visits/day0");
+        runJob("/derived", "/staging/file", "part");
+        driver.renamePath("/staging", "/visits/day1", false);
+        assertThat(purgePath("/visits/day1").getDerivedOutputsList()).hasSize(1);
+        acknowledgePurge("/visits/day0");
+        writeFiles(newPath);
+
+        assertThat(List.of(purgePath(overlappingPath), purgePath("/visits/day1")))
+                .allSatisfy(result -> assertThat(result.getDerivedOutputsList())
+                        .extracting(DerivedOutput::getOutputPath)
+                        .containsExactly("/derived"));
+    }
+
+    private void acknowledgePurge(String path) {
+        driver.applyChange(driver.createChange()
+                .setAcknowledgePurge(AcknowledgePurge.newBuilder().setPath(path)));
     }
 
     private String createJobBlobId(long jobId) {
