@@ -102,6 +102,11 @@ public final class CombiningShuffle implements Shuffle {
                         : analyze(job).classFile().getBytecode());
     }
 
+    /** Lets the rewritten reducers of {@code code} be collected. */
+    public static void releaseCode(JobCode code) {
+        SHARED_LOADERS.asMap().keySet().removeIf(rewrite -> rewrite.code() == code);
+    }
+
     private static ReducerAnalysis.Decomposed analyze(LoadedJob job) {
         return switch (ReducerAnalyzer.analyze(job.code(), job.configuration())) {
             case ReducerAnalysis.Decomposed decomposed -> decomposed;

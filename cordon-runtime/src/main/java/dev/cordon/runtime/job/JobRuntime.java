@@ -138,6 +138,7 @@ public final class JobRuntime {
     public static void releaseCode(JobCode code) {
         code.listVariants().forEach(JobRuntime::releaseCode);
         BlockMapperFactory.releaseCode(code);
+        CombiningShuffle.releaseCode(code);
         JobClassLoaders.releaseCode(code);
     }
 

@@ -21,11 +21,13 @@ import dev.cordon.runtime.hadoop.InputBuffer;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.hadoop.OutputBuffer;
+import dev.cordon.runtime.job.JobRuntime;
 import dev.cordon.runtime.shuffle.OrderedShuffle;
 import dev.cordon.runtime.shuffle.Shuffle;
 import dev.cordon.runtime.shuffle.SpillSpace;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -71,11 +73,15 @@ class CombiningShuffleTest {
     }
 
     private static LoadedJob createJob(String name) {
+        return createJob(name, code);
+    }
+
+    private static LoadedJob createJob(String name, JobCode jobCode) {
         return cases.stream()
                 .filter(reducer -> reducer.name().equals(name))
                 .findFirst()
                 .orElseThrow()
-                .createJob(code, 3);
+                .createJob(jobCode, 3);
     }
 
     private static EmissionBatch generateSlice(LoadedJob job, int sliceIndex, int rowCount, int keyCount)
@@ -101,6 +107,30 @@ class CombiningShuffleTest {
             }
             return ShuffleDriver.reduce(job, ordered, List.of(buffer), spillSpace);
         }
+    }
+
+    @Test
+    void releasedCodeIsCollected() throws Exception {
+        WeakReference<JobCode> released = reduceAndReleaseCode();
+        for (int collectionCount = 0; collectionCount < 100 && !released.refersTo(null); collectionCount++) {
+            System.gc();
+            Thread.sleep(100);
+        }
+
+        assertThat(released.get()).isNull();
+    }
+
+    private static WeakReference<JobCode> reduceAndReleaseCode() throws IOException {
+        JobCode copy = code.replaceClasses(Map.of());
+        LoadedJob job = createJob("ArraySums", copy);
+        SpillSpace spillSpace = new SpillSpace(directory.resolve("released"), 1 << 28);
+        Shuffle shuffle = CombiningShuffle.create(job);
+        try (Shuffle.MapOutputBuffer buffer = shuffle.createBuffer(spillSpace)) {
+            buffer.addBatch(0, generateSlice(job, 0, 100, 10));
+            ShuffleDriver.reduce(job, shuffle, List.of(buffer), spillSpace);
+        }
+        JobRuntime.releaseCode(copy);
+        return new WeakReference<>(copy);
     }
 
     @ParameterizedTest
