@@ -1,5 +1,6 @@
 package dev.cordon.analysis;
 
+import dev.cordon.jvm.ClassFileSizes;
 import dev.cordon.jvm.HadoopClassPath;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,9 +21,6 @@ final class JarClasses {
     private static final String CLASS_SUFFIX = ".class";
     private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
-    /** An estimate for a class's name and its entries in maps. */
-    private static final int OVERHEAD_BYTES_PER_CLASS = 256;
-
     private interface EntryVisitor {
         void visitEntry(String internalName, JarFile jar, JarEntry entry) throws IOException;
     }
@@ -40,7 +38,8 @@ final class JarClasses {
         visitClasses(jars, (name, _, entry) -> {
             if (!HadoopClassPath.takesPrecedence(name, prefersJobClasses)
                     && unreadNames.add(name)
-                    && heapBytes.addAndGet(entry.getSize() + OVERHEAD_BYTES_PER_CLASS) > MAX_HEAP_BYTES) {
+                    && heapBytes.addAndGet(entry.getSize() + ClassFileSizes.OVERHEAD_BYTES_PER_CLASS)
+                            > MAX_HEAP_BYTES) {
                 throw new ZipException(
                         "the class files need more than " + (MAX_HEAP_BYTES >> 20)
                                 + " MiB of heap, which is a third of the worker's; remove unused libraries, or raise the worker heap");

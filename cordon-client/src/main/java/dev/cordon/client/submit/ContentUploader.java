@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
+import dev.cordon.jvm.ClassFileSizes;
 import dev.cordon.storage.CatalogClient;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 
@@ -32,6 +34,7 @@ final class ContentUploader {
     private final Cache<String, Boolean> confirmedPaths =
             CacheBuilder.newBuilder().expireAfterWrite(CONFIRMATION_LIFETIME).build();
     private final Map<String, String> pathsByLocalJar = new HashMap<>();
+    private final Map<String, Long> classBytesByJarPath = new ConcurrentHashMap<>();
 
     ContentUploader(FileSystem files, CatalogClient catalog) {
         this.catalog = catalog;
@@ -43,13 +46,27 @@ final class ContentUploader {
         String key = jar + ":" + Files.size(jar) + ":" + Files.getLastModifiedTime(jar);
         String path = pathsByLocalJar.get(key);
         ByteSource content = MoreFiles.asByteSource(jar);
-        path = path == null ? uploadJar(content) : upload(path, content);
+        path = upload(path == null ? computeJarPath(content) : path, content);
+        classBytesByJarPath.computeIfAbsent(path, _ -> ClassFileSizes.estimateHeapBytes(jar));
         pathsByLocalJar.put(key, path);
         return path;
     }
 
     String uploadJar(ByteSource content) throws IOException {
-        return upload(JARS_DIRECTORY + content.hash(Hashing.sha256()) + ".jar", content);
+        String path = upload(computeJarPath(content), content);
+        classBytesByJarPath.computeIfAbsent(path, _ -> ClassFileSizes.estimateHeapBytes(content::openStream));
+        return path;
+    }
+
+    /** Returns the heap that the class files of {@code jarPaths}, which this object has returned, take in a worker. */
+    long sumClassBytes(List<String> jarPaths) {
+        return jarPaths.stream()
+                .mapToLong(path -> classBytesByJarPath.getOrDefault(path, 0L))
+                .sum();
+    }
+
+    private static String computeJarPath(ByteSource content) throws IOException {
+        return JARS_DIRECTORY + content.hash(Hashing.sha256()) + ".jar";
     }
 
     /** Keeps {@code name}, under which a task finds the file. */

@@ -207,6 +207,7 @@ final class StagedJob {
                 .setOutputRule(outputRule)
                 .setHadoopJobId(jobId.toString())
                 .setPlacement(options.placement())
+                .setClassBytes(session.getRunner().getUploader().sumClassBytes(spec.getJarPathsList()))
                 .setAllowsReuse(options.allowsReuse())
                 .setPriority(session.getDriver().priority())
                 .setDeadlineMillis(options.deadlineMillis())

@@ -55,6 +55,7 @@ final class ScheduledJob {
     final List<CompactFile> inputs;
     final JobQueue.Share share;
     final long submittedNanos;
+    final long settingsBytes;
 
     final JobReport.Builder report;
 
@@ -75,6 +76,11 @@ final class ScheduledJob {
     boolean hasStablePartitions;
     /** Why the job is planned without an analysis; empty when it is analyzed. */
     String unanalyzedReason = "";
+
+    /** Set by {@link HeapAdmission}, and never reset. Until then, no worker is sent the job. */
+    boolean isAdmitted;
+    /** Whether {@link HeapAdmission} has deferred the job. */
+    boolean awaitsHeap;
 
     /** Changed only by {@link #enterPhase}. */
     Phase phase = Phase.UNPLANNED;
@@ -124,6 +130,10 @@ final class ScheduledJob {
         id = job.report().getId();
         spec = job.spec();
         inputs = job.inputs();
+        settingsBytes = spec.getSettingsMap().entrySet().stream()
+                .mapToLong(setting ->
+                        (long) setting.getKey().length() + setting.getValue().length())
+                .sum();
         this.share = share;
         submittedNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(job.ageMillis());
         report = job.report().toBuilder().clearExternalWrites().clearChangedLocalPaths();

@@ -250,6 +250,9 @@ public final class Scheduler implements UntrustedPool.Listener {
             report.setWaitingReason("the output needs " + MIN_OUTPUT_REPLICAS + " trusted workers, and "
                     + sessions.size() + " can be reached"
                     + refusalsByWorker.values().stream().map("; "::concat).collect(Collectors.joining()));
+        } else if (job.awaitsHeap) {
+            report.setWaitingReason(
+                    "the class files and settings of other jobs leave too little of a trusted worker's heap");
         } else if (job.plan.getIsolation() != Isolation.ISOLATION_SHARED
                 && sessions.values().stream().noneMatch(session -> session.admission.hasProcessSlot(job))) {
             report.setWaitingReason("each trusted worker already holds " + JobAdmission.MAX_JOB_PROCESSES
@@ -519,6 +522,7 @@ public final class Scheduler implements UntrustedPool.Listener {
         }
         session.threadCount = Math.max(1, hello.getThreadCount());
         session.incarnation = hello.getIncarnation();
+        session.heapBytes = hello.getHeapBytes();
         session.heapShortageCount = hello.getHeapShortageCount();
         refusalsByWorker.remove(session.workerId);
         avoidance.forgetWorker(session.workerId);

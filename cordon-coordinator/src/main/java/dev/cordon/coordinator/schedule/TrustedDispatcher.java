@@ -65,8 +65,12 @@ final class TrustedDispatcher {
 
     /** Plans on few workers, which then reuse their analysis of a class for its other jobs. */
     void dispatchPlans(long nowNanos) {
+        HeapAdmission.admitJobs(jobs.getAll(), sessions.values());
         for (ScheduledJob job : jobs.getAll()) {
-            if (job.phase == ScheduledJob.Phase.UNPLANNED && !job.isBackingOff(nowNanos) && !sessions.isEmpty()) {
+            if (job.phase == ScheduledJob.Phase.UNPLANNED
+                    && job.isAdmitted
+                    && !job.isBackingOff(nowNanos)
+                    && !sessions.isEmpty()) {
                 List<WorkerSession> preferred = sessions.values().stream()
                         .filter(session -> !job.avoidedWorkerIds.contains(session.workerId))
                         .toList();

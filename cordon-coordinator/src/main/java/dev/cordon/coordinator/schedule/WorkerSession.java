@@ -43,6 +43,8 @@ public final class WorkerSession {
 
     int threadCount;
     long incarnation;
+    /** Zero if unknown. */
+    long heapBytes;
 
     long heapShortageCount;
     long latestHeapShortageCount;

@@ -137,6 +137,7 @@ public final class TaskRunner implements AutoCloseable {
                 .createHello()
                 .setProtocolVersion(ProtocolVersion.CURRENT)
                 .setIncarnation(incarnation)
+                .setHeapBytes(Runtime.getRuntime().maxMemory())
                 .setHeapShortageCount(HeapGuard.getShortageCount())
                 .setThreadCount(services.transport().getConfig().threadCount())
                 .addAllStores(host.jobs.listIntactStores())
