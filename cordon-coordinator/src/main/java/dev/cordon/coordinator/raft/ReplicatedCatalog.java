@@ -92,16 +92,21 @@ public final class ReplicatedCatalog implements ClusterCatalog {
         });
     }
 
-    /** On the leader: whether every configured coordinator holds the records that are committed now, within {@code timeout}. */
-    public boolean waitForAllCoordinators(Duration timeout) throws InterruptedException {
+    /** On the leader: the match index of each coordinator that, after {@code timeout}, lacks a record that is committed now. */
+    public Map<String, Long> findLaggingCoordinators(Duration timeout) throws InterruptedException {
         long committedIndex = member.getRaftState().getKnownPosition().getLastEntryIndex();
         Stopwatch waitTime = Stopwatch.createStarted();
         while (true) {
             Map<String, Long> matchIndices = member.getRaftState().getMatchIndicesMap();
-            boolean isReplicated = member.listCoordinatorIds().stream()
-                    .allMatch(id -> id.equals(member.getId()) || matchIndices.getOrDefault(id, -1L) >= committedIndex);
-            if (isReplicated || waitTime.elapsed().compareTo(timeout) >= 0) {
-                return isReplicated;
+            Map<String, Long> laggingIndices = new HashMap<>();
+            for (String id : member.listCoordinatorIds()) {
+                long matchIndex = matchIndices.getOrDefault(id, -1L);
+                if (!id.equals(member.getId()) && matchIndex < committedIndex) {
+                    laggingIndices.put(id, matchIndex);
+                }
+            }
+            if (laggingIndices.isEmpty() || waitTime.elapsed().compareTo(timeout) >= 0) {
+                return laggingIndices;
             }
             Thread.sleep(REPLICATION_POLL_INTERVAL);
         }

@@ -14,6 +14,7 @@ import io.grpc.Status;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
@@ -36,6 +37,9 @@ public final class StorageManager {
     private final InstantSource clock;
     private @Nullable LeaderState leaderState;
     private long nextHorizonMillis;
+    private long recordedTerm = -1;
+    /** The match indices of the lagging coordinators, when their catalog was last recorded in {@code recordedTerm}. */
+    private Map<String, Long> recordedIndices = Map.of();
 
     private StorageManager(ReplicatedCatalog catalog, List<String> workerIds, InstantSource clock) {
         this.catalog = catalog;
@@ -84,11 +88,14 @@ public final class StorageManager {
     }
 
     private void recordLaggingCatalog() throws ExecutionException, InterruptedException {
-        boolean isLagging = !catalog.waitForAllCoordinators(REPLICATION_TIMEOUT);
+        long term = catalog.getLeadingTerm();
+        Map<String, Long> laggingIndices = catalog.findLaggingCoordinators(REPLICATION_TIMEOUT);
+        boolean isLagging = !laggingIndices.isEmpty();
+        boolean isCovered = term == recordedTerm && recordedIndices.entrySet().containsAll(laggingIndices.entrySet());
         boolean isRecorded =
                 !catalog.getLocalSetting(RecoverySettings.LAGGING_CATALOG).isEmpty();
         long lastVersion = isLagging ? catalog.readLocally(Catalog::getLastVersion) : 0;
-        if ((lastVersion != 0) != isRecorded) {
+        if ((lastVersion != 0) != isRecorded || (isRecorded && !isCovered)) {
             catalog.putSetting(
                             RecoverySettings.LAGGING_CATALOG,
                             SnapshotHeader.newBuilder()
@@ -96,6 +103,8 @@ public final class StorageManager {
                                     .build()
                                     .toByteString())
                     .get();
+            recordedTerm = term;
+            recordedIndices = laggingIndices;
         }
     }
 

@@ -43,6 +43,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -329,6 +330,61 @@ class CatalogIncarnationTest {
                 PurgeReceipt.collectConfirmations(cluster.transport);
                 return cluster.countReplicas(recovered.getBlocks(0).getBlobId()) == 0;
             });
+        }
+    }
+
+    @Test
+    void relabeledVersionLastsForASecondLaggingCoordinator() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 5, 2)) {
+            FileEntry deleted = cluster.writeFile("/deleted", new byte[1]);
+            List<String> followerIds = new ArrayList<>(cluster.listIds(Role.COORDINATOR));
+            followerIds.remove(cluster.waitForLeader());
+            cluster.stopNode(followerIds.getFirst());
+            cluster.catalog.makeDirectory("/missed");
+            cluster.advanceClock(Duration.ofMinutes(2));
+            waitUntil(
+                    "the first lagging catalog is recorded",
+                    () -> !cluster.catalog
+                            .getSetting(RecoverySettings.LAGGING_CATALOG)
+                            .isEmpty());
+            ingestFiles(cluster, "/table", 1, _ -> "Firstname,Secondname\n");
+            String blobId = cluster.catalog.getFile("/table/0.csv").getBlocks(0).getBlobId();
+
+            cluster.stopNode(followerIds.getLast());
+            relabelTable(cluster);
+            cluster.catalog.deletePath("/deleted", false);
+            waitForCollection(cluster, deleted);
+
+            assertThat(cluster.countReplicas(blobId)).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void restoredCatalogAcceptsIngestsWhileAWorkerHasAnotherCatalog() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 1, 3)) {
+            Path backup = Files.write(
+                    root.resolve("backup"), cluster.catalog.createBackup().toByteArray());
+            cluster.stopNode("coordinator-1");
+            cluster.stopNode("trusted-3");
+            String otherCatalogId = UUID.randomUUID().toString();
+            for (String name : List.of("blobs/catalog_id", "incarnation")) {
+                Files.writeString(cluster.getPath("trusted-3", name), otherCatalogId);
+            }
+            deleteTree(cluster.getPath("coordinator-1", "catalog"));
+            new CatalogDirectory(cluster.directory.getNodeDirectory("coordinator-1")).restoreBackup(backup);
+            cluster.startNode("coordinator-1");
+            cluster.startNode("trusted-3");
+            cluster.forgetIncarnation();
+            waitUntil(
+                    "only trusted-3 reports another catalog",
+                    () -> cluster.catalog.listWorkers().stream()
+                            .allMatch(worker -> worker.getWorkerId().equals("trusted-3")
+                                    ? worker.getHasOtherCatalog()
+                                    : worker.getState() == NodeState.NODE_STATE_UP));
+
+            ingestFiles(cluster, "/notes", 1, _ -> "Name,x\n");
+
+            assertThat(cluster.catalog.listFilePaths("/notes")).containsExactly("/notes/0.csv");
         }
     }
 
