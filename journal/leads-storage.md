@@ -13,6 +13,8 @@
 | An exception from `getRaftState` ends a coordinator | Fixed by reading, not reproduced: the probe of the floor skips that round. |
 | Nothing is collected if leaders change every 5 minutes | [Fixed](bug-frequent-failovers-stop-collection.md). |
 | `EntryTable` is memory-mapped | [Fixed](bug-full-worker-disk-blocks-withdrawal.md) for a full disk. A dropped table's unlinked file keeps its space until a garbage collection. |
+| A purge after an upgrade erases dictionary state that a downgrade needs | True by reading, and no fix exists. The earlier merged file holds the purged values' hashes, so the purge must erase it, and an earlier release cannot rebuild it. The changelog says so. |
+| An empty catalog accepts ingests if only workers with new disks run | Open, by reading. The coordinators and running trusted workers are then as in a new cluster. Only surviving audit logs differ, and refusing on those would also refuse a cluster that was emptied on purpose. |
 
 The tests of the first nine were run once against the earlier sources, with the new methods replaced by their predecessors.
 
@@ -39,6 +41,4 @@ detects the lost dictionary and catalog, but not that it detects a leak.
 
 ## Open after the fixes of purges and withdrawals
 
-- A failed or killed job's unpublished output stays on the trusted disks until the horizon, while `purge --status` exits with 0.
-  A tester (a model) reproduced it twice; no fix has been tried. A purge could fence a writer tag for each job, as it does for an ingest.
 - A new coordinator leader does not wait for a group to discard the uploads that its predecessor had started.

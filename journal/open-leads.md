@@ -7,7 +7,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 - From reading: a purge can confirm an untrusted worker that has a corrupt replica which its disk refuses to delete, or that is still
   fetching the block for a cancelled task. The worker deletes both once it can.
-- From reading: `link open` misses a lost purge, deletion or replacing ingest that followed [a task's lost rename](bug-restore-loses-rename-by-task.md).
 - A catalog that is empty by mistake accepts ingests if two workers have new disks and no worker with an earlier disk runs.
 - The search for filter operands is no proof. It assumes that all parsers of the line, and all branches of one, give the same columns.
 
@@ -59,6 +58,3 @@ What the fixes left undone, and what testers suspected without a script. Develop
 ## From the latest testers, each seen once
 
 - Eleven calls exited with 3 after only 2 to 6 s under faults; not examined.
-- A purge after an upgrade erases dictionary state that a downgrade needs; an ingest then exited with 3.
-- From reading: `LAGGING_CATALOG` is not updated when a second coordinator lags. `audit prune` before `link open` may erase the
-  records that it checks.

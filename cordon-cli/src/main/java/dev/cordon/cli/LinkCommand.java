@@ -4,6 +4,7 @@ import dev.cordon.protocol.pool.LinkBytes;
 import dev.cordon.protocol.pool.PoolStatus;
 import dev.cordon.protocol.transport.Transport;
 import java.io.IOException;
+import java.util.Set;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,10 +20,11 @@ final class LinkCommand extends PoolModeCommand {
 
     @Command(name = "open", description = "Lets traffic cross again.")
     void openLink(@Mixin ClusterOption option) throws IOException {
+        Set<String> checkedIds;
         try (Transport transport = option.openTransport()) {
-            LostChanges.holdAffectedFiles(transport);
+            checkedIds = RecoveryCheck.protectAffectedData(transport);
         }
-        changeMode(option, change -> change.setLinkClosed(false));
+        changeMode(option, change -> change.setLinkClosed(false).addAllCheckedIncarnationIds(checkedIds));
     }
 
     @Command(name = "status", description = "Prints the bytes that each gateway has carried, by purpose.")

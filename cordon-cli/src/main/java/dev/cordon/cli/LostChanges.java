@@ -1,28 +1,27 @@
 package dev.cordon.cli;
 
-import dev.cordon.protocol.audit.AccessAuditQuery;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.cordon.protocol.audit.AccessKind;
 import dev.cordon.protocol.audit.AccessRecord;
-import dev.cordon.protocol.pool.GetPoolStatusRequest;
-import dev.cordon.protocol.pool.PoolMode;
-import dev.cordon.protocol.pool.PoolServiceGrpc;
-import dev.cordon.protocol.transport.Transport;
-import dev.cordon.storage.CatalogClient;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.apache.hadoop.util.functional.FunctionRaisingIOE;
 
-/** The changes of ingested files that a recovery has lost. Each may have protected data, unless it is repeated. */
+/** The changes that a recovery has lost. Each may have protected data, unless it is repeated. Takes the records oldest first. */
 final class LostChanges {
-    private static final Map<AccessKind, String> ACTIONS_BY_KIND = Map.of(
-            AccessKind.ACCESS_KIND_INGEST, "ingest or relabeling",
-            AccessKind.ACCESS_KIND_RELABEL, "ingest or relabeling",
+    private static final String LABELING = "ingest or relabeling";
+
+    static final Map<AccessKind, String> ACTIONS_BY_KIND = Map.of(
+            AccessKind.ACCESS_KIND_INGEST, LABELING,
+            AccessKind.ACCESS_KIND_RELABEL, LABELING,
             AccessKind.ACCESS_KIND_HOLD, "hold",
             AccessKind.ACCESS_KIND_PURGE, "purge",
             AccessKind.ACCESS_KIND_RENAME, "rename",
@@ -30,129 +29,228 @@ final class LostChanges {
 
     record PathChange(String action, String path) {}
 
-    private final String incarnationId;
-    private final long recoveredCatalogMillis;
-    private final Map<PathChange, String> lostPolicyHashes = new LinkedHashMap<>();
-    private final Map<PathChange, String> repeatedPolicyHashes = new HashMap<>();
-    /** The path of each lost change, and the paths that later renames have given it. */
-    private final Map<PathChange, Set<String>> pathsByChange = new HashMap<>();
-    /** The lost relabelings and holds of files that were not removed since the recovery. */
-    private final Set<PathChange> changesOfExistingFiles = new HashSet<>();
+    /** One lost record, or the consecutive lost ingests and relabelings of one path. */
+    private static final class LostChange {
+        final PathChange key;
+        /** The record's path, and the paths that later renames may have given it. */
+        final Set<String> paths = new LinkedHashSet<>();
+        /** The sanitized IDs of each version since the latest lost ingest. Empty without such an ingest. */
+        final Set<List<String>> ingestedVersions = new HashSet<>();
 
-    private final Set<PathChange> lostIngests = new HashSet<>();
-    private final Map<PathChange, String> targetsByLostRename = new HashMap<>();
+        AccessRecord record;
+        int recordIndex;
+        boolean isRepeated;
+        /** For a rename: whether it is paired with a repetition of its own. */
+        boolean isPaired;
 
-    LostChanges(String incarnationId, long recoveredCatalogMillis) {
-        this.incarnationId = incarnationId;
-        this.recoveredCatalogMillis = recoveredCatalogMillis;
+        boolean hasLaterIngest;
+        boolean isIngestRepeated;
+        /** For a relabeling or a hold: whether no record has removed the file since the recovery. */
+        boolean isFileExpected;
+
+        LostChange(PathChange key, AccessRecord record) {
+            this.key = key;
+            this.record = record;
+            paths.add(key.path());
+        }
+
+        boolean hasPathWithin(String root) {
+            return paths.stream().anyMatch(path -> isWithin(path, root));
+        }
+
+        void compareRepetition(AccessRecord repetition) {
+            hasLaterIngest |= repetition.getKind() == AccessKind.ACCESS_KIND_INGEST;
+            isIngestRepeated |=
+                    hasLaterIngest && ingestedVersions.contains(List.copyOf(repetition.getSanitizedIdsList()));
+            isRepeated = repetition.getPolicyHash().equals(record.getPolicyHash())
+                    && (ingestedVersions.isEmpty() || isIngestRepeated);
+        }
     }
 
-    /** If a recovery has closed the link, holds the files of each lost change that was not repeated. */
-    static void holdAffectedFiles(Transport transport) throws IOException {
-        PoolMode mode = transport
-                .getCoordinator()
-                .call(channel -> PoolServiceGrpc.newBlockingStub(channel)
-                        .getPoolStatus(GetPoolStatusRequest.getDefaultInstance()))
-                .getMode();
-        if (!mode.getIsClosedByRecovery()) {
+    private final List<LostChange> changes = new ArrayList<>();
+    private final List<LostChange> renames = new ArrayList<>();
+    /** The changes other than renames, by the path at which a repetition reaches the same files. */
+    private final ListMultimap<String, LostChange> changesByCurrentPath = ArrayListMultimap.create();
+    /** The files that were labeled since the recovery. */
+    private final Map<String, String> policyHashesByPath = new TreeMap<>();
+
+    private final Set<String> revokedWords = new LinkedHashSet<>();
+    private int lostRecordCount;
+
+    void addLostRecord(AccessRecord record) {
+        AccessKind kind = record.getKind();
+        String path = record.getPaths(0);
+        if (kind == AccessKind.ACCESS_KIND_REVOKE) {
+            revokedWords.add(path);
+        }
+        if (!(ACTIONS_BY_KIND.get(kind) instanceof String action)) {
             return;
         }
-        LostChanges changes = new LostChanges(transport.getIncarnation().getId(), mode.getRecoveredCatalogMillis());
-        AuditReader reader = new AuditReader(transport);
-        reader.readAccessLog(AccessAuditQuery.newBuilder()
-                        .addAllKinds(ACTIONS_BY_KIND.keySet())
-                        .build())
-                .forEachRemaining(changes::addRecord);
-        try {
-            reader.checkComplete();
-        } catch (IOException e) {
-            // The hosts whose loss caused the recovery may never return.
-            System.err.println(
-                    "cordon: warning: only the readable records of lost changes were checked. " + e.getMessage());
+        LostChange change = changesByCurrentPath.get(path).stream()
+                .filter(earlier ->
+                        action.equals(LABELING) && earlier.key.action().equals(LABELING) && earlier.paths.size() == 1)
+                .findFirst()
+                .orElseGet(() -> createChange(new PathChange(action, path), record));
+        change.record = record;
+        change.recordIndex = lostRecordCount++;
+        change.isRepeated = false;
+        change.isFileExpected |= kind == AccessKind.ACCESS_KIND_RELABEL || kind == AccessKind.ACCESS_KIND_HOLD;
+        if (kind == AccessKind.ACCESS_KIND_INGEST) {
+            change.ingestedVersions.clear();
+            change.hasLaterIngest = false;
+            change.isIngestRepeated = false;
         }
-        CatalogClient catalog = new CatalogClient(transport.getCoordinator());
-        for (PathChange change :
-                changes.listHolds(path -> catalog.findStatus(path).isPresent())) {
-            long fileCount = catalog.setHeld(change.path(), true);
-            if (fileCount > 0) {
-                System.out.printf(
-                        "Held %d file(s) at %s: a lost %s was not repeated. Check their policy before 'cordon release'.%n",
-                        fileCount, change.path(), change.action());
-            }
+        if (kind == AccessKind.ACCESS_KIND_INGEST || !change.ingestedVersions.isEmpty()) {
+            change.ingestedVersions.add(List.copyOf(record.getSanitizedIdsList()));
+        }
+        if (kind == AccessKind.ACCESS_KIND_RENAME) {
+            addRenamedPaths(path, record.getPathsList().getLast());
         }
     }
 
-    /** Takes the records oldest first. */
-    void addRecord(AccessRecord record) {
-        if (ACTIONS_BY_KIND.get(record.getKind()) instanceof String action) {
-            PathChange change = new PathChange(action, record.getPaths(0));
-            if (record.getIncarnationId().equals(incarnationId)) {
-                repeatedPolicyHashes.put(change, record.getPolicyHash());
-                if (record.getKind() == AccessKind.ACCESS_KIND_DELETE
-                        || record.getKind() == AccessKind.ACCESS_KIND_PURGE) {
-                    changesOfExistingFiles.removeIf(lost -> hasPathWithin(lost, change.path()));
+    private LostChange createChange(PathChange key, AccessRecord record) {
+        LostChange change = new LostChange(key, record);
+        changes.add(change);
+        if (record.getKind() == AccessKind.ACCESS_KIND_RENAME) {
+            renames.add(change);
+        } else {
+            changesByCurrentPath.put(key.path(), change);
+        }
+        return change;
+    }
+
+    /** Takes a record whose change the current catalog has. */
+    void addKeptRecord(AccessRecord record) {
+        AccessKind kind = record.getKind();
+        String path = record.getPaths(0);
+        if (kind == AccessKind.ACCESS_KIND_REVOKE) {
+            revokedWords.remove(path);
+        }
+        if (changes.isEmpty() || !(ACTIONS_BY_KIND.get(kind) instanceof String action)) {
+            return;
+        }
+        if (kind == AccessKind.ACCESS_KIND_RENAME) {
+            addKeptRename(record);
+            return;
+        }
+        changesByCurrentPath.get(path).stream()
+                .filter(change -> change.key.action().equals(action))
+                .forEach(change -> change.compareRepetition(record));
+        if (action.equals(LABELING)) {
+            policyHashesByPath.put(path, record.getPolicyHash());
+        } else if (kind != AccessKind.ACCESS_KIND_HOLD) {
+            changes.forEach(change -> change.isFileExpected = change.isFileExpected && !change.hasPathWithin(path));
+        }
+    }
+
+    private void addKeptRename(AccessRecord record) {
+        String source = record.getPaths(0);
+        String target = record.getPathsList().getLast();
+        Map<String, Integer> pairedIndicesByIncarnation = new HashMap<>();
+        for (LostChange rename : renames) {
+            if (rename.record.getPathsList().equals(record.getPathsList())) {
+                rename.isRepeated = true;
+                if (!rename.isPaired) {
+                    rename.isPaired =
+                            pairedIndicesByIncarnation.putIfAbsent(rename.record.getIncarnationId(), rename.recordIndex)
+                                    == null;
                 }
-            } else if (record.getCatalogMillis() > recoveredCatalogMillis) {
-                lostPolicyHashes.put(change, record.getPolicyHash());
-                pathsByChange.putIfAbsent(change, new LinkedHashSet<>(List.of(change.path())));
-                if (record.getKind() == AccessKind.ACCESS_KIND_INGEST) {
-                    lostIngests.add(change);
-                } else if (record.getKind() == AccessKind.ACCESS_KIND_RENAME) {
-                    targetsByLostRename.put(change, record.getPathsList().getLast());
-                } else if (record.getKind() == AccessKind.ACCESS_KIND_RELABEL
-                        || record.getKind() == AccessKind.ACCESS_KIND_HOLD) {
-                    changesOfExistingFiles.add(change);
-                }
-            }
-            if (record.getKind() == AccessKind.ACCESS_KIND_RENAME) {
-                addRenamedPaths(change.path(), record.getPathsList().getLast());
             }
         }
+        ListMultimap<String, LostChange> previous = ArrayListMultimap.create(changesByCurrentPath);
+        changesByCurrentPath.clear();
+        for (Map.Entry<String, LostChange> entry : previous.entries()) {
+            String path = entry.getKey();
+            LostChange change = entry.getValue();
+            if (change.recordIndex
+                    < pairedIndicesByIncarnation.getOrDefault(change.record.getIncarnationId(), Integer.MAX_VALUE)) {
+                path = renamePath(path, source, target);
+            } else if (isWithin(path, target) || isWithin(target, path)) {
+                // A repetition before this rename has missed the renamed files.
+                change.isRepeated = false;
+            }
+            changesByCurrentPath.put(path, change);
+        }
+        for (String path : List.copyOf(policyHashesByPath.keySet())) {
+            if (isWithin(path, source)) {
+                policyHashesByPath.put(renamePath(path, source, target), policyHashesByPath.remove(path));
+            }
+        }
+        addRenamedPaths(source, target);
     }
 
     private void addRenamedPaths(String source, String target) {
-        for (Set<String> paths : pathsByChange.values()) {
-            paths.addAll(paths.stream()
-                    .filter(path -> isWithin(path, source))
-                    .map(path -> target + path.substring(source.length()))
+        for (LostChange change : changes) {
+            change.paths.addAll(change.paths.stream()
+                    .map(path -> renamePath(path, source, target))
                     .toList());
         }
     }
 
-    private boolean hasPathWithin(PathChange change, String root) {
-        return pathsByChange.getOrDefault(change, Set.of()).stream().anyMatch(path -> isWithin(path, root));
+    private static String renamePath(String path, String source, String target) {
+        return isWithin(path, source) ? target + path.substring(source.length()) : path;
     }
 
     private static boolean isWithin(String path, String root) {
         return root.equals("/") || path.equals(root) || path.startsWith(root + "/");
     }
 
-    /** The paths to hold. A task's rename is in no log, so a file that is at none of its known paths may be anywhere. */
+    /** The paths to hold. A rename's record can be missing, so a file that is at none of its known paths may be anywhere. */
     Set<PathChange> listHolds(FunctionRaisingIOE<String, Boolean> pathExists) throws IOException {
         Set<PathChange> holds = new LinkedHashSet<>();
-        for (PathChange change : listUnrepeatedChanges()) {
+        for (LostChange change : selectUnrepeatedChanges()) {
+            PathChange key = change.key;
             // The file is still at the source of an unrepeated rename, which is held.
-            boolean isFound = targetsByLostRename.entrySet().stream()
-                    .anyMatch(rename -> holds.contains(rename.getKey()) && isWithin(change.path(), rename.getValue()));
-            for (String path : pathsByChange.getOrDefault(change, Set.of())) {
+            boolean isFound = renames.stream()
+                    .anyMatch(rename -> holds.contains(rename.key)
+                            && isWithin(key.path(), rename.record.getPathsList().getLast()));
+            for (String path : change.paths) {
                 if (pathExists.apply(path)) {
                     isFound = true;
-                    holds.add(new PathChange(change.action(), path));
+                    holds.add(new PathChange(key.action(), path));
                 }
             }
             if (!isFound
-                    && changesOfExistingFiles.contains(change)
-                    && lostIngests.stream().noneMatch(ingest -> hasPathWithin(ingest, change.path()))) {
-                holds.add(new PathChange(change.action() + " of the absent path " + change.path(), "/"));
+                    && change.isFileExpected
+                    && changes.stream()
+                            .noneMatch(other -> !other.ingestedVersions.isEmpty() && other.hasPathWithin(key.path()))) {
+                holds.add(new PathChange(key.action() + " of the absent path " + key.path(), "/"));
             }
         }
         return holds;
     }
 
-    List<PathChange> listUnrepeatedChanges() {
-        return lostPolicyHashes.entrySet().stream()
-                .filter(lost -> !lost.getValue().equals(repeatedPolicyHashes.get(lost.getKey())))
+    /** The policy hashes of the unrepeated ingests and relabelings, by each path that their files may have. */
+    ListMultimap<String, String> listLostPolicyHashes() {
+        ListMultimap<String, String> hashesByPath = ArrayListMultimap.create();
+        for (LostChange change : selectUnrepeatedChanges()) {
+            if (change.key.action().equals(LABELING)) {
+                change.paths.forEach(path -> hashesByPath.put(path, change.record.getPolicyHash()));
+            }
+        }
+        return hashesByPath;
+    }
+
+    /** The files that got one of {@code policyHashes} since the recovery. They may have been removed since. */
+    List<String> listLabeledPaths(Set<String> policyHashes) {
+        return policyHashesByPath.entrySet().stream()
+                .filter(file -> policyHashes.contains(file.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    List<String> listUnrepeatedRevocations() {
+        return List.copyOf(revokedWords);
+    }
+
+    List<PathChange> listUnrepeatedChanges() {
+        return selectUnrepeatedChanges().stream()
+                .map(change -> change.key)
+                .distinct()
+                .toList();
+    }
+
+    private List<LostChange> selectUnrepeatedChanges() {
+        return changes.stream().filter(change -> !change.isRepeated).toList();
     }
 }

@@ -31,13 +31,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
 /**
  * What users did through this coordinator, in {@code audit/}. Each {@code record} method returns once its records are
  * synced here and on another coordinator, and otherwise throws UNAVAILABLE, so that the user gets no answer.
- * Calls by nodes are not recorded.
+ * Of the calls by nodes, only a task's rename of ingested files is recorded.
  */
 public final class AccessLog extends RecordLog<AccessRecord> {
     /** A driver opens the same input many times, and each record costs an fsync. */
@@ -77,6 +79,8 @@ public final class AccessLog extends RecordLog<AccessRecord> {
                                 writeRecords(List.of(
                                         createRecord(Identity.getCaller(), AccessKind.ACCESS_KIND_PRUNE, List.of("/"))
                                                 .setPrunedUntilMillis(request.getUntilMillis())
+                                                .putAllPrunedMillisByIncarnation(
+                                                        findLatestCatalogMillis(request.getUntilMillis()))
                                                 .build()));
                                 pruneRecords(request, AccessRecord::getTimeMillis, response);
                             }
@@ -87,6 +91,24 @@ public final class AccessLog extends RecordLog<AccessRecord> {
                         Role.ADMINISTRATOR,
                         Role.AUDITOR,
                         Role.COORDINATOR);
+    }
+
+    /** Of each incarnation, among the records before {@code untilMillis} and those that they say were pruned. */
+    private Map<String, Long> findLatestCatalogMillis(long untilMillis) {
+        Map<String, Long> millisByIncarnation = new TreeMap<>();
+        try {
+            readRecords(record -> {
+                if (record.getTimeMillis() < untilMillis) {
+                    millisByIncarnation.merge(record.getIncarnationId(), record.getCatalogMillis(), Math::max);
+                    record.getPrunedMillisByIncarnationMap()
+                            .forEach((id, millis) -> millisByIncarnation.merge(id, millis, Math::max));
+                }
+            });
+        } catch (IOException e) {
+            // A prune accepts only one damaged log, whose records the other coordinators cover.
+        }
+        millisByIncarnation.remove("");
+        return millisByIncarnation;
     }
 
     private Status restoreRecords() {
@@ -133,6 +155,9 @@ public final class AccessLog extends RecordLog<AccessRecord> {
     }
 
     public void recordChange(Identity caller, Change change, ChangeResult result) {
+        if (!caller.role().isUser() && change.hasRename()) {
+            recordTaskRename(caller, change);
+        }
         if (!caller.role().isUser() || change.getPublish().getStages()) {
             return;
         }
@@ -163,6 +188,21 @@ public final class AccessLog extends RecordLog<AccessRecord> {
                 words.getRevokedWordsList().forEach(word -> recordAction(caller, AccessKind.ACCESS_KIND_REVOKE, word));
             }
             case MAKE_DIRECTORY, SET_MODIFIED_TIME, PUT_SETTING, START_RUN, UPDATE_RUN, CHANGE_NOT_SET -> {}
+        }
+    }
+
+    /** After a recovery, the rename decides which files the later lost changes had reached. */
+    private void recordTaskRename(Identity caller, Change change) {
+        AccessRecord record = createRecord(
+                        caller,
+                        AccessKind.ACCESS_KIND_RENAME,
+                        List.of(
+                                change.getRename().getSource(),
+                                change.getRename().getTarget()))
+                .setJobId(change.getJobId())
+                .build();
+        if (!addCatalogPosition.apply(record).getIncarnationId().isEmpty()) {
+            writeRecords(List.of(record));
         }
     }
 

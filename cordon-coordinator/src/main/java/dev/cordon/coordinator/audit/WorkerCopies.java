@@ -49,7 +49,7 @@ public final class WorkerCopies {
     private final Transport transport;
     private final Supplier<String> incarnationIdSupplier;
 
-    /** @param incarnationIdSupplier returns the incarnation that the latest recovery began, or an empty string */
+    /** @param incarnationIdSupplier returns the incarnation that the latest recovery began, or an empty string if no worker needs to be read */
     public WorkerCopies(Transport transport, Supplier<String> incarnationIdSupplier) {
         this.transport = transport;
         this.incarnationIdSupplier = incarnationIdSupplier;

@@ -344,7 +344,7 @@ public final class Catalog {
         namespace.restoreLastVersion(IdGaps.skipVersions(namespace.getLastVersion(), incarnationId));
         leases.clear();
         runs.recordRecovery();
-        getRecoverySettings().recordIncarnation(incarnationId, catalogMillis);
+        getRecoverySettings().recordIncarnation(catalogId, incarnationId, catalogMillis);
     }
 
     /** The catalog time of the last applied record. */

@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.cordon.protocol.catalog.CatalogRecovery;
 import dev.cordon.protocol.catalog.ClusterSetting;
 import dev.cordon.protocol.cataloglog.SnapshotHeader;
+import dev.cordon.protocol.pool.EndedIncarnation;
 import dev.cordon.protocol.pool.PoolMode;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -27,6 +28,9 @@ public final class RecoverySettings {
      * forced recovery may start from that catalog.
      */
     public static final String LAGGING_CATALOG = "recovery.lagging-catalog";
+
+    /** The latest incarnation in which every coordinator has copied the access records of every trusted worker. */
+    public static final String RESTORED_AUDIT = "recovery.restored-audit";
 
     /** The value of {@link #INCARNATIONS} at the latest purge. */
     private static final String PURGED_INCARNATIONS = "recovery.purged-incarnations";
@@ -50,6 +54,17 @@ public final class RecoverySettings {
         return Splitter.on(',')
                 .omitEmptyStrings()
                 .splitToList(getValue(INCARNATIONS).toStringUtf8());
+    }
+
+    private String getLastIncarnationId(String defaultId) {
+        List<String> ids = listIncarnationIds();
+        return ids.isEmpty() ? defaultId : ids.getLast();
+    }
+
+    /** The incarnation that the latest recovery began, while some access records may be only on workers. Otherwise empty. */
+    public String getPendingAuditIncarnationId() {
+        String incarnationId = getLastIncarnationId("");
+        return incarnationId.equals(getValue(RESTORED_AUDIT).toStringUtf8()) ? "" : incarnationId;
     }
 
     /** The default instance for a catalog that was never recovered. */
@@ -129,33 +144,24 @@ public final class RecoverySettings {
     }
 
     /** The lost changes may have withdrawn blocks, labeled values or closed the link, so it is closed. */
-    void recordIncarnation(String incarnationId, long lastRecordMillis) {
+    void recordIncarnation(String catalogId, String incarnationId, long lastRecordMillis) {
+        String endedId = getLastIncarnationId(catalogId);
         putValue(INCARNATIONS, getValue(INCARNATIONS).concat(ByteString.copyFromUtf8(incarnationId + ",")));
         if (getValue(DICTIONARY_CHECK).isEmpty()) {
             putValue(DICTIONARY_CHECK, ByteString.copyFromUtf8(Long.toString(lastRecordMillis)));
         }
-        PoolMode mode = getPoolMode();
-        // Concatenated messages are parsed as one, in which the later fields win.
+        // Concatenated messages are parsed as one, in which the later fields win and lists are joined.
         putValue(
                 POOL_MODE,
                 getValue(POOL_MODE)
                         .concat(PoolMode.newBuilder()
                                 .setLinkClosed(true)
                                 .setIsClosedByRecovery(true)
-                                .setRecoveredCatalogMillis(
-                                        mode.getIsClosedByRecovery()
-                                                ? mode.getRecoveredCatalogMillis()
-                                                : lastRecordMillis)
+                                .addEndedIncarnations(EndedIncarnation.newBuilder()
+                                        .setId(endedId)
+                                        .setKeptMillis(lastRecordMillis))
                                 .build()
                                 .toByteString()));
-    }
-
-    private PoolMode getPoolMode() {
-        try {
-            return PoolMode.parseFrom(getValue(POOL_MODE));
-        } catch (InvalidProtocolBufferException e) {
-            return PoolMode.getDefaultInstance();
-        }
     }
 
     private ByteString getValue(String name) {

@@ -1,7 +1,6 @@
 package dev.cordon.coordinator.server;
 
 import com.google.common.base.Ticker;
-import com.google.common.collect.Iterables;
 import dev.cordon.coordinator.CoordinatorContext;
 import dev.cordon.coordinator.audit.AccessLog;
 import dev.cordon.coordinator.audit.AuditCopyEndpoint;
@@ -66,8 +65,8 @@ public final class CoordinatorMain {
                 AuditReplicator.create(transport),
                 new WorkerCopies(
                         transport,
-                        () -> catalog.readLocally(state ->
-                                Iterables.getLast(state.getRecoverySettings().listIncarnationIds(), ""))),
+                        () -> catalog.readLocally(
+                                state -> state.getRecoverySettings().getPendingAuditIncarnationId())),
                 record -> WorkerCopies.addCatalogPosition(record, catalog));
         RecordLog<LinkAuditRecord> linkLog = AuditCopyEndpoint.openLinkLog(directory);
         AuditRepair auditRepair = new AuditRepair(transport)

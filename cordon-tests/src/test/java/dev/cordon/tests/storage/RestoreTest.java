@@ -4,14 +4,18 @@ import static dev.cordon.tests.storage.EmbeddedCluster.deleteTree;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.transport.Transport;
 import dev.cordon.provision.ClusterDirectory;
+import dev.cordon.storage.CatalogClient;
 import dev.cordon.tests.CommandResult;
 import dev.cordon.tests.TestCluster;
 import dev.cordon.tests.TestJars;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -106,6 +110,74 @@ class RestoreTest {
         ingestRow("strict.yaml", "/after-opening", "Other Person,RENAL,stable", "--wait");
         assertThat(inspectUntrustedNode()).contains("RENAL").doesNotContain("Quillfeather", "Vexworth", "Thistlewood");
         cordon.run("catalog", "check").assertSuccess();
+    }
+
+    @Test
+    void linkOpenProtectsTheDataOfUnrepeatedChanges() throws IOException {
+        ingestRow("loose.yaml", "/partitions/day=1", "First Person,ER,stable", "--hold");
+        ingestRow("loose.yaml", "/task-source", "Second Person,ER,stable");
+        cordon.run("fs", "-put", "rows.csv", "/raw").assertSuccess();
+        cordon.run("policy", "allow", "marigold").assertSuccess();
+        cordon.run("catalog", "backup", "unrepeated.backup").assertSuccess();
+        cordon.run("relabel", "--policy", "strict.yaml", "/partitions").assertSuccess();
+        cordon.run("policy", "allow", "--revoke", "marigold").assertSuccess();
+        cordon.run("purge", "/raw").assertSuccess();
+        try (Transport worker =
+                new Transport(NodeConfig.read(cordon.getCluster().getNodeDirectory("trusted-1")))) {
+            new CatalogClient(worker.getCoordinator()).renamePath("/task-source", "/task-target", false);
+        }
+        restoreWithoutAuditLogs("unrepeated.backup");
+        cordon.run("ingest", "rows.csv", "/partitions/day=2").assertSuccess();
+
+        assertThat(cordon.run("link", "open").assertSuccess().output())
+                .contains(
+                        "A lost ingest or relabeling of /partitions/day=1/rows.csv was not repeated",
+                        "A lost purge of /raw was not repeated",
+                        "Held 1 file(s) at /partitions/day=2/rows.csv",
+                        "Held 1 file(s) at /task-source")
+                .doesNotContain("at /:");
+        assertThat(cordon.run("policy", "allow", "--list").assertSuccess().output())
+                .isEmpty();
+        assertThat(cordon.run("ingest", "rows.csv", "/partitions/day=3").errors())
+                .contains("give --policy");
+        cordon.run("relabel", "--policy", "strict.yaml", "/partitions").assertSuccess();
+        cordon.run("ingest", "rows.csv", "/partitions/day=3").assertSuccess();
+        cordon.run("purge", "/raw").assertSuccess();
+
+        stopNodes(List.of("coordinator-3"));
+        deleteTree(cordon.getCluster().getNodeDirectory("coordinator-3").resolve("audit"));
+        cordon.getCluster().start();
+        stopNodes(List.of("trusted-2"));
+        CommandResult audit = cordon.run("audit", "--access");
+        cordon.getCluster().start();
+        assertThat(audit.assertSuccess().output()).containsPattern("purge.*/raw");
+    }
+
+    @Test
+    void linkOpenHoldsAllFilesIfRecordsOfLostChangesWerePruned() throws IOException {
+        ingestRow("loose.yaml", "/pruned", "Third Person,ER,stable");
+        cordon.run("catalog", "backup", "pruned.backup").assertSuccess();
+        cordon.run("relabel", "--policy", "strict.yaml", "/pruned").assertSuccess();
+        Path auditor = directory.resolve("olga");
+        new ClusterDirectory(cordon.getCluster().getDirectory()).provisionUser("olga", Role.AUDITOR, auditor);
+        cordon.run("--cluster=" + auditor, "audit", "prune", "--until", Instant.now(), "export")
+                .assertSuccess();
+        restoreWithoutAuditLogs("pruned.backup");
+
+        assertThat(cordon.run("link", "open").assertSuccess().output())
+                .containsPattern("Held [1-9]\\d* file.s. at /: 'audit prune'");
+    }
+
+    private static void restoreWithoutAuditLogs(String backup) throws IOException {
+        stopNodes(COORDINATOR_IDS);
+        for (String id : COORDINATOR_IDS) {
+            for (String name : List.of("catalog", "audit")) {
+                deleteTree(cordon.getCluster().getNodeDirectory(id).resolve(name));
+            }
+        }
+        cordon.run("catalog", "restore", backup, cordon.getCluster().getNodeDirectory("coordinator-1"))
+                .assertSuccess();
+        cordon.getCluster().start();
     }
 
     @Test

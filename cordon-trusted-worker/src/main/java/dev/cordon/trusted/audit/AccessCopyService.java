@@ -62,9 +62,8 @@ public final class AccessCopyService extends AuditCopyServiceGrpc.AuditCopyServi
             for (AccessRecord record : copies.getAccessRecordsList()) {
                 if (record.getKind() == AccessKind.ACCESS_KIND_PRUNE) {
                     log.deleteSegmentsBefore(record.getPrunedUntilMillis());
-                } else {
-                    log.appendRecord(_ -> record);
                 }
+                log.appendRecord(_ -> record);
             }
             log.sync();
             response.onNext(AuditCopiesResponse.getDefaultInstance());
