@@ -6,7 +6,7 @@ A developer (a model) who wrote none of these changes read their differences. No
 
 | Test | Verdict |
 |---|---|
-| `RestoreTest`: `link close` before `link status` (69b1ba2d) | **Less strict.** The test now closes the link itself, so it no longer shows that a restore alone does. It still requires the recovery's notice. `RecoveryProcedureTest` and `CatalogIncarnationTest` assert the closed link, but not through the command. The same `link status` assertion before `link close` would restore the check. |
+| `RestoreTest`: `link close` before `link status` (69b1ba2d) | **Less strict.** The test now closes the link itself, so it no longer shows that a restore alone does. It still requires the recovery's notice. `RecoveryProcedureTest` and `CatalogIncarnationTest` assert the closed link, but not through the command. A `link status` assertion before `link close` has since restored the check. |
 | `RestoreTest`: the other changes | Stricter: it also loses the audit logs and link totals, renames a file, and requires exactly one hold. Since job IDs no longer repeat, only the check of the workers' disks can find an earlier job's log; that check remains. |
 | `RepeatedTaskTest` | As strict. `runUntilGate` is extracted unchanged, and cases are added. Two tests of subprocesses came and went with the reverted filter (f6207711, 31f79b8b). [That bug](bug-retry-repeats-subprocess.md) has its script. |
 | `GatedJobs` | As strict. No line of fc11e430 changed, and each later branch applies only to a new kind of job. |

@@ -27,11 +27,11 @@ class CatalogDirectoryTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3, 5})
+    @ValueSource(ints = {2, 3, 5, 6})
     void opensReleasedFormatsAndMarksThemAsCurrent(int version) throws IOException {
         Path marker = writeMarker(version);
         new CatalogDirectory(directory).recoverRaftDirectory(List.of());
-        assertThat(marker).hasContent("cordon-catalog 5");
+        assertThat(marker).hasContent("cordon-catalog 6");
         assertThat(decodeRecord(version)).isEqualTo(RECORD);
     }
 
