@@ -59,7 +59,8 @@ final class AccessRewriter extends BufferedMethod {
                     && DriverCalls.mayUpdateFile(call.owner + "." + call.name)) {
                 instructions.insertBefore(call, createCall("beforeUpdate", "()V"));
             } else if (instruction instanceof MethodInsnNode call && DriverCalls.changesRows(call.owner, call.name)) {
-                instructions.insertBefore(call, createCall("beforeRowChange", "()V"));
+                instructions.insertBefore(call, new LdcInsnNode(call.name));
+                instructions.insertBefore(call, createCall("beforeRowChange", "(Ljava/lang/String;)V"));
             } else if (instruction instanceof InvokeDynamicInsnNode lambda) {
                 for (Object argument : lambda.bsmArgs) {
                     if (argument instanceof Handle target

@@ -180,10 +180,12 @@ public final class DriverCalls {
     }
 
     /** Precedes a call that {@link #changesRows}. */
-    public static void beforeRowChange() {
-        findAccesses(WALKER.getCallerClass())
-                .filter(_ -> !JdbcDrivers.isCaller())
-                .ifPresent(ExternalAccesses::recordRowChange);
+    public static void beforeRowChange(String methodName) {
+        if (!JdbcDrivers.isCaller()) {
+            Class<?> caller = WALKER.getCallerClass();
+            findDryRunGuard(caller).ifPresent(guard -> guard.checkRowChange(methodName));
+            findAccesses(caller).ifPresent(ExternalAccesses::recordRowChange);
+        }
     }
 
     public static void afterConnect(@Nullable Connection connection) {

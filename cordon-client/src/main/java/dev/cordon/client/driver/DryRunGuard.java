@@ -97,6 +97,14 @@ public final class DryRunGuard {
         return new File(Files.simplifyPath(new File(path).getAbsolutePath()));
     }
 
+    /** Precedes a call that {@linkplain DriverCalls#changesRows changes rows}. An addition is permitted, as an INSERT is. */
+    void checkRowChange(String methodName) {
+        if (methodName.matches("(delete|update|execute|unlink|truncate).*")) {
+            throw new IllegalStateException("explain runs no job, so it refuses the driver's call of " + methodName
+                    + ", which may change or delete rows");
+        }
+    }
+
     /** Precedes the preparation or execution of {@code text}. */
     void checkSql(String text) {
         for (String statement : SqlChanges.splitStatements(text)) {

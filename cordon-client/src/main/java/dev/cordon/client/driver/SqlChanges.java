@@ -21,6 +21,8 @@ public final class SqlChanges {
     private static final Pattern QUOTE = Pattern.compile("[\"`\\[\\]]");
     private static final Pattern ADDITION =
             Pattern.compile("(?s)(create(?!\\s+or\\b)|insert(?!\\s+overwrite\\b)|grant|commit)\\b.*");
+    private static final Pattern NESTED_CHANGE =
+            Pattern.compile("\\(\\s*(delete\\s+from|merge\\s+into|update\\s[^(),]+\\sset)\\s");
     private static final Pattern UPSERT = Pattern.compile("(?s)insert\\s+(or\\s+replace|.*\\b(key|do)\\s+update)\\b.*");
     private static final Pattern INDEX_DROP =
             Pattern.compile("drop\\s+index(\\s+concurrently)?(\\s+if\\s+exists)?\\s+[\\w$#.]+(\\s+on\\s+[\\w$#.]+)?");
@@ -94,7 +96,8 @@ public final class SqlChanges {
     }
 
     static boolean isAddition(String statement) {
-        return ADDITION.matcher(statement).matches();
+        return ADDITION.matcher(statement).matches()
+                && !NESTED_CHANGE.matcher(statement).find();
     }
 
     /** Whether {@code statement} is an INSERT that may replace rows. */

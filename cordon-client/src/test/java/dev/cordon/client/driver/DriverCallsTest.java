@@ -1,19 +1,31 @@
 package dev.cordon.client.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Resources;
+import com.google.common.reflect.Reflection;
+import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 
 class DriverCallsTest implements Opcodes {
     private static final String OWNER = "org/postgresql/copy/CopyManager";
@@ -22,11 +34,7 @@ class DriverCallsTest implements Opcodes {
     @ValueSource(booleans = {false, true})
     void bulkLoadAndDateAreRecordedUnlessAJdbcDriverIsTheCaller(boolean isJdbcDriver, @TempDir Path directory)
             throws Exception {
-        Path path = directory.resolve("driver.jar");
-        try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(path))) {
-            output.putNextEntry(new JarEntry(OWNER + ".class"));
-            output.write(createClass(isJdbcDriver));
-        }
+        Path path = writeJar(directory, OWNER + ".class", createClass(isJdbcDriver));
         ExternalAccesses accesses =
                 new ExternalAccesses(() -> {}, new ReloadGuard(new StatementTrackerTest.SucceededLoadHistory()), false);
         DriverEnvironment environment = new DriverEnvironment() {
@@ -48,6 +56,52 @@ class DriverCallsTest implements Opcodes {
 
         assertThat(accesses.hasWritten()).isEqualTo(!isJdbcDriver);
         assertThat(accesses.listStates().containsKey("date:")).isEqualTo(!isJdbcDriver);
+    }
+
+    @Test
+    void explanationRefusesToDeleteARowOfAResultSet(@TempDir Path directory) throws Exception {
+        String entryName = Type.getInternalName(RowMover.class) + ".class";
+        Path path = writeJar(directory, entryName, Resources.toByteArray(Resources.getResource(entryName)));
+        DriverEnvironment environment = new DriverEnvironment() {
+            @Override
+            public Map<String, String> getSiteSettings() {
+                return Map.of();
+            }
+
+            @Override
+            public Optional<DryRunGuard> findDryRunGuard() {
+                return Optional.of(new DryRunGuard(Instant.EPOCH));
+            }
+        };
+        List<String> calls = new ArrayList<>();
+        ResultSet rows = Reflection.newProxy(ResultSet.class, (_, method, _) -> calls.add(method.getName()));
+
+        try (JobJar jar = new JobJar(path);
+                DriverClassLoader loader = new DriverClassLoader(jar, environment)) {
+            Method moveRow = loader.loadClass(RowMover.class.getName()).getMethod("moveRow", ResultSet.class);
+            assertThatThrownBy(() -> moveRow.invoke(null, rows)).cause().hasMessageContaining("refuses");
+        }
+
+        assertThat(calls).containsExactly("insertRow");
+    }
+
+    /** Driver code. */
+    public static final class RowMover {
+        private RowMover() {}
+
+        public static void moveRow(ResultSet rows) throws SQLException {
+            rows.insertRow();
+            rows.deleteRow();
+        }
+    }
+
+    private static Path writeJar(Path directory, String entryName, byte[] content) throws IOException {
+        Path jar = directory.resolve("driver.jar");
+        try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar))) {
+            output.putNextEntry(new JarEntry(entryName));
+            output.write(content);
+        }
+        return jar;
     }
 
     /** Its method {@code loadRows} gets a calendar, and calls {@code copyIn}. */

@@ -36,6 +36,7 @@ class DryRunGuardTest {
                 "insert into marks values (1) on duplicate key update night = 9",
                 "insert into marks values (1) on conflict (id) do update set night = 9",
                 "insert or replace into marks values (1)",
+                "create table moved as select * from old table (delete from inbox)",
                 "select purge_rows()")) {
             assertThatThrownBy(() -> guard.checkSql(text), "%s", text).hasMessageContaining("refuses");
         }
