@@ -5,6 +5,7 @@ import static dev.cordon.coordinator.catalog.Rejections.reject;
 import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.catalog.Publish;
+import dev.cordon.protocol.catalog.TaskStage;
 import dev.cordon.protocol.cataloglog.StoredJob;
 import dev.cordon.protocol.cataloglog.StoredJobOrBuilder;
 import dev.cordon.protocol.files.FileEntry;
@@ -81,7 +82,10 @@ record JobOutputs(Namespace namespace, Publisher publisher) {
     }
 
     /** Returns the number of files published, which have consecutive versions. */
-    int publishOutput(StoredJob job, List<FileEntry> outputFiles, long timeMillis) {
+    int publishOutput(StoredJob job, List<FileEntry> changes, long timeMillis) {
+        List<FileEntry> outputFiles =
+                changes.stream().filter(entry -> !isOutputDeletion(entry)).toList();
+        boolean deletesDirectory = outputFiles.size() < changes.size();
         JobSpec spec = job.getSpec();
         String directory = spec.getOutputPath();
         namespace.validateDirectoryPath(directory);
@@ -100,8 +104,14 @@ record JobOutputs(Namespace namespace, Publisher publisher) {
                     && file.getPath().equals(SUCCESS_MARKER)
                     && namespace.findNode(path) != null
                     && !stageFiles.contains(path);
+            if (file.getFollowsLookup()
+                    && file.getOutputKind() != OutputKind.OUTPUT_KIND_DIRECTORY
+                    && !file.getPath().equals(SUCCESS_MARKER)
+                    && publish.getReplacedDirectory().isEmpty()) {
+                validateUnchangedFile(path, job.getReport().getId());
+            }
             if (!keepsMarker && file.getOutputKind() == OutputKind.OUTPUT_KIND_FILE) {
-                publish.addFiles(file.toBuilder().setPath(path));
+                publish.addFiles(file.toBuilder().setPath(path).clearFollowsLookup());
             }
         }
         publisher.publishFiles(publish.build(), Set.copyOf(stageFiles), timeMillis, spec.getUser());
@@ -111,7 +121,7 @@ record JobOutputs(Namespace namespace, Publisher publisher) {
                 removeEmptyDirectories(CatalogPaths.getParent(path), directory, timeMillis);
             }
         }
-        if (!addsFiles(spec) || !outputFiles.isEmpty()) {
+        if (!deletesDirectory && (!addsFiles(spec) || !outputFiles.isEmpty())) {
             namespace.createDirectories(directory, timeMillis, spec.getUser());
         }
         outputFiles.forEach(
@@ -121,7 +131,29 @@ record JobOutputs(Namespace namespace, Publisher publisher) {
                 .map(entry -> directory + "/" + entry.getPath())
                 .sorted(Comparator.reverseOrder())
                 .forEach(path -> removeDirectoryIfEmpty(path, timeMillis));
+        if (deletesDirectory) {
+            removeDirectoryIfEmpty(directory, timeMillis);
+        }
         return publish.getFilesCount();
+    }
+
+    private static boolean isOutputDeletion(FileEntry entry) {
+        return entry.getOutputKind() == OutputKind.OUTPUT_KIND_DELETION
+                && entry.getPath().isEmpty();
+    }
+
+    /** Refuses a file that another writer has published since the submission, so that the job's lookups missed it. */
+    private void validateUnchangedFile(String path, long jobId) {
+        if (namespace.findNode(path) instanceof FileVersion current
+                && namespace.getHistory().findState(path, jobId, TaskStage.TASK_STAGE_REDUCE)
+                        instanceof PathHistory.State submitted
+                && !current.equals(submitted.node())) {
+            throw reject(
+                    Status.ALREADY_EXISTS,
+                    "another writer has written %s since job %d was submitted; run the job again",
+                    path,
+                    jobId);
+        }
     }
 
     /** The files are published already, so this refuses nothing: another task's file takes precedence over a directory. */

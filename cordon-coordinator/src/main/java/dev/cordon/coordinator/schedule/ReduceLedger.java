@@ -185,9 +185,7 @@ final class ReduceLedger {
                                     .build()));
             files.putAll(filesByPath);
         }
-        return files.values().stream()
-                .map(file -> file.toBuilder().clearFollowsLookup().build())
-                .toList();
+        return List.copyOf(files.values());
     }
 
     /** Whether two finished partitions have written or deleted a selected file of the same path. */

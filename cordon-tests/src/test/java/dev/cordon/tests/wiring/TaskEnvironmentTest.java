@@ -8,6 +8,7 @@ import dev.cordon.tests.TestJars;
 import dev.cordon.tests.wiring.jobs.CommitterFormats;
 import dev.cordon.tests.wiring.jobs.DeprecationJob;
 import dev.cordon.tests.wiring.jobs.EnvironmentJobs;
+import dev.cordon.tests.wiring.jobs.StagingJobs;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
@@ -45,6 +46,7 @@ class TaskEnvironmentTest {
     private static Path input;
     private static Path jar;
     private static Path committerJar;
+    private static Path stagingJar;
 
     @BeforeAll
     @Timeout(600)
@@ -61,6 +63,7 @@ class TaskEnvironmentTest {
         }
         committerJar =
                 TestJars.writeJar(directory.resolve("committers.jar"), EnvironmentJobs.class, CommitterFormats.class);
+        stagingJar = TestJars.writeJar(directory.resolve("staging.jar"), StagingJobs.class);
         input = Files.createDirectory(directory.resolve("input"));
         Files.writeString(input.resolve("a.txt"), "a\nb\n");
         Files.writeString(input.resolve("b.txt"), "a\nc\nd\n");
@@ -122,6 +125,31 @@ class TaskEnvironmentTest {
                         fails
                                 ? List.of("setupJob", "abortTask", "abortJob")
                                 : List.of("setupJob", "commitTask", "commitTask", "commitTask", "commitJob"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"glob-parent, staging", "rename-parent, staging", "rename-output, staging/day=1"})
+    void committerMovesTheOutputDirectory(String kind, String removedPath) throws IOException {
+        String base = "/" + kind;
+        cordon.run("jar", stagingJar, StagingJobs.class.getName(), kind, "/input/a.txt", base)
+                .assertSuccess();
+
+        assertThat(cordon.downloadTree(base))
+                .containsOnlyKeys("table/day=1/_SUCCESS", "table/day=1/part-r-00000")
+                .containsEntry("table/day=1/part-r-00000", "0\ta\n2\tb\n");
+        assertThat(cordon.run("fs", "-test", "-e", base + "/" + removedPath).exitStatus())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void reducersReadTemporaryMapFilesThatAreNotPublished() throws IOException {
+        cordon.run("jar", stagingJar, StagingJobs.class.getName(), "counts", "/input", "/counts")
+                .assertSuccess();
+
+        assertThat(cordon.downloadTree("/counts/staging/day=1"))
+                .containsOnlyKeys("_SUCCESS", "part-r-00000", "part-r-00001")
+                .containsEntry("part-r-00000", "5\trows\n")
+                .containsEntry("part-r-00001", "5\trows\n");
     }
 
     @Test

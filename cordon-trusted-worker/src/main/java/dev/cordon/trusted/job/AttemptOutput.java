@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.io.IOUtils;
@@ -30,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The local directory that stands in for a job's output directory during one attempt, above what that held already. */
 public final class AttemptOutput implements AutoCloseable {
+    /** The directories of Hadoop's task attempts, their contents, and the directories that lead to them. */
+    private static final Pattern TASK_ATTEMPT_PATH =
+            Pattern.compile("_temporary/(\\d+/(_temporary/.*)?)?", Pattern.DOTALL);
+
     private final ClusterFiles files;
     private final long jobId;
     private final String outputPath;
@@ -46,6 +51,25 @@ public final class AttemptOutput implements AutoCloseable {
 
     private volatile boolean hasLookup;
     private volatile boolean ignoresLookups;
+    private volatile boolean hasDeletedDirectory;
+
+    /** Which entries of {@code _temporary} are stored, for a later reducer or commitJob. */
+    public enum PendingFileRule {
+        KEEP_ALL,
+        DROP_TASK_ATTEMPTS,
+        DROP_ALL;
+
+        private boolean dropsEntry(String relativePath, boolean isDirectory) {
+            return switch (this) {
+                case KEEP_ALL -> false;
+                case DROP_TASK_ATTEMPTS ->
+                    TASK_ATTEMPT_PATH
+                            .matcher(isDirectory ? relativePath + "/" : relativePath)
+                            .matches();
+                case DROP_ALL -> isPendingPath(relativePath);
+            };
+        }
+    }
 
     public AttemptOutput(TaskServices services, long jobId, JobSpec spec) {
         this.jobId = jobId;
@@ -69,6 +93,39 @@ public final class AttemptOutput implements AutoCloseable {
         return path.startsWith(outputPath + "/") ? directory.resolve(path.substring(outputPath.length() + 1)) : null;
     }
 
+    String getOutputPath() {
+        return outputPath;
+    }
+
+    /** Returns the output directory's path relative to {@code path}, or null unless it exists strictly below it. */
+    @Nullable
+    String findOutputSuffix(String path) {
+        String prefix = path.endsWith("/") ? path : path + "/";
+        return outputPath.startsWith(prefix) && hasDirectory() ? outputPath.substring(prefix.length()) : null;
+    }
+
+    private boolean hasDirectory() {
+        return existingEntries.containsKey(outputPath) || Files.exists(directory);
+    }
+
+    /** Returns the entry that deletes the output directory, if the attempt has removed it and not created it again. */
+    public @Nullable FileEntry findDirectoryDeletion() {
+        return hasDeletedDirectory && !hasDirectory() && bufferedFiles.isEmpty()
+                ? FileEntry.newBuilder()
+                        .setOutputKind(OutputKind.OUTPUT_KIND_DELETION)
+                        .build()
+                : null;
+    }
+
+    /** Whether a stored {@code entry} creates a path in {@code _temporary}. */
+    public static boolean isPendingEntry(FileEntry entry) {
+        return entry.getOutputKind() != OutputKind.OUTPUT_KIND_DELETION && isPendingPath(entry.getPath());
+    }
+
+    private static boolean isPendingPath(String relativePath) {
+        return (relativePath + "/").startsWith(FileOutputCommitter.PENDING_DIR_NAME + "/");
+    }
+
     @Nullable
     FileEntry findExistingEntry(String path) {
         return existingEntries.get(path);
@@ -84,6 +141,9 @@ public final class AttemptOutput implements AutoCloseable {
 
     /** The job's commit deletes the files and directories at and below {@code path} that no task writes again. */
     void deleteExistingEntries(String path) {
+        if (path.equals(outputPath)) {
+            hasDeletedDirectory = true;
+        }
         for (FileEntry entry : listExistingEntries(path)) {
             existingEntries.remove(entry.getPath());
             if (!entry.getPath().equals(outputPath)) {
@@ -176,10 +236,8 @@ public final class AttemptOutput implements AutoCloseable {
     /**
      * Stores the files as replicated blobs, and adds the empty directories and the deletions. The entries' paths are
      * relative to the output directory.
-     *
-     * @param keepsPendingFiles whether to include {@code _temporary}, from which a later commitJob may publish
      */
-    public List<FileEntry> storeFiles(boolean keepsPendingFiles) throws IOException {
+    public List<FileEntry> storeFiles(PendingFileRule pendingFileRule) throws IOException {
         Map<String, FileEntry> entries = new LinkedHashMap<>();
         for (String path : deletedPaths) {
             addEntry(entries, path.substring(outputPath.length() + 1), OutputKind.OUTPUT_KIND_DELETION);
@@ -191,7 +249,7 @@ public final class AttemptOutput implements AutoCloseable {
             try (Stream<Path> paths = Files.walk(directory)) {
                 for (Path file : paths.skip(1).sorted().toList()) {
                     Path relative = directory.relativize(file);
-                    if (!keepsPendingFiles && relative.startsWith(FileOutputCommitter.PENDING_DIR_NAME)) {
+                    if (pendingFileRule.dropsEntry(relative.toString(), Files.isDirectory(file))) {
                         continue;
                     }
                     if (!Files.isDirectory(file)) {

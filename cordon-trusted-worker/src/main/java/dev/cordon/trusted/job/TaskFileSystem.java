@@ -20,6 +20,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -154,13 +155,18 @@ public final class TaskFileSystem extends ClusterFileSystem {
         java.nio.file.Path localSource = findLocalPath(source);
         java.nio.file.Path localTarget = findLocalPath(target);
         if (localSource == null && localTarget == null) {
-            return barrier.call(() -> cluster.rename(makeQualified(source), makeQualified(target)));
+            createOutputAncestor(target);
+            createOutputAncestor(makeQualified(target).getParent());
+            return findOutputSuffix(source) instanceof String suffix
+                    ? renameOutputAncestor(source, target, suffix)
+                    : renameClusterPath(source, target);
         }
         if (localSource == null || localTarget == null) {
-            Path copy = exists(target) && getFileStatus(target).isDirectory()
-                    ? resolveName(target, source.getName())
-                    : target;
-            return exists(source) && !exists(copy) && FileUtil.copy(this, source, this, copy, true, false, getConf());
+            Path copy = resolveRenameTarget(source, target);
+            return findOutputSuffix(source) == null
+                    && exists(source)
+                    && !exists(copy)
+                    && FileUtil.copy(this, source, this, copy, true, false, getConf());
         }
         Path destination = isOutputDirectory(target) ? resolveName(target, source.getName()) : makeQualified(target);
         java.nio.file.Path localDestination = Objects.requireNonNull(findLocalPath(destination));
@@ -177,10 +183,48 @@ public final class TaskFileSystem extends ClusterFileSystem {
         return true;
     }
 
+    private boolean renameClusterPath(Path source, Path target) throws IOException {
+        return barrier.call(() -> cluster.rename(makeQualified(source), makeQualified(target)));
+    }
+
+    /** Renames {@code source} in the catalog, and then moves the attempt's output to {@code suffix} below the new path. */
+    private boolean renameOutputAncestor(Path source, Path target, String suffix) throws IOException {
+        Path destination = resolveRenameTarget(source, target);
+        if (makeQualified(source).equals(makeQualified(target)) || exists(destination)) {
+            return renameClusterPath(source, target);
+        }
+        createOutputAncestor(source);
+        copyExistingEntries(getOutputPath());
+        if (!renameClusterPath(source, destination)) {
+            return false;
+        }
+        Path movedOutput = resolveName(destination, suffix);
+        delete(movedOutput, true);
+        return FileUtil.copy(this, getOutputPath(), this, movedOutput, false, false, getConf())
+                && deleteOutputEntries(getOutputPath());
+    }
+
+    private Path resolveRenameTarget(Path source, Path target) throws IOException {
+        return exists(target) && getFileStatus(target).isDirectory() ? resolveName(target, source.getName()) : target;
+    }
+
+    /** Creates {@code path} in the catalog if so far only the attempt's output directory implies it. */
+    private void createOutputAncestor(@Nullable Path path) throws IOException {
+        if (path != null && findOutputSuffix(path) != null) {
+            barrier.call(() -> cluster.exists(makeQualified(path)) || cluster.mkdirs(makeQualified(path)));
+        }
+    }
+
     @Override
     public boolean delete(Path path, boolean recursive) throws IOException {
         java.nio.file.Path local = findLocalPath(path);
         if (local == null) {
+            if (findOutputSuffix(path) != null) {
+                if (!recursive) {
+                    throw new PathIsNotEmptyDirectoryException(path.toString());
+                }
+                delete(getOutputPath(), true);
+            }
             return barrier.call(() -> cluster.delete(makeQualified(path), recursive));
         }
         if (!exists(path)) {
@@ -189,6 +233,12 @@ public final class TaskFileSystem extends ClusterFileSystem {
         if (!recursive && isOutputDirectory(path) && listStatus(path).length > 0) {
             throw new PathIsNotEmptyDirectoryException(path.toString());
         }
+        createOutputAncestor(makeQualified(path).getParent());
+        return deleteOutputEntries(path);
+    }
+
+    private boolean deleteOutputEntries(Path path) {
+        java.nio.file.Path local = Objects.requireNonNull(findLocalPath(path));
         Objects.requireNonNull(output).deleteExistingEntries(getAbsolutePath(path));
         return !Files.exists(local) || FileUtil.fullyDelete(local.toFile());
     }
@@ -228,6 +278,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
     public void setTimes(Path path, long modifiedMillis, long accessedMillis) throws IOException {
         java.nio.file.Path local = findLocalPath(path);
         if (local == null) {
+            createOutputAncestor(path);
             barrier.call(() -> {
                 cluster.setTimes(makeQualified(path), modifiedMillis, accessedMillis);
                 return path;
@@ -241,7 +292,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
     public FileStatus[] listStatus(Path path) throws IOException {
         java.nio.file.Path local = findLocalPath(path);
         if (local == null) {
-            return barrier.call(() -> cluster.listStatus(makeQualified(path)));
+            return listClusterPath(path);
         }
         FileStatus status = getFileStatus(path);
         if (status.isFile()) {
@@ -264,13 +315,59 @@ public final class TaskFileSystem extends ClusterFileSystem {
         return children.toArray(FileStatus[]::new);
     }
 
+    /** Lists a path outside the output directory, whose own entry follows the attempt's changes. */
+    private FileStatus[] listClusterPath(Path path) throws IOException {
+        String suffix = findOutputSuffix(path);
+        List<FileStatus> children = new ArrayList<>();
+        try {
+            Collections.addAll(children, barrier.call(() -> cluster.listStatus(makeQualified(path))));
+        } catch (FileNotFoundException e) {
+            if (suffix == null) {
+                throw e;
+            }
+        }
+        if (suffix != null) {
+            String name = suffix.split("/", 2)[0];
+            if (children.stream().noneMatch(child -> child.getPath().getName().equals(name))) {
+                children.add(createImpliedStatus(resolveName(path, name)));
+                children.sort(Comparator.comparing(child -> child.getPath().getName()));
+            }
+        } else if (output != null && output.findDirectoryDeletion() != null) {
+            children.removeIf(child -> findLocalPath(child.getPath()) != null);
+        }
+        return children.toArray(FileStatus[]::new);
+    }
+
+    private FileStatus getClusterStatus(Path path) throws IOException {
+        try {
+            return barrier.call(() -> cluster.getFileStatus(makeQualified(path)));
+        } catch (FileNotFoundException e) {
+            if (findOutputSuffix(path) == null) {
+                throw e;
+            }
+            return createImpliedStatus(path);
+        }
+    }
+
+    /** The status of the output directory, or of an ancestor that the catalog does not have yet. */
+    private FileStatus createImpliedStatus(Path path) throws IOException {
+        FileStatus status = findOutputStatus(getOutputPath(), Objects.requireNonNull(findLocalPath(getOutputPath())));
+        return createStatus(path, true, 0, status == null ? 0 : status.getModificationTime());
+    }
+
+    private Path getOutputPath() {
+        return ClusterFiles.qualifyPath(Objects.requireNonNull(output).getOutputPath());
+    }
+
+    private @Nullable String findOutputSuffix(Path path) {
+        return output == null ? null : output.findOutputSuffix(getAbsolutePath(path));
+    }
+
     @Override
     public FileStatus getFileStatus(Path path) throws IOException {
         java.nio.file.Path local = findLocalPath(path);
         recordLookup(path);
-        FileStatus status = local == null
-                ? barrier.call(() -> cluster.getFileStatus(makeQualified(path)))
-                : findOutputStatus(path, local);
+        FileStatus status = local == null ? getClusterStatus(path) : findOutputStatus(path, local);
         if (status == null) {
             throw new FileNotFoundException(path + " does not exist");
         }

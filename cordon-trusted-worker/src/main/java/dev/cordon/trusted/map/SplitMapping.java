@@ -18,6 +18,7 @@ import dev.cordon.runtime.shuffle.Shuffle;
 import dev.cordon.trusted.TaskException;
 import dev.cordon.trusted.job.Attempt;
 import dev.cordon.trusted.job.AttemptOutput;
+import dev.cordon.trusted.job.AttemptOutput.PendingFileRule;
 import dev.cordon.trusted.job.JobResources;
 import dev.cordon.trusted.job.JobTable;
 import dev.cordon.trusted.job.ReplayStage;
@@ -112,13 +113,9 @@ public final class SplitMapping extends Task {
             }
             CounterValues.addAll(counters, traces.getCounters());
             int commitIndex = getCommitIndex();
-            List<FileEntry> files =
-                    Objects.requireNonNull(output)
-                            .storeFiles(writer.getJob().getPlan().getHasOwnCommitter())
-                            .stream()
-                            .map(file ->
-                                    file.toBuilder().setVersion(commitIndex).build())
-                            .toList();
+            List<FileEntry> files = Objects.requireNonNull(output).storeFiles(getPendingFileRule()).stream()
+                    .map(file -> file.toBuilder().setVersion(commitIndex).build())
+                    .toList();
             if (getWritePermit().isGranted()) {
                 finishedWrite = ExternalWrite.newBuilder()
                         .setFinished(true)
@@ -208,6 +205,14 @@ public final class SplitMapping extends Task {
                                 .equals("1")
                 ? getSplit(job.loadResources()).getTaskIndex()
                 : writer.getSlice().getSliceIndex();
+    }
+
+    private PendingFileRule getPendingFileRule() {
+        WorkerJob job = writer.getJob();
+        if (job.getPlan().getHasOwnCommitter()) {
+            return PendingFileRule.KEEP_ALL;
+        }
+        return job.getSpec().getReduceCount() > 0 ? PendingFileRule.DROP_TASK_ATTEMPTS : PendingFileRule.DROP_ALL;
     }
 
     private Split getSplit(JobResources job) {

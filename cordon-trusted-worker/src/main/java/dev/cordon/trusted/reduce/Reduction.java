@@ -26,6 +26,7 @@ import dev.cordon.trusted.NodeFaults;
 import dev.cordon.trusted.TaskException;
 import dev.cordon.trusted.job.Attempt;
 import dev.cordon.trusted.job.AttemptOutput;
+import dev.cordon.trusted.job.AttemptOutput.PendingFileRule;
 import dev.cordon.trusted.job.ExclusiveProcess;
 import dev.cordon.trusted.job.HadoopTask;
 import dev.cordon.trusted.job.JobResources;
@@ -110,7 +111,9 @@ public final class Reduction extends Task {
         checkMapFiles();
         if (!hasOwnCommitter()) {
             if (KeyRanges.isFirstRange(query)) {
-                listMapFiles().forEach(file -> files.put(file.getPath(), file));
+                listMapFiles().stream()
+                        .filter(file -> !AttemptOutput.isPendingEntry(file))
+                        .forEach(file -> files.put(file.getPath(), file));
             }
             if (getJob().getSpec().getReduceCount() > 0) {
                 listMapFiles().forEach(output::addMapFile);
@@ -148,7 +151,11 @@ public final class Reduction extends Task {
 
     @Override
     public void finish() throws IOException {
-        output.storeFiles(hasOwnCommitter()).forEach(file -> files.put(file.getPath(), file));
+        output.storeFiles(hasOwnCommitter() ? PendingFileRule.KEEP_ALL : PendingFileRule.DROP_ALL)
+                .forEach(file -> files.put(file.getPath(), file));
+        if (hasOwnCommitter() && output.findDirectoryDeletion() instanceof FileEntry deletion) {
+            files.put(deletion.getPath(), deletion);
+        }
     }
 
     @Override
@@ -276,8 +283,7 @@ public final class Reduction extends Task {
     private List<FileEntry> listMapFiles() {
         return fetched.getFiles().stream()
                 .sorted(Comparator.comparingLong(FileEntry::getVersion))
-                .map(file ->
-                        file.toBuilder().clearVersion().clearFollowsLookup().build())
+                .map(file -> file.toBuilder().clearVersion().build())
                 .toList();
     }
 
