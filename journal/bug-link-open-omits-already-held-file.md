@@ -4,5 +4,5 @@
 - **Showed as:** `link open` did not name the lost relabeling of a held file, so a routine `release` sent its sensitive column.
 - **Cause:** It printed a path only if it had newly held a file there.
 - **Fix:** It names every unrepeated change.
-- **Test:** `RestoreTest.linkOpenProtectsTheDataOfUnrepeatedChanges`. It was not run without the fix.
+- **Test:** `RestoreTest.linkOpenProtectsTheDataOfUnrepeatedChanges`, which failed with the fix disabled.
 - **Cost:** Longer output.

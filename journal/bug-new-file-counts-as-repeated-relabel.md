@@ -4,5 +4,5 @@
 - **Showed as:** The ingest of a new file counted as the repetition of a lost relabeling, and the renamed original left.
 - **Cause:** `LostChanges` compared paths as they were logged.
 - **Fix:** A repetition must name the file's current path, and follow the repetition of each rename that had preceded the change. A rename must have the same target.
-- **Test:** `LostChangesTest.newFileAtThePathOfARenamedOneRepeatsNothing` and `purgeCountsOnlyAfterTheRenameThatPrecededIt`. It was not run without the fix.
+- **Test:** `LostChangesTest.newFileAtThePathOfARenamedOneRepeatsNothing` and `purgeCountsOnlyAfterTheRenameThatPrecededIt`, which failed with the fix disabled.
 - **Cost:** None.

@@ -4,5 +4,5 @@
 - **Showed as:** After two restores with no `link open` in the history between them, `link open` held files whose changes were repeated.
 - **Cause:** `LostChanges` counted only the current incarnation's records as repetitions.
 - **Fix:** Every kept record counts; [`PoolMode` says which are](bug-forced-recovery-clock-hides-lost-changes.md).
-- **Test:** `LostChangesTest.repetitionThatASecondRestoreKeepsStillCounts`. It was not run without the fix.
+- **Test:** `LostChangesTest.repetitionThatASecondRestoreKeepsStillCounts`, which failed with the fix disabled.
 - **Cost:** None.

@@ -7,6 +7,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 - From reading: a purge can confirm an untrusted worker that has a corrupt replica which its disk refuses to delete, or that is still
   fetching the block for a cancelled task. The worker deletes both once it can.
+- From reading: if a restore loses an ingest that gave only a new partition a stricter policy, and it is not repeated, later partitions [inherit the earlier one](bug-restored-policy-leaks-new-partition.md).
 - A catalog that is empty by mistake accepts ingests if two workers have new disks and no worker with an earlier disk runs.
 - The search for filter operands is no proof. It assumes that all parsers of the line, and all branches of one, give the same columns.
 
