@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CommonConfigurationKeys;
 import org.apache.hadoop.fs.FileSystem;
@@ -67,6 +68,12 @@ final class FsCommand implements Callable<Integer> {
         if (refusal != null) {
             throw new IOException(name + " is not supported: " + refusal);
         }
+        // Options precede the paths, and only -t and -q have a value, which is a number.
+        configuration.setBoolean(
+                ShellFileSystem.DIRECT_WRITE_SETTING,
+                Stream.of(arguments)
+                        .takeWhile(word -> word.matches("-\\w+|\\d+"))
+                        .anyMatch("-d"::equals));
         try (Transport transport = cluster.openTransport()) {
             StorageClient storage = StorageClient.create(transport);
             CordonFileSystem.install(storage, new ReadSet(storage.catalog()));

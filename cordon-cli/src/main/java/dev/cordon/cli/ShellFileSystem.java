@@ -17,6 +17,9 @@ import org.apache.hadoop.fs.PathIOException;
  * publishes no temporary file and skips the deletion, so the rename is the only change that others can see.
  */
 final class ShellFileSystem extends CordonFileSystem {
+    /** True if the command has the option {@code -d}, and so writes no temporary file. */
+    static final String DIRECT_WRITE_SETTING = "cordon.shell.direct-write";
+
     private static final String TEMPORARY_SUFFIX = "._COPYING_";
 
     private final Map<String, FileEntry> temporaryFilesByPath = new ConcurrentHashMap<>();
@@ -24,21 +27,25 @@ final class ShellFileSystem extends CordonFileSystem {
 
     @Override
     protected BlobOutputStream createBlobStream(StorageClient storage, String path) {
-        boolean isTemporary = path.endsWith(TEMPORARY_SUFFIX) && !path.endsWith("/" + TEMPORARY_SUFFIX);
+        boolean isTemporary = isTemporaryPath(path) && !path.endsWith("/" + TEMPORARY_SUFFIX);
         return super.createBlobStream(
                 storage, isTemporary ? path.substring(0, path.length() - TEMPORARY_SUFFIX.length()) : path);
     }
 
     @Override
     protected void publishFile(FileEntry file, boolean overwrite) throws IOException {
-        if (file.getPath().endsWith(TEMPORARY_SUFFIX)) {
+        if (isTemporaryPath(file.getPath())) {
             temporaryFilesByPath.put(file.getPath(), file);
         } else {
             super.publishFile(file, overwrite);
         }
     }
 
-    /** After a command has succeeded, a file that it did not rename was no temporary one, as with {@code -put -d}. */
+    private boolean isTemporaryPath(String path) {
+        return path.endsWith(TEMPORARY_SUFFIX) && !getConf().getBoolean(DIRECT_WRITE_SETTING, false);
+    }
+
+    /** After a command has succeeded, a file that it did not rename was no temporary one, as with {@code -touchz}. */
     void publishRemainingFiles() throws IOException {
         for (FileEntry file : temporaryFilesByPath.values()) {
             super.publishFile(file, true);

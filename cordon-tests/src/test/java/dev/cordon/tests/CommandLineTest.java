@@ -130,6 +130,17 @@ class CommandLineTest {
     }
 
     @Test
+    void failedDirectMoveKeepsAFileWithTheTemporarySuffix() throws IOException {
+        Path file = Files.writeString(directory.resolve("a._COPYING_"), "row");
+        cordon.run("fs", "-mkdir", "/moved").assertSuccess();
+        cordon.run("fs", "-moveFromLocal", "-d", file, directory.resolve("missing"), "/moved")
+                .assertFailure(1, "missing");
+
+        assertThat(file).doesNotExist();
+        assertThat(cordon.run("fs", "-cat", "/moved/a._COPYING_").output()).isEqualTo("row");
+    }
+
+    @Test
     void explanationChangesNothing() throws IOException {
         CommandResult result =
                 cordon.run("explain", jar, DRIVER, "-Dbehavior=delete-output", "/words.txt", "/words.txt");
