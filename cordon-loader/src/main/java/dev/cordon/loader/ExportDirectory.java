@@ -13,6 +13,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -43,6 +44,7 @@ final class ExportDirectory implements Closeable {
     private final Path commitMarker;
     private final boolean renamesAtomically;
     private final Map<String, Long> expectedLengths;
+    private final List<String> emptyDirectories;
 
     ExportDirectory(ExternalFileSystems configured, ExportStep step) throws IOException {
         this.configured = configured;
@@ -56,6 +58,7 @@ final class ExportDirectory implements Closeable {
         commitMarker = new Path(directory, "committing");
         renamesAtomically = ATOMIC_RENAME_SCHEMES.contains(target.toUri().getScheme());
         expectedLengths = step.getLengthsByPathMap();
+        emptyDirectories = step.getEmptyDirectoriesList();
     }
 
     /** Does nothing if an earlier attempt has copied {@code file}. */
@@ -115,10 +118,12 @@ final class ExportDirectory implements Closeable {
         stagedLengths.putAll(listLengths(new Path(directory, "markers")));
         if (!fileSystem.exists(target)) {
             checkLengths(directory, stagedLengths);
+            createEmptyDirectories(files);
             if (!renamesAtomically) {
                 fileSystem.create(commitMarker).close();
             }
-            if (fileSystem.exists(files) && !fileSystem.rename(files, target)) {
+            // If a concurrent commit has renamed files, that call may have created it again.
+            if (fileSystem.exists(files) && !fileSystem.exists(target) && !fileSystem.rename(files, target)) {
                 throw new IOException("Cannot rename " + files + " to " + target);
             }
         } else if (!stagedLengths.isEmpty() && !fileSystem.exists(commitMarker)) {
@@ -136,6 +141,7 @@ final class ExportDirectory implements Closeable {
         Map<String, Long> presentLengths = new TreeMap<>(stagedLengths);
         presentLengths.putAll(movedLengths);
         checkLengths(target, presentLengths);
+        createEmptyDirectories(target);
         for (String path : Sets.difference(expectedLengths.keySet(), movedLengths.keySet()).stream()
                 .sorted(Comparator.comparing(ExportDirectory::isSuccessMarker))
                 .toList()) {
@@ -143,6 +149,16 @@ final class ExportDirectory implements Closeable {
                     getStagedPath(path),
                     ExternalSources.resolveName(target, path),
                     Objects.requireNonNull(expectedLengths.get(path)));
+        }
+    }
+
+    private void createEmptyDirectories(Path root) throws IOException {
+        for (String relativePath : emptyDirectories) {
+            Path path = ExternalSources.resolveName(root, relativePath);
+            configured.checkAccess(path, Access.WRITE);
+            if (!fileSystem.mkdirs(path)) {
+                throw new IOException("Cannot create the directory " + path);
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.loader.FileTaskDispatcher.Task;
+import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.load.ExportStep;
 import dev.cordon.protocol.load.ExternalFiles;
@@ -24,7 +25,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Has trusted workers list the files of an external file system, and export files to one. */
 public final class ExternalFileClient {
@@ -100,7 +103,11 @@ public final class ExternalFileClient {
     /** Copies one state of the files at or below {@code path} into the new directory {@code uri}, and returns them. */
     public List<FileEntry> exportFiles(String path, String uri, Progress progress) throws IOException {
         try (var _ = storage.catalog().openLease()) {
-            List<FileEntry> files = storage.catalog().listFiles(path);
+            List<PathStatus> statuses = storage.catalog().listStatus(path, true, true);
+            List<FileEntry> files = statuses.stream()
+                    .filter(status -> !status.getDirectory())
+                    .map(PathStatus::getEntry)
+                    .toList();
             if (files.isEmpty()) {
                 throw new InvalidInputException(path + " has no file to export");
             }
@@ -129,7 +136,7 @@ public final class ExternalFileClient {
                     .toList();
             long byteCount = files.stream().mapToLong(FileEntry::getLength).sum();
             FileTaskDispatcher.runTasks(transport, tasks, progress.startPass("exporting", byteCount));
-            ExportStep.Builder commit = step.toBuilder();
+            ExportStep.Builder commit = step.toBuilder().addAllEmptyDirectories(listEmptyDirectories(path, statuses));
             remotes.forEach(file -> commit.putLengthsByPath(
                     file.location().getRelativePath(),
                     file.location().getStored().getLength()));
@@ -139,6 +146,21 @@ public final class ExternalFileClient {
             workers.callLoadService(stub -> stub.withDeadlineAfter(timeout).commitExport(commit.build()));
             return files;
         }
+    }
+
+    /** Returns paths relative to {@code root}, whose descendants are {@code statuses}. */
+    private static List<String> listEmptyDirectories(String root, List<PathStatus> statuses) {
+        Set<String> parents = statuses.stream()
+                .map(status -> status.getEntry().getPath())
+                .map(path -> path.substring(0, path.lastIndexOf('/')))
+                .collect(Collectors.toSet());
+        int prefixLength = root.replaceFirst("/?$", "/").length();
+        return statuses.stream()
+                .filter(PathStatus::getDirectory)
+                .map(status -> status.getEntry().getPath())
+                .filter(path -> !parents.contains(path))
+                .map(path -> path.substring(prefixLength))
+                .toList();
     }
 
     private static FileTask createExportTask(ExportStep step, List<Source.Remote> files) {

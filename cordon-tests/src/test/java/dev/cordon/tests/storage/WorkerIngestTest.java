@@ -237,6 +237,20 @@ class WorkerIngestTest {
                 .hasMessageContaining("write-roots.txt");
     }
 
+    @Test
+    void exportKeepsEmptyDirectories() throws IOException {
+        cluster.writeFile("/partitions/day=1/part", new byte[1]);
+        cluster.storage.catalog().makeDirectory("/partitions/day=2/empty");
+        Path target = shared.resolve("exports/partitions");
+
+        external.exportFiles("/partitions", getUri(target), progress);
+
+        assertThat(target.resolve("day=1/part")).hasSize(1);
+        assertThat(target.resolve("day=2/empty")).isEmptyDirectory();
+        // Another test compares all files below the write root.
+        Files.delete(target.resolve("day=1/part"));
+    }
+
     private List<Source> listShared(Path source, String clusterPath) throws IOException {
         SourceList sources = new SourceList(parsePolicy(), clusterPath);
         external.addSharedFiles(getUri(source), sources);
