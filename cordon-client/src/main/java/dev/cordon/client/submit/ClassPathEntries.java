@@ -4,7 +4,10 @@ import com.google.common.io.ByteSource;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.time.LocalDateTime;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
@@ -26,19 +29,28 @@ final class ClassPathEntries {
     }
 
     static ByteSource packDirectory(FileSystem files, Path directory) throws IOException {
+        Map<String, ByteSource> contentsByName = new LinkedHashMap<>();
+        URI root = files.makeQualified(directory).toUri();
+        for (var statuses = files.listFiles(directory, true); statuses.hasNext(); ) {
+            Path file = statuses.next().getPath();
+            contentsByName.put(root.relativize(file.toUri()).getPath(), new ByteSource() {
+                @Override
+                public InputStream openStream() throws IOException {
+                    return files.open(file);
+                }
+            });
+        }
+        return packFiles(contentsByName);
+    }
+
+    static ByteSource packFiles(Map<String, ByteSource> contentsByName) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (ZipOutputStream output = new ZipOutputStream(bytes)) {
-            for (var statuses = files.listFiles(directory, true); statuses.hasNext(); ) {
-                Path file = statuses.next().getPath();
-                ZipEntry entry = new ZipEntry(files.makeQualified(directory)
-                        .toUri()
-                        .relativize(file.toUri())
-                        .getPath());
+            for (Map.Entry<String, ByteSource> file : contentsByName.entrySet()) {
+                ZipEntry entry = new ZipEntry(file.getKey());
                 entry.setTimeLocal(ENTRY_TIME);
                 output.putNextEntry(entry);
-                try (InputStream input = files.open(file)) {
-                    input.transferTo(output);
-                }
+                file.getValue().copyTo(output);
             }
         }
         return ByteSource.wrap(bytes.toByteArray());

@@ -2,6 +2,7 @@ package dev.cordon.client.submit;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
@@ -69,9 +70,33 @@ final class ContentUploader {
         return JARS_DIRECTORY + content.hash(Hashing.sha256()) + ".jar";
     }
 
-    /** Keeps {@code name}, under which a task finds the file. */
-    String uploadFile(String name, ByteSource content) throws IOException {
-        return upload(FILES_DIRECTORY + content.hash(Hashing.sha256()) + "/" + name, content);
+    /** The returned path ends with {@code suffix}, an absolute path by which a task may select the file. */
+    String uploadFile(String suffix, ByteSource content) throws IOException {
+        return upload(formatSidePath(content.hash(Hashing.sha256()), suffix), content);
+    }
+
+    /** As {@link #uploadFile}. */
+    String uploadDirectory(String suffix, FileTree tree) throws IOException {
+        String root = formatSidePath(tree.computeHash(), suffix);
+        for (Map.Entry<String, ByteSource> file : tree.files().entrySet()) {
+            upload(root + "/" + file.getKey(), file.getValue());
+        }
+        files.mkdirs(new Path(root));
+        for (String directory : tree.directories()) {
+            files.mkdirs(new Path(root + "/" + directory));
+        }
+        return root;
+    }
+
+    /** Reduces the path of an uploaded side file to its hash and name, which are equal on all clients. */
+    static String removeLocalParents(String path) {
+        return path.replaceFirst("(?s)^(" + FILES_DIRECTORY + "\\p{XDigit}+)-\\d+/.*/", "$1/");
+    }
+
+    /** Includes the number of parents in {@code suffix}, so that no upload is an ancestor of another. */
+    private static String formatSidePath(HashCode hash, String suffix) {
+        int parentCount = new Path(suffix).depth() - 1;
+        return FILES_DIRECTORY + hash + (parentCount > 0 ? "-" + parentCount : "") + suffix;
     }
 
     private synchronized String upload(String path, ByteSource content) throws IOException {

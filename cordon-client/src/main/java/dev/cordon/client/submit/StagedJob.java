@@ -15,6 +15,7 @@ import dev.cordon.client.driver.JobJar;
 import dev.cordon.client.driver.OutputTables;
 import dev.cordon.jvm.Deprecations;
 import dev.cordon.protocol.InputManifest;
+import dev.cordon.protocol.TaskSettings;
 import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.OutputRule;
@@ -25,6 +26,7 @@ import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.net.URI;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -55,7 +57,7 @@ import org.apache.hadoop.util.functional.CallableRaisingIOE;
 
 /** Turns the files that Hadoop's submitter has staged into a {@link JobSpec}, and uploads the job's jars and files. */
 final class StagedJob {
-    /** The settings that describe this client or the staging area, and mean nothing to a task. A final dot marks a prefix. */
+    /** The settings that describe this client or the staging area, or reach tasks through {@link #cacheSettings}. A final dot marks a prefix. */
     private static final List<String> CLIENT_SETTINGS = List.of(
             MRJobConfig.JAR,
             MRJobConfig.MAPREDUCE_JOB_DIR,
@@ -77,6 +79,7 @@ final class StagedJob {
     private final String directory;
     private final Configuration driverConfiguration;
     private final Configuration job = new Configuration(false);
+    private final Map<String, String> cacheSettings = new TreeMap<>();
     private final Hasher stageKey = Hashing.sha256().newHasher();
 
     StagedJob(DriverSession session, String directory, Configuration driverConfiguration) throws IOException {
@@ -175,8 +178,8 @@ final class StagedJob {
                 .setCredentials(encodeCredentials(credentials))
                 .setOutputPath(getOutputPath());
         recordLocalFiles();
-        uploadCacheFiles(MRJobConfig.CACHE_FILES);
-        uploadCacheFiles(MRJobConfig.CACHE_ARCHIVES);
+        uploadCacheFiles(MRJobConfig.CACHE_FILES, MRJobConfig.CLASSPATH_FILES);
+        uploadCacheFiles(MRJobConfig.CACHE_ARCHIVES, MRJobConfig.CLASSPATH_ARCHIVES);
         spec.setManifestHash(manifest.getHash());
         addRowLayouts(manifest);
         Map<String, String> settings = collectSettings(job);
@@ -202,6 +205,7 @@ final class StagedJob {
                     .setStageKey(stageKey.hash().toString());
         }
         return manifest.attach(spec.putAllSettings(settings)
+                .putAllCacheSettings(cacheSettings)
                 .setSubmissionId(UUID.randomUUID().toString())
                 .setReplaceOutput(options.replacesOutput())
                 .setOutputRule(outputRule)
@@ -302,25 +306,74 @@ final class StagedJob {
         }
     }
 
-    /** Rewrites the URIs in {@code setting} to cluster paths. */
-    private void uploadCacheFiles(String setting) throws IOException {
-        List<String> uris = new ArrayList<>();
+    /** Rewrites the URIs in {@code setting} to cluster paths. Tasks see the driver's own URI of a cluster file. */
+    private void uploadCacheFiles(String setting, String classPathSetting) throws IOException {
+        List<String> sourceUris = new ArrayList<>();
+        List<String> portableUris = new ArrayList<>();
+        List<String> taskUris = new ArrayList<>();
+        List<String> classPath = new ArrayList<>(job.getStringCollection(classPathSetting));
         for (String entry : job.getStringCollection(setting)) {
             URI uri = URI.create(entry);
             Path path = new Path(uri.getScheme(), uri.getAuthority(), uri.getPath());
-            String clusterPath;
-            if (isLocal(path) || StagingArea.contains(uri.getPath())) {
-                clusterPath = session.getRunner().getUploader().uploadFile(path.getName(), read(path));
+            boolean needsUpload = isLocal(path) || StagingArea.contains(uri.getPath());
+            String clusterPath = needsUpload ? uploadSideFile(path) : getClusterPath(session, path);
+            if (needsUpload) {
+                classPath.replaceAll(element ->
+                        new Path(element).toUri().getPath().equals(path.toUri().getPath()) ? clusterPath : element);
             } else {
-                clusterPath = getClusterPath(session, path);
-                stageKey.putUnencodedChars(session.getInputs().recordTree(clusterPath));
+                stageKey.putUnencodedChars(entry + '\0' + session.getInputs().recordTree(clusterPath));
             }
-            String link = uri.getRawFragment() == null ? "" : "#" + uri.getRawFragment();
-            uris.add(new Path(session.getWorkingDirectory(), clusterPath).toUri() + link);
+            sourceUris.add(formatCacheUri(clusterPath, uri));
+            portableUris.add(formatCacheUri(ContentUploader.removeLocalParents(clusterPath), uri));
+            taskUris.add(!needsUpload && resolvesEquallyInTasks(path) ? entry : sourceUris.getLast());
         }
-        if (!uris.isEmpty()) {
-            job.set(setting, String.join(",", uris));
+        if (!sourceUris.isEmpty()) {
+            job.set(setting, String.join(",", portableUris));
+            job.getPropsWithPrefix(setting + ".")
+                    .forEach((name, value) -> cacheSettings.put(setting + "." + name, value));
+            cacheSettings.put(setting, String.join(",", taskUris));
+            cacheSettings.put(setting + TaskSettings.SOURCES_SUFFIX, String.join(",", sourceUris));
         }
+        if (!classPath.isEmpty()) {
+            cacheSettings.put(classPathSetting, String.join(",", classPath));
+        }
+    }
+
+    /** False for a relative {@code path} if the driver changed its working directory after the job's was set. */
+    private boolean resolvesEquallyInTasks(Path path) {
+        Path taskDirectory = new Path(job.get(MRJobConfig.WORKING_DIR, "/"));
+        return new Path(taskDirectory, path)
+                .toUri()
+                .getPath()
+                .equals(new Path(session.getWorkingDirectory(), path).toUri().getPath());
+    }
+
+    private String formatCacheUri(String clusterPath, URI original) {
+        String link = original.getRawFragment() == null ? "" : "#" + original.getRawFragment();
+        return new Path(session.getWorkingDirectory(), clusterPath)
+                        .toUri()
+                        .toString()
+                        .replace(",", "%2C")
+                + link;
+    }
+
+    private String uploadSideFile(Path path) throws IOException {
+        ContentUploader uploader = session.getRunner().getUploader();
+        String suffix = isLocal(path) ? path.toUri().getPath() : "/" + path.getName();
+        Optional<FileTree> tree = findClientDirectory(path);
+        return tree.isPresent()
+                ? uploader.uploadDirectory(suffix, tree.get())
+                : uploader.uploadFile(suffix, read(path));
+    }
+
+    /** Empty unless {@code path} is a local or staged directory. */
+    private Optional<FileTree> findClientDirectory(Path path) throws IOException {
+        String absolutePath = path.toUri().getPath();
+        if (!isLocal(path)) {
+            return session.getStaging().findDirectory(absolutePath);
+        }
+        java.nio.file.Path localPath = java.nio.file.Path.of(absolutePath);
+        return Files.isDirectory(localPath) ? Optional.of(FileTree.listLocalDirectory(localPath)) : Optional.empty();
     }
 
     private void addRowLayouts(InputManifest manifest) throws IOException {
@@ -333,8 +386,12 @@ final class StagedJob {
         return session.getStaging().getContent(directory + "/" + name);
     }
 
-    /** A directory of the cluster is read as a jar of its files. */
+    /** A directory is read as a jar of its files. */
     private ByteSource read(Path path) throws IOException {
+        Optional<FileTree> tree = findClientDirectory(path);
+        if (tree.isPresent()) {
+            return ClassPathEntries.packFiles(tree.get().files());
+        }
         String absolutePath = path.toUri().getPath();
         if (isLocal(path)) {
             return MoreFiles.asByteSource(java.nio.file.Path.of(absolutePath));

@@ -1,5 +1,6 @@
 package dev.cordon.client.submit;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import java.io.ByteArrayOutputStream;
@@ -48,6 +49,20 @@ final class StagingArea {
 
     void createDirectory(String path) {
         directories.add(path);
+    }
+
+    Optional<FileTree> findDirectory(String root) {
+        if (!directories.contains(root)) {
+            return Optional.empty();
+        }
+        String prefix = root + "/";
+        FileTree tree = new FileTree();
+        Maps.filterKeys(files, path -> path.startsWith(prefix))
+                .forEach((path, content) -> tree.files().put(path.substring(prefix.length()), content));
+        directories.stream()
+                .filter(path -> path.startsWith(prefix))
+                .forEach(path -> tree.directories().add(path.substring(prefix.length())));
+        return Optional.of(tree);
     }
 
     ByteSource getContent(String path) throws FileNotFoundException {

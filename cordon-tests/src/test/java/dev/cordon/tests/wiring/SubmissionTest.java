@@ -132,6 +132,44 @@ class SubmissionTest {
         assertThat(runJob("wrapped", "/pairs", "/wrapped")).isEqualTo("[1]\n[2]\n[3]\n[4]\n");
     }
 
+    @Test
+    void tasksSeeTheDriversCacheUrisAndTheirMetadata() throws IOException {
+        Path local = Files.writeString(
+                Files.createDirectory(directory.resolve("ward codes")).resolve("part"), "ICU");
+        cordon.run("fs", "-put", local.toUri(), "/codes").assertSuccess();
+
+        assertThat(runJob("cache", "/wards", "/cache", "/codes#a,codes#b,cordon:///codes," + local.toUri()))
+                .startsWith("/codes#a=ICU codes#b=ICU cordon:///codes=ICU ")
+                .contains(local.toUri().getRawPath() + "=ICU ")
+                .endsWith("sizes=3,3,3,3,3 timestamps=5 classPath=[/codes]\n");
+    }
+
+    @Test
+    void localDirectoriesAreSideFilesAndClassPathEntries() throws IOException {
+        Path tables = directory.resolve("tables");
+        Files.createDirectories(tables.resolve("nested/empty"));
+        Path resources = Files.createDirectory(directory.resolve("resources"));
+        for (String version : List.of("1", "2")) {
+            Files.writeString(tables.resolve("nested/version.txt"), version);
+            Files.writeString(resources.resolve("resource.txt"), version);
+            cordon.run(
+                            "jar",
+                            "jobs.jar",
+                            JOBS,
+                            "-files",
+                            tables,
+                            "-libjars",
+                            resources,
+                            "directories",
+                            "/wards",
+                            "/directories/" + version,
+                            tables.toUri() + "#linked")
+                    .assertSuccess();
+        }
+        assertThat(cordon.run("fs", "-cat", "/directories/*/part-*").output())
+                .isEqualTo("[1, 1, 1, true, true]\n[2, 2, 2, true, true]\n");
+    }
+
     private static String runJob(String mode, String input, String output, String... more) throws IOException {
         cordon.run("jar", "--placement=untrusted", "jobs.jar", JOBS, mode, input, output, String.join("", more))
                 .assertSuccess();

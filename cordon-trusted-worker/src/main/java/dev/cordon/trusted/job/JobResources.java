@@ -3,6 +3,7 @@ package dev.cordon.trusted.job;
 import com.google.common.base.Suppliers;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.protocol.MapperIndexes;
+import dev.cordon.protocol.TaskSettings;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.task.FailureKind;
@@ -74,8 +75,8 @@ public final class JobResources {
         input = services.files().loadInput(definition.getJobId(), definition.getSpec());
         spec = input.getManifest().attach(definition.getSpec());
         JobCode code = jars.getCode();
-        JobConf configuration =
-                JobConfigurations.create(definition.getSpec().getSettingsMap(), JobClassLoaders.getSharedLoader(code));
+        JobConf configuration = JobConfigurations.create(
+                TaskSettings.mergeSettings(definition.getSpec()), JobClassLoaders.getSharedLoader(code));
         TaskFileSystem.SETTINGS.forEach(configuration::set);
         if (!spec.getCredentials().isEmpty()) {
             Credentials credentials = new Credentials();

@@ -2,6 +2,7 @@ package dev.cordon.trusted.task;
 
 import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.mapper.AnalysisCancellation;
+import dev.cordon.protocol.TaskSettings;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.JobPlan;
@@ -92,8 +93,8 @@ final class Planning extends Task {
                 ? new JobInput(message.getManifest())
                 : files.loadInput(message.getJobId(), message.getSpec());
         try {
-            JobConf configuration =
-                    JobConfigurations.create(message.getSpec().getSettingsMap(), JobClassLoaders.getSharedLoader(code));
+            JobConf configuration = JobConfigurations.create(
+                    TaskSettings.mergeSettings(message.getSpec()), JobClassLoaders.getSharedLoader(code));
             JobPlan plan = message.getUnanalyzedReason().isEmpty()
                     ? analyzeJob(input, code, configuration)
                     : UnanalyzedPlan.create(code, configuration, message.getUnanalyzedReason());

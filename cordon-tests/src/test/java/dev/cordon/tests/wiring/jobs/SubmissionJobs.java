@@ -1,12 +1,17 @@
 package dev.cordon.tests.wiring.jobs;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Paths;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.conf.Configured;
 import org.apache.hadoop.fs.FileSystem;
@@ -61,6 +66,14 @@ public final class SubmissionJobs extends Configured implements Tool {
                 case "archive" ->
                     configuration.getResource("archived.txt") != null && configuration.get("tmpfiles.dir") != null;
                 case "jdbc" -> queryProductName();
+                case "cache" -> describeCache(context);
+                case "directories" ->
+                    List.of(
+                            Files.readString(Paths.get("tables/nested/version.txt")),
+                            Files.readString(Paths.get("linked/nested/version.txt")),
+                            readText(configuration.getConfResourceAsInputStream("resource.txt")),
+                            Files.isDirectory(Paths.get("tables/nested/empty")),
+                            Files.isDirectory(Paths.get("linked/nested/empty")));
                 case "version" -> Versioned.getName();
                 default -> value;
             };
@@ -93,6 +106,22 @@ public final class SubmissionJobs extends Configured implements Tool {
         }
     }
 
+    private static String describeCache(JobContext context) throws IOException {
+        Configuration configuration = context.getConfiguration();
+        StringBuilder text = new StringBuilder();
+        for (URI uri : context.getCacheFiles()) {
+            text.append(uri + "=" + readText(FileSystem.get(uri, configuration).open(new Path(uri))) + " ");
+        }
+        return text + "sizes=" + configuration.get("mapreduce.job.cache.files.filesizes") + " timestamps="
+                + context.getFileTimestamps().length + " classPath=" + List.of(context.getFileClassPaths());
+    }
+
+    private static String readText(InputStream input) throws IOException {
+        try (input) {
+            return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+
     private static String queryProductName() throws IOException {
         try (Connection connection = DriverManager.getConnection("jdbc:h2:mem:")) {
             return connection.getMetaData().getDatabaseProductName();
@@ -118,6 +147,11 @@ public final class SubmissionJobs extends Configured implements Tool {
             }
             case "archive" -> job.addArchiveToClassPath(new Path(arguments[3]));
             case "jdbc" -> queryProductName();
+            case "cache" -> {
+                Stream.of(arguments[3].split(",")).map(URI::create).forEach(job::addCacheFile);
+                job.addFileToClassPath(new Path("/codes"));
+            }
+            case "directories" -> job.addCacheFile(URI.create(arguments[3]));
             case "wrapped" -> {
                 job.setInputFormatClass(ReplacingFormat.class);
                 job.getConfiguration()
