@@ -31,8 +31,3 @@ These came from testers (models) and were judged by reading, unless a test is na
 | A driver that had failed repeats its database job | [Fixed](bug-resumed-chain-repeats-database-inserts.md) after an unrelated `DELETE`. Open after a subprocess, which may have emptied the table. |
 | A resume does not see what `-libjars` classes do in a driver | [Fixed](bug-libjars-classes-escape-driver-guards.md). |
 | A kill calls no abort method; an orphaned subprocess survives it | Open, not tried. The job's changes of the cluster are undone without the committer. |
-
-## Two side files with one link name
-
-The cluster links the first file and succeeds. So does Hadoop 3.5.0, whose `LocalResourceBuilder` logs a warning and skips the second.
-Only the reference deviates: it fails with "Cannot link side file". That is unchanged.

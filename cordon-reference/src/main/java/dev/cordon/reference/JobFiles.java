@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Pattern;
 import org.apache.hadoop.fs.FileSystem;
@@ -30,6 +32,7 @@ final class JobFiles implements Closeable {
     private static final ReentrantLock WORKING_DIRECTORY_LOCK = new ReentrantLock();
     private final List<URL> classPath = new ArrayList<>();
     private final List<File> links = new ArrayList<>();
+    private final Set<File> requestedLinks = new HashSet<>();
     private boolean holdsLock;
 
     private JobFiles() {}
@@ -126,7 +129,11 @@ final class JobFiles implements Closeable {
         }
     }
 
+    /** As on Hadoop, the first of several side files with one link name gets the link. */
     private void createLink(File link, File target) throws IOException {
+        if (!requestedLinks.add(link)) {
+            return;
+        }
         if (!holdsLock) {
             WORKING_DIRECTORY_LOCK.lock();
             holdsLock = true;

@@ -170,6 +170,21 @@ class SubmissionTest {
                 .isEqualTo("[1, 1, 1, true, true]\n[2, 2, 2, true, true]\n");
     }
 
+    @Test
+    void firstSideFileGetsADuplicateLinkName() throws IOException {
+        String files = Files.writeString(directory.resolve("first.txt"), "first")
+                        .toUri() + "#duplicate,"
+                + Files.writeString(directory.resolve("second.txt"), "second").toUri() + "#duplicate";
+        Path output = directory.resolve("reference-output");
+        cordon.run("jar", "jobs.jar", JOBS, "-files", files, "link", "/wards", "/link")
+                .assertSuccess();
+        cordon.run("jar", "--reference", "jobs.jar", JOBS, "-files", files, "link", "wards.csv", output)
+                .assertSuccess();
+
+        assertThat(cordon.run("fs", "-cat", "/link/part-*").output()).isEqualTo("first\n");
+        assertThat(output.resolve("part-m-00000")).hasContent("first\n");
+    }
+
     private static String runJob(String mode, String input, String output, String... more) throws IOException {
         cordon.run("jar", "--placement=untrusted", "jobs.jar", JOBS, mode, input, output, String.join("", more))
                 .assertSuccess();

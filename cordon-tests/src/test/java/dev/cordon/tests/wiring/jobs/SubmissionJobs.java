@@ -74,6 +74,7 @@ public final class SubmissionJobs extends Configured implements Tool {
                             readText(configuration.getConfResourceAsInputStream("resource.txt")),
                             Files.isDirectory(Paths.get("tables/nested/empty")),
                             Files.isDirectory(Paths.get("linked/nested/empty")));
+                case "link" -> Files.readString(Paths.get("duplicate"));
                 case "version" -> Versioned.getName();
                 default -> value;
             };
