@@ -8,5 +8,5 @@
   `file:` URI ends with its whole local path. Resumes and purges still use the qualified URIs, without times or local directories.
 - **Open:** [A `file:` URI still differs](bug-local-cache-uri-is-rewritten.md) from the driver's. A relative URI is qualified if the driver
   has changed its working directory since the job's was set. The timestamp of a local file from `-files` is 0.
-- **Test:** `SubmissionTest.tasksSeeTheDriversCacheUrisAndTheirMetadata`
+- **Test:** `SubmissionTest.tasksSeeTheDriversCacheUrisAndTheirMetadata`. It was not run without the fix; a script showed the bug on the earlier build.
 - **Cost:** A new field. A `setup` that reads `getCacheFiles()` reuses no map results once its `file:` URI is in another directory.
