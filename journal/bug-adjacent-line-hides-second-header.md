@@ -6,7 +6,7 @@
 - **Cause:** `RepeatedHeaders` compared exactly one line on each side.
 - **Fix:** It also applies its rules to the most frequent shapes of up to 20 records on each side (`RecordSample`). That second
   test skips a line that has a marker such as `N/A`, may be the rest of a broken record, or directly follows the file's own header.
-  A line shortly before a repetition of that header is a title.
+  A line with no record between it and a repetition of that header is a title.
 - **Test:** `HeaderEvidenceTest.refusesRenamedHeaderBesideOtherLines`, seen to fail without the fix;
   `acceptsLinesOfWordsBetweenExportsOfOneOrder` guards valid files.
 - **Cost:** Of 4,000 small random tables of each kind, these were refused before and after this fix, the one for

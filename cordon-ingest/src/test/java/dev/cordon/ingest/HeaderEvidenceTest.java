@@ -199,7 +199,7 @@ class HeaderEvidenceTest {
     @ValueSource(
             strings = {
                 "(10 rows)/Facility,North,Month,March/mrn,day,charge,ward",
-                "/Facility,North,Month,March/Printed,2026-02-01,Page,2/mrn,day,charge,ward",
+                "/Facility,North,Month,March/Printed,2026-02-01/mrn,day,charge,ward",
                 "mrn,day,charge,ward/code,date,USD,text",
                 "Total,,8370,//North wing,,,/---,---,---,---",
                 "/unknown,pending,waived,ICU/NA,NA,NA,NA/"
@@ -209,6 +209,16 @@ class HeaderEvidenceTest {
 
         assertThat(sanitize(EXPORT_POLICY, joinExports(values, boundary, values)))
                 .contains("#|730028|5|ICU");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "February/"})
+    void refusesShortRenamedExportBeforeRepeatedHeader(String title) {
+        String values = "MR1000%1$d,2026-01-%1$d";
+        String shortExport = title + "origin,member,cost,unit/2026-02-01,MR700001,,ER/mrn,day,charge,ward";
+
+        assertThatThrownBy(() -> sanitize(EXPORT_POLICY, joinExports(values, shortExport, values)))
+                .hasMessageContaining("a second header");
     }
 
     /** Each of the two value templates formats the first two fields from a row number. */

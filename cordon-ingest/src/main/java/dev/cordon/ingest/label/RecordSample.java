@@ -16,7 +16,7 @@ final class RecordSample {
     static final int MAX_RECORDS = 20;
 
     private static final int MIN_RECORDS = 2;
-    private static final int MAX_LINES = 2 * MAX_RECORDS;
+    static final int MAX_LINES = 2 * MAX_RECORDS;
     private static final double MIN_RECORD_SHARE = 0.75;
 
     private final Schema schema;
@@ -44,16 +44,20 @@ final class RecordSample {
         }
     }
 
+    boolean isEmpty() {
+        return sampled.isEmpty();
+    }
+
     boolean hasEnoughRecords() {
         return sampled.size() >= MIN_RECORDS;
     }
 
-    /** Requires {@link #hasEnoughRecords}. */
+    /** The sample must not be empty. */
     int getFirstRecordStart() {
         return sampled.getFirst().start();
     }
 
-    /** Returns the most frequent shape of each column. Requires {@link #hasEnoughRecords}. */
+    /** Returns the most frequent shape of each column. The sample must not be empty. */
     int[] computeModalShapes() {
         return IntStream.range(0, schema.getColumnCount())
                 .map(column -> {

@@ -369,7 +369,7 @@ final class RepeatedHeaders {
         RecordSample before = sampleEarlierRecords(line);
         RecordSample after = sampleLaterRecords(line);
         return before.hasEnoughRecords()
-                && after.hasEnoughRecords()
+                && !after.isEmpty()
                 && isRenamedHeader(
                         line, before.computeModalShapes(), after.computeModalShapes(), after.getFirstRecordStart());
     }
@@ -381,21 +381,34 @@ final class RepeatedHeaders {
         return new RecordSample(records, start, line.getRecordStart());
     }
 
+    /** The sample ends at a repetition of the file's header, which starts another export. */
     private RecordSample sampleLaterRecords(RecordParser line) {
-        return new RecordSample(records, line.getRecordEnd(), records.length());
+        int end = line.getRecordEnd();
+        RecordParser later = schema.createParser(records.bytes(), end, records.length());
+        for (int count = 0;
+                count < RecordSample.MAX_LINES && later.parseNextRecord() && !isSameHeader(later);
+                count++) {
+            end = later.getRecordEnd();
+        }
+        return new RecordSample(records, line.getRecordEnd(), end);
+    }
+
+    private boolean isSameHeader(RecordParser line) {
+        return line.getStatus() != Status.BLANK && countNames(line) > 0 && compareNames(line) == Kind.SAME;
     }
 
     /**
-     * Whether {@code line} may belong to the title above a repetition of the file's header: no line between them has as
-     * many numbers or codes as {@code shapes}.
+     * Whether {@code line} may belong to the title above a repetition of the file's header: no line between them is a
+     * well-formed record with a number, a code or several values.
      */
-    private boolean precedesSameHeader(RecordParser line, int[] shapes) {
+    private boolean precedesSameHeader(RecordParser line) {
         RecordParser later = schema.createParser(records.bytes(), line.getRecordEnd(), records.length());
         for (int count = 0; count < MAX_TITLE_LINES && later.parseNextRecord(); count++) {
-            if (later.getStatus() != Status.BLANK && countNames(later) > 0 && compareNames(later) == Kind.SAME) {
+            if (isSameHeader(later)) {
                 return true;
             }
-            if (countStructuredShapes(readShapes(later.getRecordStart())) >= countStructuredShapes(shapes)) {
+            if (later.getStatus() == Status.WELL_FORMED
+                    && (hasStructuredField(later) || countFilledFields(later) > 1)) {
                 return false;
             }
         }
@@ -411,7 +424,7 @@ final class RepeatedHeaders {
         return (separatesSwappedColumns(line, before, after)
                         || precedesMovedValues(line, nextStart)
                         || replacesNumbers(line, before, after))
-                && !precedesSameHeader(line, before);
+                && !precedesSameHeader(line);
     }
 
     /** Whether, after {@code line}, a column that may leave has the shape that a sensitive one had. */
@@ -562,6 +575,10 @@ final class RepeatedHeaders {
             }
         }
         return moves;
+    }
+
+    private static long countFilledFields(RecordParser record) {
+        return listNames(record).stream().filter(field -> !field.isEmpty()).count();
     }
 
     private static long countStructuredShapes(int[] shapes) {
