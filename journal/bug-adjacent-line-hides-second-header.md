@@ -16,8 +16,8 @@
   |---|---|---|
   | Valid, often with words among its numbers | 15 | 16 |
   | With its own header repeated between lines of words | 16 | 16 |
-  | With one record that has no number in any column | 127 | 165 |
-  | With a renamed header that swaps two columns, mostly beside another line | 785 | 2,944 |
+  | With one record that has no number in any column | 127 | 144 |
+  | With a renamed header that swaps two columns, mostly beside another line | 785 | 2,928 |
 
 - **Not covered:** Such a header among more than three distinct full lines without a number, which many of those tables have; and one
   with no record on one side within its 4 MiB batch. Both belong to [the open bug](bug-renamed-second-header-swaps-columns.md).

@@ -5,6 +5,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## Possible leaks
 
+- A tester saw names in [four rarer notations of a map](bug-bare-token-hides-map-entries.md) leave in other subjects' notes, once each.
 - From reading: a purge can confirm an untrusted worker that has a corrupt replica which its disk refuses to delete, or that is still
   fetching the block for a cancelled task. The worker deletes both once it can.
 - From reading: if a restore loses an ingest that gave only a new partition a stricter policy, and it is not repeated, later partitions [inherit the earlier one](bug-restored-policy-leaks-new-partition.md).

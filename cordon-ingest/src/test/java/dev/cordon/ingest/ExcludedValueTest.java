@@ -250,6 +250,17 @@ class ExcludedValueTest {
     }
 
     @Test
+    void keepsSubjectOfLastRecordInLargeEnvelope() throws IOException {
+        keepsSubjectOfRecordInJsonEnvelope("{\"records\": [" + "{\"id\": \"P80001\"}, ".repeat(100) + "%s]}");
+    }
+
+    @Test
+    void keepsSubjectOfEnvelopedRecordWithBraceInString() throws IOException {
+        keepsSubjectOfRecordInJsonEnvelope(
+                "{\"value\": {\"note\": \"stable :}\", \"id\": \"P70001\", \"name\": \"Zelda Drevany\"}}");
+    }
+
+    @Test
     void aPublicFieldAfterAStrayQuoteIsNoItem() throws IOException {
         String file = "ssn,name,registered\n" + generateRows("078-05-11%d,Al,2026-01-05\n")
                 + "078-05-1199,\"Zelda,2026-03-14\n";

@@ -221,6 +221,19 @@ class HeaderEvidenceTest {
                 .hasMessageContaining("a second header");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            70001,glucose,110 ! UNKNOWN,culture,negative ! 70002,sodium,140
+            70001,glucose,110 ! =====,====,===/ ! 70002,sodium,140
+            Zelda Krasnik,Cardiology,110 ! Ann Lee,Intensive Care Unit,waived ! Omar Pell,Intensive Care Unit,140
+            """)
+    void acceptsLineWithoutNumbersAmongRecords(String earlier, String line, String later) throws IOException {
+        String lines = "id,test,result/" + (earlier + "/").repeat(3) + line + ("/" + later).repeat(3);
+
+        assertThat(sanitize("{format: csv, columns: {test: public, result: public}}", lines.replace('/', '\n')))
+                .hasSize(7);
+    }
+
     /** Each of the two value templates formats the first two fields from a row number. */
     private static String joinExports(String firstValues, String boundary, String secondValues) {
         return IntStream.range(10, 29)

@@ -121,6 +121,9 @@ class ObjectKeyTest {
                 "'%s' => 'wife'",
                 "\"%s\": \"wife\"",
                 "%s=1",
+                "kin=%s city=New York",
+                "kin=%s&role=wife&urgent",
+                "INFO kin=%s role=wife",
                 "%s=1;Pell=2",
                 "Pell = 1; %s = 2;",
                 "Pell=1;%s=",
@@ -165,6 +168,7 @@ class ObjectKeyTest {
             fe80::e119:ab12:c345 ! for E11.9
             https://example.org/a ! use https
             Plan: rest at home ! the plan
+            Spoke with her, plan = discharge tomorrow if the fever is gone by then ! the plan
             Boston -> Denver ! in Boston
             She came in today with a cough that began last week, Pulse=80, Pain:none ! pulse and pain
             """)

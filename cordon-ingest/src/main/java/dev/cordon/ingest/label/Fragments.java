@@ -21,7 +21,10 @@ final class Fragments {
     static final int NO_COLUMN = -1;
 
     private static final int MAX_JOINED_FIELDS = 16;
-    private static final int MAX_INNER_OBJECTS = 64;
+    /** Bounds the total length of the inner objects that are read, as a multiple of their line's length. */
+    private static final long MAX_LINE_READS = 64;
+
+    private static final Pattern JSON_OBJECT_START = Pattern.compile("\\{\\s*+\"[^\"]");
     /** A string, which may lack its closing quote, or a bare word. */
     private static final Pattern JSON_VALUE =
             Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\\\\?(\")?|[^\"{}\\[\\],\\t]++");
@@ -184,8 +187,11 @@ final class Fragments {
     static List<List<Fragment>> readEnvelopedRecords(String line, Schema schema) {
         List<List<Fragment>> enveloped = new ArrayList<>();
         int start = line.indexOf('{');
-        for (int count = 0; count < MAX_INNER_OBJECTS && (start = line.indexOf('{', start + 1)) >= 0; count++) {
-            List<Fragment> members = readMembers(line.substring(start, findObjectEnd(line, start)), schema).stream()
+        long remainingLength = MAX_LINE_READS * line.length();
+        while (remainingLength > 0 && (start = line.indexOf('{', start + 1)) >= 0) {
+            int end = findObjectEnd(line, start);
+            remainingLength -= end - start;
+            List<Fragment> members = readMembers(line.substring(start, end), schema).stream()
                     .filter(member -> member.column() != NO_COLUMN && !member.isMapKey())
                     .toList();
             if (members.stream().anyMatch(member -> member.column() == schema.getSubjectColumn())) {
@@ -197,11 +203,21 @@ final class Fragments {
 
     /** Returns the index after the brace that closes the one at {@code start}, or the length of {@code line}. */
     private static int findObjectEnd(String line, int start) {
+        boolean isJson =
+                JSON_OBJECT_START.matcher(line).region(start, line.length()).lookingAt();
+        boolean isInString = false;
         int end = start + 1;
         for (int depth = 1; depth > 0 && end < line.length(); end++) {
-            depth += line.charAt(end) == '{' ? 1 : line.charAt(end) == '}' ? -1 : 0;
+            char character = line.charAt(end);
+            if (isInString && character == '\\') {
+                end++;
+            } else if (isJson && character == '"') {
+                isInString = !isInString;
+            } else if (!isInString) {
+                depth += character == '{' ? 1 : character == '}' ? -1 : 0;
+            }
         }
-        return end;
+        return Math.min(end, line.length());
     }
 
     /** Cuts {@code line} at each name, so a stray quote spoils one member. */

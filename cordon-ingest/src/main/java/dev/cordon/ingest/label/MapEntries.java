@@ -15,7 +15,7 @@ final class MapEntries {
     private static final String QUOTED = "(?<![\\w\\\\])(?:\"(?:[^\"\\\\]++|\\\\.)*+\"|'[^']*+')(?!\\w)";
 
     private static final Pattern TOKEN = compileTokenPattern(",;|\\t\\r\\n");
-    /** These delimiters also occur within keys and values, so one counts only if each of its tokens is an entry. */
+    /** These delimiters also occur within keys and values, so one counts only if it separates several entries. */
     private static final List<Pattern> INNER_TOKENS = Stream.of("&", "/", "\\^~\\p{Cntrl}", " ")
             .map(MapEntries::compileTokenPattern)
             .toList();
@@ -57,13 +57,18 @@ final class MapEntries {
         }
         List<Entry> entries = new ArrayList<>();
         boolean hasOtherToken = false;
+        boolean hasLongToken = false;
         for (String token : splitTokens(text, TOKEN)) {
             List<Entry> tokenEntries = parseEntries(token);
             if (ListItems.isLongClause(token) && tokenEntries.stream().allMatch(Entry::isAmbiguous)) {
                 return Stream.of();
             }
             hasOtherToken |= tokenEntries.isEmpty();
+            hasLongToken |= tokenEntries.size() == 1 && ListItems.isLongClause(token);
             entries.addAll(tokenEntries);
+        }
+        if (hasOtherToken && hasLongToken && entries.size() == 1) {
+            return Stream.of();
         }
         if (hasOtherToken || entries.size() == 1) {
             entries.removeIf(Entry::isAmbiguous);
@@ -85,6 +90,7 @@ final class MapEntries {
 
     private static List<Entry> parseEntries(String token) {
         Optional<Entry> entry = parseEntry(token);
+        List<Entry> possibleEntries = new ArrayList<>(entry.stream().toList());
         if (entry.isPresent() && OPERATOR.matchesAnyOf(entry.get().value())) {
             for (Pattern tokenPattern : INNER_TOKENS) {
                 List<String> innerTokens = splitTokens(token, tokenPattern);
@@ -94,9 +100,12 @@ final class MapEntries {
                 if (entries.size() > 1 && entries.size() == innerTokens.size()) {
                     return entries;
                 }
+                if (entries.size() > 1 && !entry.get().isAmbiguous()) {
+                    entries.stream().filter(inner -> !inner.isAmbiguous()).forEach(possibleEntries::add);
+                }
             }
         }
-        return entry.stream().toList();
+        return possibleEntries;
     }
 
     private static Optional<Entry> parseEntry(String token) {

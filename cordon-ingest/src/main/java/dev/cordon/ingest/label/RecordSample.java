@@ -75,12 +75,21 @@ final class RecordSample {
                 if (schema.getColumn(first).isSensitive()
                                 != schema.getColumn(second).isSensitive()
                         && hasMoreWords(first, second)
-                        && later.hasMoreWords(second, first)) {
+                        && later.hasMoreWords(second, first)
+                        && computeMedianWordCount(first) > later.computeMedianWordCount(first)
+                        && computeMedianWordCount(second) < later.computeMedianWordCount(second)) {
                     return true;
                 }
             }
         }
         return false;
+    }
+
+    private int computeMedianWordCount(int column) {
+        return sampled.stream()
+                .mapToInt(record -> record.wordCounts()[column])
+                .sorted()
+                .toArray()[sampled.size() / 2];
     }
 
     private boolean hasMoreWords(int column, int otherColumn) {

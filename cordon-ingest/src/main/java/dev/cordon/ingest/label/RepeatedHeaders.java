@@ -47,6 +47,8 @@ final class RepeatedHeaders {
     private static final int MOVED_RECORDS = 3;
     private static final int MAX_RENAMED_HEADERS = 3;
     private static final int MAX_TITLE_LINES = 8;
+    /** Bounds the time that {@link #isHeaderBetweenSamples} takes in one batch. */
+    private static final int MAX_COMPARED_LINES = 256;
 
     enum Kind {
         NONE,
@@ -69,6 +71,7 @@ final class RepeatedHeaders {
     private final int[] recentStarts = new int[RecordSample.MAX_RECORDS];
 
     private int referenceCount;
+    private int comparedLineCount;
     /** Whether the file's header or the start of a broken record, which lines of words may continue, followed {@link #referenceStart}. */
     private boolean mayContinueEarlierLine;
     /** The distinct lines of a sample that have a column's name as a value, by that field's index and that column. */
@@ -363,7 +366,9 @@ final class RepeatedHeaders {
         List<String> fields = listNames(line);
         if (fields.lastIndexOf("") > 0
                 || Set.copyOf(fields).size() < fields.size()
-                || fields.stream().anyMatch(MISSING_VALUE.asMatchPredicate())) {
+                || fields.stream().anyMatch(MISSING_VALUE.asMatchPredicate())
+                || String.join("", fields).codePoints().noneMatch(Character::isLetter)
+                || ++comparedLineCount > MAX_COMPARED_LINES) {
             return false;
         }
         RecordSample before = sampleEarlierRecords(line);
@@ -482,7 +487,7 @@ final class RepeatedHeaders {
         long structuredCount = Math.min(countStructuredShapes(before), countStructuredShapes(after));
         return !isContinuation(line)
                 && structuredCount > 0
-                && hasInterchangeableColumns(before)
+                && hasInterchangeableColumns(before, fields)
                 && !fields.contains("")
                 && Set.copyOf(fields).size() == fields.size()
                 && fields.stream().noneMatch(MAIL_ADDRESS.asMatchPredicate())
@@ -508,9 +513,13 @@ final class RepeatedHeaders {
     }
 
     /** Whether a sensitive column and one that may leave have equal {@code shapes}, or both have no number or code. */
-    private boolean hasInterchangeableColumns(int[] shapes) {
+    private boolean hasInterchangeableColumns(int[] shapes, List<String> fields) {
         SetMultimap<Boolean, Integer> shapesBySensitivity = HashMultimap.create();
         for (int column = 0; column < shapes.length; column++) {
+            if (ColumnShapes.isStructured(shapes[column])
+                    && MISSING_VALUE.matcher(fields.get(column)).matches()) {
+                continue;
+            }
             shapesBySensitivity.put(
                     schema.getColumn(column).isSensitive(),
                     ColumnShapes.isStructured(shapes[column]) ? shapes[column] : 0);
@@ -528,7 +537,7 @@ final class RepeatedHeaders {
                     lines.add(listNames(record));
                 }
             }
-            lines.removeIf(fields -> fields.contains(""));
+            lines.removeIf(fields -> fields.lastIndexOf("") > 0);
             unstructuredLineCount = lines.size();
         }
         return unstructuredLineCount <= MAX_RENAMED_HEADERS;
