@@ -222,7 +222,7 @@ public final class DriverCalls {
                         signature.substring(0, ownerEnd), signature.substring(ownerEnd + 1, signature.indexOf('(')));
     }
 
-    private static boolean mayDiscardFile(String signature) {
+    static boolean mayDiscardFile(String signature) {
         String method = signature.substring(0, signature.indexOf('('));
         if (mayUpdateFile(method)) {
             return true;

@@ -46,7 +46,11 @@ final class ExitRewriter extends MethodVisitor {
         }
         ClassNode node = new ClassNode();
         new ClassReader(bytecode).accept(node, 0);
-        MethodReferences.addBridges(node, DriverCalls::requiresBridge);
+        // A pool thread that calls a bridge waits for the class's initializer, which may wait for that thread.
+        boolean mayDeadlock = node.methods.stream().anyMatch(method -> method.name.equals("<clinit>"))
+                && ConstantPool.listStrings(bytecode).stream()
+                        .anyMatch(text -> text.startsWith("parallel") || text.equals("java/util/stream/StreamSupport"));
+        MethodReferences.addBridges(node, mayDeadlock ? DriverCalls::mayDiscardFile : DriverCalls::requiresBridge);
         ClassWriter writer = new ClassWriter(0);
         node.accept(writer);
         return writer.toByteArray();

@@ -103,6 +103,10 @@ public final class ReloadGuard {
         stagingTables = new StagingTables(name -> uncheckIOExceptions(() -> history.isFilledTable(name)));
     }
 
+    public boolean mayHaveCopiedRows() {
+        return stagingTables.mayHaveCopiedRows();
+    }
+
     /** See {@link StagingTables#describeCopies}. */
     public void describeCopies(DriverCompletion.Builder completion, Set<String> jobTables) {
         stagingTables.describeCopies(completion, jobTables);

@@ -37,6 +37,8 @@ final class StagingTables {
     private final Set<String> unrepeatableSources = new HashSet<>();
 
     private final Predicate<String> isFilledTable;
+    private final Set<String> insertedTables = new HashSet<>();
+    private boolean hasRenamedTable;
     private boolean hasCalledProcedure;
     private boolean appendsCopiedRows;
 
@@ -49,6 +51,7 @@ final class StagingTables {
     synchronized List<String> recordStatement(String statement) {
         deletedTables.addAll(listDeletedTables(statement));
         deletedTables.addAll(findNames(CLEARED_TABLE, statement));
+        hasRenamedTable |= RENAME.matcher(statement).matches();
         List<String> removedTables =
                 RENAME.matcher(statement).matches() ? findNames(NAME, statement) : listDeletedTables(statement);
         if (removedTables.isEmpty() && !statement.startsWith("delete")) {
@@ -86,6 +89,9 @@ final class StagingTables {
                                     && !isFilledTable.test(table)))
                     .forEach(unrepeatableSources::add);
         }
+        if (!statement.startsWith("create")) {
+            insertedTables.addAll(targets);
+        }
         copiedTables.addAll(sources);
         hasCalledProcedure |= PROCEDURE_CALL.matcher(statement).matches();
         appendsCopiedRows |= hasCalledProcedure
@@ -94,10 +100,15 @@ final class StagingTables {
 
     /** Sets the fields of {@code completion} that describe the copies of a driver whose jobs have written {@code jobTables}. */
     synchronized void describeCopies(DriverCompletion.Builder completion, Set<String> jobTables) {
+        completion.addAllDeletedTables(deletedTables).addAllInsertedTables(insertedTables);
         completion.setHasUnrepeatableCopy(!Collections.disjoint(unrepeatableSources, jobTables));
         completion
                 .addAllCopiedTables(hasCalledProcedure ? Set.of("*") : copiedTables)
                 .setAppendsCopiedRows(appendsCopiedRows);
+    }
+
+    synchronized boolean mayHaveCopiedRows() {
+        return hasCalledProcedure || hasRenamedTable || !copiedTables.isEmpty() || !insertedTables.isEmpty();
     }
 
     /** Empty unless {@code statement} is a {@link SqlDeletion}. */

@@ -34,6 +34,7 @@ final class CallRecorder {
     /** A path within {@link #writtenTrees} that has no entry was absent. */
     private final Map<String, Long> oldStatesByPath = new HashMap<>();
 
+    private final Set<Long> clearedJobIds = new HashSet<>();
     private final Set<Long> drainedJobIds = new HashSet<>();
     /** The first path of each earlier file that the call has changed, until it reads that file at another path. */
     private final Map<Long, String> oldPathsByVersion = new HashMap<>();
@@ -220,6 +221,14 @@ final class CallRecorder {
         }
     }
 
+    /** See {@link DriverCall#getClearedJobIdsList}. */
+    synchronized void recordClearedJob(long jobId) throws IOException {
+        if (!clearedJobIds.contains(jobId)) {
+            journal.writeRecord(identity.toBuilder().addClearedJobIds(jobId));
+            clearedJobIds.add(jobId);
+        }
+    }
+
     /** {@code completion} is empty if the call has failed. */
     synchronized void recordEnd(ByteString completion, Map<Long, Boolean> removalsByJobId, List<Long> succeededJobIds)
             throws IOException {
@@ -243,6 +252,7 @@ final class CallRecorder {
                 .setCompletion(completion)
                 .putAllRemovalsByJobId(removalsByJobId)
                 .addAllDrainedJobIds(drainedJobIds)
+                .addAllClearedJobIds(clearedJobIds)
                 .addAllSucceededJobIds(succeededJobIds)
                 .putAllOutputPathsByVersion(outputPathsByVersion)
                 .addAllLocalPaths(localPaths)

@@ -40,6 +40,7 @@ final class ReloadHistory implements ReloadGuard.History {
     ReloadHistory(
             DriverSession session, ConsumedInputGuard inputGuard, List<DriverCall> ownCalls, OtherDrivers others) {
         this.others = others;
+        others.listDownstreamCalls().forEach(call -> drainedJobIds.addAll(call.getClearedJobIdsList()));
         this.session = session;
         this.inputGuard = inputGuard;
         lastCompletion =
@@ -125,8 +126,13 @@ final class ReloadHistory implements ReloadGuard.History {
         if (!(listLatestJobsByTable().get(name) instanceof JobReport job)) {
             return false;
         }
-        session.getRecorder().orElseThrow().recordDrain(job.getId());
-        return listOwnIds().contains(job.getId());
+        boolean isOwnJob = listOwnIds().contains(job.getId());
+        if (isOwnJob || session.getExternalAccesses().getReloadGuard().mayHaveCopiedRows()) {
+            session.getRecorder().orElseThrow().recordDrain(job.getId());
+        } else {
+            session.getRecorder().orElseThrow().recordClearedJob(job.getId());
+        }
+        return isOwnJob;
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.cordon.protocol.run.DriverCompletion;
 import dev.cordon.protocol.run.PathChange;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -90,12 +91,17 @@ final class ResumePlanner {
                     "Another driver of this run has emptied or reloaded a table since this driver's SQL may have copied it,"
                             + " and a further call may add those rows twice; check the tables, and call the driver in a new run");
         }
+        if (call.hasRemovedRows() && call.hasOtherAppends()) {
+            throw new IOException(
+                    "Another driver of this run has deleted rows of this driver's job, and a further call may repeat"
+                            + " its other inserts; check the tables, and call the driver in a new run");
+        }
         return !hasChangedTable;
     }
 
     private boolean hasCurrentFiles(CompletedCall call) throws IOException {
         Driver driver = call.driver;
-        if (!listConsumedInputs(driver).isEmpty()) {
+        if (!listConsumedInputs(driver).isEmpty() || call.wouldDeleteDownstreamRows()) {
             return call.isUnchanged(false);
         }
         return (call.completion.getSkippable()
@@ -178,6 +184,37 @@ final class ResumePlanner {
                     .forEach(other -> other.getDrainedJobIdsList().forEach(jobIds::remove));
             return streamLaterUpstreamCalls()
                     .anyMatch(upstream -> jobIds.stream().anyMatch(upstream::containsRemovalsByJobId));
+        }
+
+        /** Whether the driver deletes from a table that a succeeded driver after it has written. A query is no reason to repeat that. */
+        boolean wouldDeleteDownstreamRows() throws IOException {
+            List<String> tables = completion.getDeletedTablesList();
+            if (tables.isEmpty()) {
+                return false;
+            }
+            for (Driver other : driversByName.values()) {
+                if (other.upstreamNames().contains(driver.name()) && hasSucceeded(other)) {
+                    CompletedCall later = new CompletedCall(other);
+                    if (!Collections.disjoint(tables, later.listJobTables())
+                            || !Collections.disjoint(tables, later.completion.getInsertedTablesList())) {
+                        return true;
+                    }
+                }
+            }
+            return false;
+        }
+
+        private Set<String> listJobTables() {
+            return history.listCalls(driver.name()).stream()
+                    .flatMap(own -> own.getChangedTablesList().stream())
+                    .collect(Collectors.toSet());
+        }
+
+        /** Whether the driver writes several tables, and does not delete from each. */
+        boolean hasOtherAppends() {
+            Set<String> tables = new HashSet<>(completion.getInsertedTablesList());
+            tables.addAll(listJobTables());
+            return tables.size() > 1 && !completion.getDeletedTablesList().containsAll(tables);
         }
 
         boolean hasChangedSourceTable() {

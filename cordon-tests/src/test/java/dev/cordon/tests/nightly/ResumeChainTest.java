@@ -98,10 +98,13 @@ class ResumeChainTest extends ResumeFixture {
                         "create view if not exists loaded as select * from staging, load /tables/rows staging, delete from visits, insert into visits select * from loaded, truncate table staging, select 1",
                         ""),
                 new Chain("inspected", "inspect, 'insert into visits values (1), (2)'", ""),
-                new Chain("emptied", "select 1, truncate table visits | load /tables/rows visits", ""),
+                new Chain(
+                        "emptied",
+                        "truncate table staging, truncate table visits, load /tables/corrected staging | load /tables/rows visits",
+                        ""),
                 new Chain(
                         "selected",
-                        "select 1, delete from visits where amount >= 0 | load /tables/rows visits, insert into staging values (1)",
+                        "truncate table staging, delete from visits where amount >= 0, load /tables/corrected staging | load /tables/rows visits",
                         ""),
                 new Chain(
                         "unaffected", "select 1, delete from visits where amount = 99 | load /tables/rows visits", ""),
@@ -123,6 +126,20 @@ class ResumeChainTest extends ResumeFixture {
                 new Chain(
                         "counted",
                         "truncate table visits, load /tables/corrected visits, insert into staging select count(*) from visits",
+                        ""),
+                new Chain(
+                        "prepared",
+                        "truncate table staging, truncate table visits, select 1 | load /tables/rows staging | "
+                                + APPEND,
+                        ""),
+                new Chain(
+                        "shared",
+                        "delete from staging, load /tables/row staging, select 1 | delete from staging, load /tables/rows staging, "
+                                + APPEND,
+                        ""),
+                new Chain(
+                        "cleared",
+                        "load /tables/row staging | delete from staging, delete from visits, 'insert into visits values (1), (2)', select 1",
                         ""),
                 new Chain("published", reload + PUBLISH, ""),
                 new Chain("appended", reload + "insert into visits values (1), " + APPEND, "add those rows twice"),
