@@ -147,7 +147,9 @@ record JobOutputs(Namespace namespace, Publisher publisher) {
         if (namespace.findNode(path) instanceof FileVersion current
                 && namespace.getHistory().findState(path, jobId, TaskStage.TASK_STAGE_REDUCE)
                         instanceof PathHistory.State submitted
-                && !current.equals(submitted.node())) {
+                // A new modification time creates a version with the same blocks.
+                && !(submitted.node() instanceof FileVersion earlier
+                        && earlier.getBlocks().equals(current.getBlocks()))) {
             throw reject(
                     Status.ALREADY_EXISTS,
                     "another writer has written %s since job %d was submitted; run the job again",

@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import dev.cordon.coordinator.JobCatalog;
 import dev.cordon.coordinator.UntrustedPool;
 import dev.cordon.protocol.JobPlans;
-import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.job.Placement;
@@ -282,7 +281,7 @@ final class JobLifecycle {
     /** Ends a job whose partitions are all finished. */
     void commit(ScheduledJob job) {
         boolean hasWritten = !job.writes.getAll().isEmpty();
-        if (hasWritten && job.reduces.hasCollidingFiles(FileEntry::getFollowsLookup)) {
+        if (hasWritten && job.reduces.hasCollidingFiles(file -> file.getFollowsLookup() && !file.getFromMapTask())) {
             failAfterExternalWrite(job, "two reducers changed the same file in the output directory");
             return;
         }

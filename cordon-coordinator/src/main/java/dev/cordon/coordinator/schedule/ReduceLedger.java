@@ -185,7 +185,9 @@ final class ReduceLedger {
                                     .build()));
             files.putAll(filesByPath);
         }
-        return List.copyOf(files.values());
+        return files.values().stream()
+                .map(file -> file.toBuilder().clearFromMapTask().build())
+                .toList();
     }
 
     /** Whether two finished partitions have written or deleted a selected file of the same path. */

@@ -2,12 +2,14 @@ package dev.cordon.coordinator.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cordon.protocol.catalog.SetModifiedTime;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.files.OutputKind;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.job.OutputRule;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,6 +37,19 @@ class ConcurrentOutputTest {
 
         assertThat(report.getState()).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
         assertThat(driver.getFile("/table/" + name, 0).getFollowsLookup()).isFalse();
+    }
+
+    @Test
+    void commitReplacesAFileWhoseModificationTimeChanged() {
+        long jobId = submitJobBeforeOtherWrites();
+        driver.applyChange(driver.createChange()
+                .setSetModifiedTime(
+                        SetModifiedTime.newBuilder().setPath("/table/unchanged").setModifiedMillis(1000)));
+        assertThat(driver.getFile("/table/unchanged", 0).getModifiedMillis()).isEqualTo(1000);
+
+        JobReport report = commitEntry(jobId, "unchanged", OutputKind.OUTPUT_KIND_FILE, true);
+
+        assertThat(report.getState()).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
     }
 
     private long submitJobBeforeOtherWrites() {

@@ -142,6 +142,49 @@ class TaskEnvironmentTest {
     }
 
     @Test
+    void parentRenamedAwayAndBackKeepsExistingOutput() throws IOException {
+        cordon.run("fs", "-mkdir", "-p", "/restored/staging/day=1").assertSuccess();
+        cordon.run("fs", "-put", input.resolve("a.txt"), "/restored/staging/day=1/old")
+                .assertSuccess();
+
+        cordon.run("jar", stagingJar, StagingJobs.class.getName(), "restore-parent", "/input/a.txt", "/restored")
+                .assertSuccess();
+
+        assertThat(cordon.downloadTree("/restored/staging/day=1"))
+                .containsOnlyKeys("_SUCCESS", "added", "old")
+                .containsEntry("added", "0\ta\n2\tb\n")
+                .containsEntry("old", "a\nb\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"side-files", "side-scratch"})
+    void consumedAndUnreadMapFilesDoNotConflictAfterAnExternalWrite(String kind) throws IOException {
+        cordon.run(
+                        "jar",
+                        stagingJar,
+                        StagingJobs.class.getName(),
+                        kind,
+                        "/input",
+                        "/" + kind,
+                        input.resolveSibling(kind + ".log"))
+                .assertSuccess();
+
+        assertThat(cordon.downloadTree("/" + kind + "/staging/day=1"))
+                .containsOnlyKeys("_SUCCESS", "part-r-00000", "part-r-00001");
+    }
+
+    @Test
+    void reducerSeesAnEarlierReducersRewriteOfATemporaryMapFile() throws IOException {
+        cordon.run("jar", stagingJar, StagingJobs.class.getName(), "counts-rewritten", "/input", "/rewritten-counts")
+                .assertSuccess();
+
+        assertThat(cordon.downloadTree("/rewritten-counts/staging/day=1"))
+                .containsOnlyKeys("_SUCCESS", "part-r-00000", "part-r-00001")
+                .containsEntry("part-r-00000", "6\trows\n")
+                .containsEntry("part-r-00001", "7\trows\n");
+    }
+
+    @Test
     void reducersReadTemporaryMapFilesThatAreNotPublished() throws IOException {
         cordon.run("jar", stagingJar, StagingJobs.class.getName(), "counts", "/input", "/counts")
                 .assertSuccess();

@@ -35,6 +35,9 @@ public final class AttemptOutput implements AutoCloseable {
     private static final Pattern TASK_ATTEMPT_PATH =
             Pattern.compile("_temporary/(\\d+/(_temporary/.*)?)?", Pattern.DOTALL);
 
+    /** The paths in {@code _temporary} that Hadoop's committer does not use. */
+    private static final Pattern SCRATCH_PATH = Pattern.compile("_temporary/(?!\\d+(/|$)).+", Pattern.DOTALL);
+
     private final ClusterFiles files;
     private final long jobId;
     private final String outputPath;
@@ -50,6 +53,7 @@ public final class AttemptOutput implements AutoCloseable {
     private final Set<String> deletedPaths = new ConcurrentSkipListSet<>();
 
     private volatile boolean hasLookup;
+    private volatile boolean hasScratchLookup;
     private volatile boolean ignoresLookups;
     private volatile boolean hasDeletedDirectory;
 
@@ -102,6 +106,30 @@ public final class AttemptOutput implements AutoCloseable {
     String findOutputSuffix(String path) {
         String prefix = path.endsWith("/") ? path : path + "/";
         return outputPath.startsWith(prefix) && hasDirectory() ? outputPath.substring(prefix.length()) : null;
+    }
+
+    /** Whether the output directory's path is at or below {@code path}. */
+    boolean isWithin(String path) {
+        return !outputPath.isEmpty() && (outputPath + "/").startsWith(path.endsWith("/") ? path : path + "/");
+    }
+
+    /** Whether the directory of a Hadoop task attempt holds a file. */
+    boolean hasUncommittedFiles() throws IOException {
+        if (!Files.isDirectory(directory)) {
+            return false;
+        }
+        try (Stream<Path> paths = Files.walk(directory)) {
+            return paths.filter(Files::isRegularFile)
+                    .map(file -> directory.relativize(file).toString())
+                    .anyMatch(TASK_ATTEMPT_PATH.asMatchPredicate());
+        }
+    }
+
+    /** Shows the attempt an {@code entry} that its rename has created in the catalog, and cancels the path's deletion. */
+    void addExistingEntry(FileEntry entry) {
+        existingEntries.put(entry.getPath(), entry);
+        mapFilesByPath.remove(entry.getPath());
+        deletedPaths.remove(entry.getPath());
     }
 
     private boolean hasDirectory() {
@@ -159,6 +187,18 @@ public final class AttemptOutput implements AutoCloseable {
                 && !local.startsWith(directory.resolve(FileOutputCommitter.PENDING_DIR_NAME))) {
             hasLookup = true;
         }
+        if (local != null && isScratchPath(directory.relativize(local).toString())) {
+            hasScratchLookup = true;
+        }
+    }
+
+    public static boolean isScratchPath(String relativePath) {
+        return SCRATCH_PATH.matcher(relativePath).matches();
+    }
+
+    /** Whether job code has listed, read or tested a path for which {@link #isScratchPath} holds. */
+    public boolean hasScratchLookup() {
+        return hasScratchLookup;
     }
 
     /** Only Hadoop's committer runs from now on, which replaces whatever it finds. */
@@ -250,6 +290,10 @@ public final class AttemptOutput implements AutoCloseable {
                 for (Path file : paths.skip(1).sorted().toList()) {
                     Path relative = directory.relativize(file);
                     if (pendingFileRule.dropsEntry(relative.toString(), Files.isDirectory(file))) {
+                        if (mapFilesByPath.containsKey(outputPath + "/" + relative)) {
+                            // Reports the rewrite, which other reducers have missed, as a conflicting change.
+                            addEntry(entries, relative.toString(), OutputKind.OUTPUT_KIND_DELETION);
+                        }
                         continue;
                     }
                     if (!Files.isDirectory(file)) {

@@ -159,7 +159,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
             createOutputAncestor(makeQualified(target).getParent());
             return findOutputSuffix(source) instanceof String suffix
                     ? renameOutputAncestor(source, target, suffix)
-                    : renameClusterPath(source, target);
+                    : renameAndReloadOutput(source, target);
         }
         if (localSource == null || localTarget == null) {
             Path copy = resolveRenameTarget(source, target);
@@ -187,11 +187,52 @@ public final class TaskFileSystem extends ClusterFileSystem {
         return barrier.call(() -> cluster.rename(makeQualified(source), makeQualified(target)));
     }
 
+    /** Renames {@code source} in the catalog. If that creates the output directory, the attempt sees and keeps its entries. */
+    private boolean renameAndReloadOutput(Path source, Path target) throws IOException {
+        if (output == null || !output.isWithin(getAbsolutePath(target))) {
+            return renameClusterPath(source, target);
+        }
+        Path destination = resolveRenameTarget(source, target);
+        boolean mayCreateOutput = output.isWithin(getAbsolutePath(destination)) && !exists(destination);
+        if (!renameClusterPath(source, target)) {
+            return false;
+        }
+        if (mayCreateOutput && barrier.call(() -> cluster.exists(getOutputPath()))) {
+            loadOutputEntries(getClusterStatus(getOutputPath()));
+            if (replacesOutput) {
+                // The commit keeps only the attempt's own files.
+                copyExistingEntries(getOutputPath());
+            }
+        }
+        return true;
+    }
+
+    private void loadOutputEntries(FileStatus status) throws IOException {
+        Objects.requireNonNull(output)
+                .addExistingEntry(FileEntry.newBuilder()
+                        .setPath(getAbsolutePath(status.getPath()))
+                        .setLength(status.getLen())
+                        .setModifiedMillis(status.getModificationTime())
+                        .setOutputKind(
+                                status.isDirectory() ? OutputKind.OUTPUT_KIND_DIRECTORY : OutputKind.OUTPUT_KIND_FILE)
+                        .build());
+        if (status.isDirectory()) {
+            for (FileStatus child : barrier.call(() -> cluster.listStatus(status.getPath()))) {
+                loadOutputEntries(child);
+            }
+        }
+    }
+
     /** Renames {@code source} in the catalog, and then moves the attempt's output to {@code suffix} below the new path. */
     private boolean renameOutputAncestor(Path source, Path target, String suffix) throws IOException {
         Path destination = resolveRenameTarget(source, target);
         if (makeQualified(source).equals(makeQualified(target)) || exists(destination)) {
             return renameClusterPath(source, target);
+        }
+        if (barrier.call(Objects.requireNonNull(output)::hasUncommittedFiles)) {
+            // A copy would lack what their open streams write later.
+            throw new PathIOException(
+                    source.toString(), "Cannot rename an ancestor of the output directory before commitTask");
         }
         createOutputAncestor(source);
         copyExistingEntries(getOutputPath());

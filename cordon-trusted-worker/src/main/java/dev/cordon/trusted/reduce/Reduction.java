@@ -45,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.TaskCounter;
 import org.apache.hadoop.mapreduce.TaskType;
@@ -108,11 +109,12 @@ public final class Reduction extends Task {
             return;
         }
         fetched.fetchStores(message, query, this);
-        checkMapFiles();
+        checkMapFiles(path -> hasOwnCommitter() || !AttemptOutput.isScratchPath(path));
         if (!hasOwnCommitter()) {
             if (KeyRanges.isFirstRange(query)) {
                 listMapFiles().stream()
                         .filter(file -> !AttemptOutput.isPendingEntry(file))
+                        .map(file -> file.toBuilder().setFromMapTask(true).build())
                         .forEach(file -> files.put(file.getPath(), file));
             }
             if (getJob().getSpec().getReduceCount() > 0) {
@@ -151,6 +153,10 @@ public final class Reduction extends Task {
 
     @Override
     public void finish() throws IOException {
+        if (output.hasScratchLookup()) {
+            // The default committer publishes no scratch file, so a conflict matters only to a reducer that uses one.
+            checkMapFiles(AttemptOutput::isScratchPath);
+        }
         output.storeFiles(hasOwnCommitter() ? PendingFileRule.KEEP_ALL : PendingFileRule.DROP_ALL)
                 .forEach(file -> files.put(file.getPath(), file));
         if (hasOwnCommitter() && output.findDirectoryDeletion() instanceof FileEntry deletion) {
@@ -288,9 +294,10 @@ public final class Reduction extends Task {
     }
 
     /** A map task may have chosen another name, appended or failed, had it seen another one's file. */
-    private void checkMapFiles() {
+    private void checkMapFiles(Predicate<String> isSelectedPath) {
         List<FileEntry> changes = fetched.getFiles().stream()
                 .filter(file -> file.getOutputKind() != OutputKind.OUTPUT_KIND_DIRECTORY)
+                .filter(file -> isSelectedPath.test(file.getPath()))
                 .toList();
         Multimaps.index(changes, FileEntry::getPath).asMap().forEach((path, entries) -> {
             if (entries.size() > 1 && entries.stream().anyMatch(FileEntry::getFollowsLookup)) {

@@ -1,5 +1,6 @@
 package dev.cordon.tests.wiring.jobs;
 
+import java.io.FileOutputStream;
 import java.io.IOException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -17,7 +18,7 @@ import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.TextOutputFormat;
 
-/** Jobs that stage files in BASE/staging/day=1, their output directory. Arguments: KIND INPUT BASE. */
+/** Jobs that stage files in BASE/staging/day=1, their output directory. Arguments: KIND INPUT BASE [LOCAL_LOG]. */
 public final class StagingJobs {
     private StagingJobs() {}
 
@@ -27,6 +28,11 @@ public final class StagingJobs {
         public synchronized OutputCommitter getOutputCommitter(TaskAttemptContext task) throws IOException {
             return new PublishingCommitter(getOutputPath(task), task);
         }
+    }
+
+    public static class AddingFormat extends PublishingFormat {
+        @Override
+        public void checkOutputSpecs(JobContext job) {}
     }
 
     public static class PublishingCommitter extends FileOutputCommitter {
@@ -42,6 +48,11 @@ public final class StagingJobs {
             FileSystem files = staging.getFileSystem(job.getConfiguration());
             switch (job.getConfiguration().get("kind")) {
                 case "rename-parent" -> files.rename(staging, table);
+                case "restore-parent" -> {
+                    files.rename(staging, table);
+                    files.rename(table, staging);
+                    files.rename(new Path(getOutputPath(), "part-r-00000"), new Path(getOutputPath(), "added"));
+                }
                 case "glob-parent" -> {
                     files.mkdirs(table);
                     for (FileStatus partition : files.globStatus(new Path(staging, "day=*"))) {
@@ -90,6 +101,50 @@ public final class StagingJobs {
         }
     }
 
+    /** Creates its own side file, overwrites a shared scratch file, and writes outside the cluster. */
+    public static class SideFileMapper extends Mapper<LongWritable, Text, LongWritable, Text> {
+        @Override
+        protected void cleanup(Context context) throws IOException {
+            FileSystem files = FileSystem.get(context.getConfiguration());
+            files.create(getSidePath(context), false).close();
+            if (context.getConfiguration().get("kind").equals("side-scratch")) {
+                files.create(getCountPath(context, "shared")).close();
+            }
+            try (var log = new FileOutputStream(context.getConfiguration().get("log"), true)) {
+                log.write('x');
+            }
+        }
+    }
+
+    public static class SideFileReducer extends Reducer<LongWritable, Text, LongWritable, Text> {
+        @Override
+        protected void cleanup(Context context) throws IOException {
+            FileSystem.get(context.getConfiguration()).delete(getSidePath(context), false);
+        }
+    }
+
+    /** Increments the first mapper's count, and writes the total. */
+    public static class IncrementingReducer extends TotalReducer {
+        @Override
+        protected void setup(Context context) throws IOException {
+            FileSystem files = FileSystem.get(context.getConfiguration());
+            Path file = files.globStatus(getCountPath(context, "*"))[0].getPath();
+            int rowCount;
+            try (var input = files.open(file)) {
+                rowCount = input.readInt();
+            }
+            try (var output = files.create(file)) {
+                output.writeInt(rowCount + 1);
+            }
+        }
+    }
+
+    private static Path getSidePath(TaskAttemptContext task) {
+        return new Path(
+                FileOutputFormat.getOutputPath(task),
+                "side-" + task.getTaskAttemptID().getTaskID().getId());
+    }
+
     private static Path getCountPath(JobContext job, String name) {
         return new Path(FileOutputFormat.getOutputPath(job), "_temporary/counts/" + name);
     }
@@ -98,10 +153,17 @@ public final class StagingJobs {
         Job job = Job.getInstance();
         job.setJarByClass(StagingJobs.class);
         job.getConfiguration().set("kind", arguments[0]);
-        if (arguments[0].equals("counts")) {
+        if (arguments[0].startsWith("counts")) {
             job.setMapperClass(CountingMapper.class);
-            job.setReducerClass(TotalReducer.class);
+            job.setReducerClass(arguments[0].equals("counts") ? TotalReducer.class : IncrementingReducer.class);
             job.setNumReduceTasks(2);
+        } else if (arguments[0].startsWith("side-")) {
+            job.getConfiguration().set("log", arguments[3]);
+            job.setMapperClass(SideFileMapper.class);
+            job.setReducerClass(SideFileReducer.class);
+            job.setNumReduceTasks(2);
+        } else if (arguments[0].equals("restore-parent")) {
+            job.setOutputFormatClass(AddingFormat.class);
         } else {
             job.setOutputFormatClass(PublishingFormat.class);
         }
