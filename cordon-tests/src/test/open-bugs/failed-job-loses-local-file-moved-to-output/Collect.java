@@ -13,7 +13,8 @@ public class Collect {
         @Override
         protected void cleanup(Context context) throws IOException {
             Configuration configuration = context.getConfiguration();
-            FileSystem.get(configuration).moveFromLocalFile(new Path(configuration.get("source")), new Path(configuration.get("target")));
+            FileSystem.get(configuration).copyFromLocalFile(new Path(configuration.get("source")), new Path(configuration.get("target")));
+            new java.io.File(configuration.get("source")).delete();
         }
     }
 

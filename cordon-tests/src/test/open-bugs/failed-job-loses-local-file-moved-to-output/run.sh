@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A mapper moves a local file into the output directory, and the reducer fails. CONTROL=1 moves it to another directory.
+# A mapper copies a local file into the output directory and deletes it, and the reducer fails. CONTROL=1 moves it to another directory.
 source "$(dirname "$0")/../lib/small-cluster.sh"; start; build
 echo line | "$CORDON" fs -put - /in || exit 2
 echo LAB > labs.txt; target=/out/labs.txt

@@ -18,6 +18,7 @@ import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.job.OutputRule;
 import dev.cordon.storage.BlobNames;
+import dev.cordon.storage.RecoveryPaths;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.Collection;
@@ -431,10 +432,20 @@ final class JobTable {
                                 + conflict.getStatus().getDescription());
             }
         }
+        String recoveryDirectory = RecoveryPaths.getJobDirectory(jobId);
+        if (finalReport.getState() == JobState.JOB_STATE_SUCCEEDED) {
+            eraseRecoveryCopies(recoveryDirectory, timeMillis);
+        }
         ended.addAllPathStates(listPathStates(job));
         if (finalReport.getState() != JobState.JOB_STATE_SUCCEEDED) {
             new SideOutputs(namespace).keepWrittenFiles(jobId, listWritingTaskIds(jobId));
             new SideOutputs(namespace).rollBackJob(jobId, report.getFailedTaskId(), timeMillis);
+            if (namespace.streamCurrentFiles(recoveryDirectory).findAny().isPresent()) {
+                finalReport.setFailure(
+                        (finalReport.getFailure() + "\nThe local files that tasks moved to the output directory are in "
+                                        + recoveryDirectory)
+                                .strip());
+            }
         } else if (!spec.getClientId().isEmpty()) {
             ended.clearJobIdsByCreatedPath()
                     .putAllJobIdsByCreatedPath(new SideOutputs(namespace).listCreatedFiles(jobId));
@@ -446,6 +457,17 @@ final class JobTable {
         namespace.addPins(pins.jarsByPath.values(), -1);
         trimHistory(jobId);
         return ended.getReport();
+    }
+
+    /** Leaves no retired version, which a purge of the job's output would miss. */
+    private void eraseRecoveryCopies(String directory, long timeMillis) {
+        if (namespace.findNode(directory) != null) {
+            List<FileVersion> versions = namespace.listPurgedVersions(directory).stream()
+                    .filter(file -> !file.isPinned())
+                    .toList();
+            namespace.removeSubtree(directory, Set.of(), timeMillis);
+            namespace.eraseVersions(versions, ChangeResult.newBuilder());
+        }
     }
 
     private void trimHistory(long keptJobId) {

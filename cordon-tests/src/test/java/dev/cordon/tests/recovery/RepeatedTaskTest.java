@@ -91,6 +91,23 @@ class RepeatedTaskTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void localFileMovedToTheOutputDirectoryKeepsOneCopy(boolean reducerFails) throws Exception {
+        String name = "moving-" + reducerFails;
+        Path jar = TestJars.writeJar(directory.resolve(name + ".jar"), MovingJob.class);
+        Path source = Files.write(directory.resolve(name), List.of(name));
+
+        cordon.run("jar", jar, MovingJob.class.getName(), "/input/line00", "/" + name, source, reducerFails);
+
+        assertThat(source).doesNotExist();
+        String outputCopy = cordon.run("fs", "-cat", "/" + name + "/moved").output();
+        String recoveryCopies =
+                cordon.run("fs", "-cat", "/.cordon/recovery-*/*/" + name).output();
+        assertThat((reducerFails ? recoveryCopies : outputCopy).lines()).containsExactly(name);
+        assertThat(reducerFails ? outputCopy : recoveryCopies).isEmpty();
+    }
+
+    @ParameterizedTest
     @EnumSource
     void filesOutsideTheOutputDirectoryGetEachLineOnce(Fault fault) throws Exception {
         String target = "/side-" + fault;

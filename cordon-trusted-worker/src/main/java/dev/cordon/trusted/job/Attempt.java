@@ -199,6 +199,10 @@ public final class Attempt {
         return pendingFiles;
     }
 
+    LocalFileChanges getFileChanges() {
+        return fileChanges;
+    }
+
     OpenFiles getOpenFiles() {
         return openFiles;
     }

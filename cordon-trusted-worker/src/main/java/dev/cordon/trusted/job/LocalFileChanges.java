@@ -78,6 +78,11 @@ public final class LocalFileChanges {
         removedPaths.add(path);
     }
 
+    /** Whether {@link #addRemovedPath} has announced {@code path}, and the attempt has not written it. */
+    boolean removesExistingPath(Path path) {
+        return removedPaths.contains(path) && !isOwnPath(path);
+    }
+
     /** Has the leader forget the files that the attempt has written and deleted, since no retry can duplicate them. */
     void releaseDeletedPaths() {
         if (removedPaths.isEmpty()) {

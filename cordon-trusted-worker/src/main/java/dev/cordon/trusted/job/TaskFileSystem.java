@@ -4,11 +4,13 @@ import dev.cordon.api.RowLayout;
 import dev.cordon.jvm.OpenFiles;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.files.OutputKind;
+import dev.cordon.storage.RecoveryPaths;
 import dev.cordon.storage.hadoop.ClusterFileContext;
 import dev.cordon.storage.hadoop.ClusterFileSystem;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import dev.cordon.trusted.input.ClusterFiles;
 import java.io.BufferedOutputStream;
+import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -26,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
@@ -62,6 +65,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
             "true");
     private static final int WRITE_BUFFER_BYTES = 32 << 10;
 
+    private Attempt attempt;
     private FileSystem cluster;
     private FaultBarrier barrier;
     private OpenFiles openFiles;
@@ -75,6 +79,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
         if (attempt == null) {
             throw new IOException("Only a task's thread, and the threads that it starts, can open " + name);
         }
+        this.attempt = attempt;
         cluster = attempt.getResources().getClusterFileSystem();
         if (cluster instanceof CordonFileSystem files) {
             cluster = files.getAttemptView(attempt::identifyAttempt).trackPendingFiles(attempt.getPendingFiles());
@@ -148,6 +153,43 @@ public final class TaskFileSystem extends ClusterFileSystem {
         copyExistingEntries(path);
         long length = getFileStatus(path).getLen();
         return bufferOutput(barrier.call(() -> new FileOutputStream(local.toFile(), true)), length);
+    }
+
+    @Override
+    public void copyFromLocalFile(boolean deleteSource, boolean overwrite, Path source, Path target)
+            throws IOException {
+        if (deleteSource) {
+            storeRecoveryCopies(target, source);
+        }
+        super.copyFromLocalFile(deleteSource, overwrite, source, target);
+    }
+
+    @Override
+    public void copyFromLocalFile(boolean deleteSource, boolean overwrite, Path[] sources, Path target)
+            throws IOException {
+        if (deleteSource) {
+            storeRecoveryCopies(target, sources);
+        }
+        super.copyFromLocalFile(deleteSource, overwrite, sources, target);
+    }
+
+    /** A failed job discards a {@code target} in its output directory, but keeps the other files of a task that deletes {@code sources}. */
+    private void storeRecoveryCopies(Path target, Path... sources) throws IOException {
+        if (findLocalPath(target) == null) {
+            return;
+        }
+        String jobDirectory =
+                RecoveryPaths.getJobDirectory(attempt.getResources().getJobId());
+        for (Path source : sources) {
+            File file = new File(source.toUri().getPath()).getAbsoluteFile();
+            // A named pipe can be read only once.
+            if ((file.isFile() || file.isDirectory())
+                    && attempt.getFileChanges()
+                            .removesExistingPath(file.toPath().normalize())) {
+                Path copy = resolveName(new Path(jobDirectory + "/" + UUID.randomUUID()), source.getName());
+                FileUtil.copy(getLocal(getConf()), source, this, copy, false, getConf());
+            }
+        }
     }
 
     @Override
