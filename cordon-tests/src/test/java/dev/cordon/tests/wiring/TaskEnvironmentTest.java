@@ -185,6 +185,21 @@ class TaskEnvironmentTest {
     }
 
     @Test
+    void conflictingRewritesOfATemporaryMapFileFailAfterAnExternalWrite() throws IOException {
+        var result = cordon.run(
+                "jar",
+                stagingJar,
+                StagingJobs.class.getName(),
+                "counts-rewritten",
+                "/input",
+                "/logged-counts",
+                input.resolveSibling("counts.log"));
+
+        assertThat(result.exitStatus()).isEqualTo(1);
+        assertThat(result.toString()).contains("two reducers changed the same file");
+    }
+
+    @Test
     void reducersReadTemporaryMapFilesThatAreNotPublished() throws IOException {
         cordon.run("jar", stagingJar, StagingJobs.class.getName(), "counts", "/input", "/counts")
                 .assertSuccess();

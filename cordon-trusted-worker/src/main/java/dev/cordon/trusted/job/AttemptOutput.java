@@ -49,6 +49,7 @@ public final class AttemptOutput implements AutoCloseable {
     private final NavigableMap<String, FileEntry> existingEntries = new ConcurrentSkipListMap<>();
 
     private final Map<String, FileEntry> mapFilesByPath = new ConcurrentHashMap<>();
+    private final Map<String, Boolean> followsLookupByScratchPath = new ConcurrentHashMap<>();
     private final Path copyDirectory;
     private final Set<String> deletedPaths = new ConcurrentSkipListSet<>();
 
@@ -204,6 +205,14 @@ public final class AttemptOutput implements AutoCloseable {
     /** Only Hadoop's committer runs from now on, which replaces whatever it finds. */
     void ignoreLookups() {
         ignoresLookups = true;
+        // commitJob deletes _temporary, after which the reducer's own changes cannot be identified.
+        mapFilesByPath.forEach((path, file) -> {
+            if (isScratchPath(file.getPath())) {
+                boolean isRewritten = Files.exists(directory.resolve(file.getPath()));
+                followsLookupByScratchPath.put(
+                        file.getPath(), isRewritten ? hasScratchLookup : hasLookup && isDeleted(path));
+            }
+        });
     }
 
     boolean isDeleted(String path) {
@@ -307,7 +316,9 @@ public final class AttemptOutput implements AutoCloseable {
             }
         }
         return entries.values().stream()
-                .map(entry -> entry.toBuilder().setFollowsLookup(hasLookup).build())
+                .map(entry -> entry.toBuilder()
+                        .setFollowsLookup(followsLookupByScratchPath.getOrDefault(entry.getPath(), hasLookup))
+                        .build())
                 .toList();
     }
 

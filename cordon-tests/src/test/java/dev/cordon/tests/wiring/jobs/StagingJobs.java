@@ -110,9 +110,7 @@ public final class StagingJobs {
             if (context.getConfiguration().get("kind").equals("side-scratch")) {
                 files.create(getCountPath(context, "shared")).close();
             }
-            try (var log = new FileOutputStream(context.getConfiguration().get("log"), true)) {
-                log.write('x');
-            }
+            appendLocalLog(context);
         }
     }
 
@@ -136,6 +134,16 @@ public final class StagingJobs {
             try (var output = files.create(file)) {
                 output.writeInt(rowCount + 1);
             }
+            appendLocalLog(context);
+        }
+    }
+
+    private static void appendLocalLog(JobContext job) throws IOException {
+        String path = job.getConfiguration().get("log");
+        if (path != null) {
+            try (var log = new FileOutputStream(path, true)) {
+                log.write('x');
+            }
         }
     }
 
@@ -153,12 +161,14 @@ public final class StagingJobs {
         Job job = Job.getInstance();
         job.setJarByClass(StagingJobs.class);
         job.getConfiguration().set("kind", arguments[0]);
+        if (arguments.length > 3) {
+            job.getConfiguration().set("log", arguments[3]);
+        }
         if (arguments[0].startsWith("counts")) {
             job.setMapperClass(CountingMapper.class);
             job.setReducerClass(arguments[0].equals("counts") ? TotalReducer.class : IncrementingReducer.class);
             job.setNumReduceTasks(2);
         } else if (arguments[0].startsWith("side-")) {
-            job.getConfiguration().set("log", arguments[3]);
             job.setMapperClass(SideFileMapper.class);
             job.setReducerClass(SideFileReducer.class);
             job.setNumReduceTasks(2);
