@@ -1,6 +1,6 @@
 # A second reading of later test changes
 
-A developer (a model) who wrote none of these changes read their differences. No test was run or changed.
+A developer (a model) who wrote none of these changes read their differences. No test was changed, and none was run unless a verdict says so.
 
 ## From fc11e430 to 2d583b7a
 
@@ -25,3 +25,22 @@ A developer (a model) who wrote none of these changes read their differences. No
 | `FaultContainmentTest` | As strict. The expected failure became the same assertion, expected to pass. `fifthJobWithItsOwnProcessReportsWhyItWaits` uses **priority 0 instead of 100**, since that job would no longer wait. A new test requires that reason of a job with a higher priority, at the limit. |
 
 No timeout, delay or seed changed.
+
+## From aef990b1 to 86f35e69
+
+This covers the files with removed lines. A file that is new in this range counts only for its changes after a1e575fb.
+
+| Test | Verdict |
+|---|---|
+| `LostChangesTest` | As strict. The same records, boundary of 100 and assertions go through `RecoveryHistory`. |
+| `CatalogDirectoryTest` | Stricter. The format is now 6, and 5 must still open. |
+| `CombiningShuffleTest`, `RareFiltersTest`, `ReplicaPlannerTest`, `ResumeFixture`, `StagingJobs`, `TaskEnvironmentTest` | As strict. Helpers are extracted or extended, and earlier cases behave as before. |
+| `EmbeddedCluster.waitForLeader` | As strict. The condition and timeout are the same; it returns the leader that the poll found. |
+| `EnvironmentJobs` (`first-attempt`), `NeighborJobs.FailingThread` | **Workload changed**, as strict. Each opens its marker with a `FileChannel`, since `createNewFile` now restarts the job before the tested fault. The assertions are unchanged, and `jobRestartsBeforeItCreatesALocalMarker` covers `createNewFile`. |
+| `ResumeChainTest`: `emptied`, `selected` (910beb94) | **Workload changed.** Changed input recalls the first driver, since a query no longer does, so both still test a recall with the same assertions. `prepared` and `shared` cover the query. **`selected` is narrower:** its second driver lost `insert into staging values (1)`. By reading, a recall now refuses such a driver ("may repeat its other inserts"), and no chain requires that error. |
+| The script failed-job-loses-local-file-moved-to-output | **Workload changed** to a copy and a deletion, which still shows the bug. Its checks are unchanged, and `RepeatedTaskTest` covers `moveFromLocalFile`. |
+| The deleted script audit-fails-long-after-restore | Its replacement in `RestoreTest` is **less strict**: it does not run `audit --path`, and erases only the coordinator's `audit` directory, not also `catalog` and `link`. The script passes on 86f35e69. |
+| The deleted scripts local-write-loop-fails-after-restart and second-restore-holds-intact-files | Their replacements are **narrower**: unit tests of each cause, without a cluster. |
+| `RestoreTest`, against the tester's script for [restored-policy-leaks-new-partition](bug-restored-policy-leaks-new-partition.md) | The same sequence. It requires that day 2 is reported as held and that day 3 is refused; the script takes that refusal for a failed set-up. **Less strict in one respect:** the script searched the untrusted worker for the names, and `linkOpenProtectsTheDataOfUnrepeatedChanges` reads only messages, so it would miss an upload that preceded the hold. Changed to accept the refusal, the script finds no name on 86f35e69. |
+
+No limit, timeout, delay or seed changed.
