@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import org.apache.hadoop.util.functional.FunctionRaisingIOE;
@@ -47,6 +48,10 @@ final class LostChanges {
         boolean isIngestRepeated;
         /** For a relabeling or a hold: whether no record has removed the file since the recovery. */
         boolean isFileExpected;
+        /** Whether the file was removed or got another policy since the recovery, so it may not show the replaced policy. */
+        boolean isRestoredPolicyRemoved;
+        /** The file's policy before the change, or empty if no kept record gives it. */
+        String previousPolicyHash = "";
 
         LostChange(PathChange key, AccessRecord record) {
             this.key = key;
@@ -62,8 +67,9 @@ final class LostChanges {
             hasLaterIngest |= repetition.getKind() == AccessKind.ACCESS_KIND_INGEST;
             isIngestRepeated |=
                     hasLaterIngest && ingestedVersions.contains(List.copyOf(repetition.getSanitizedIdsList()));
-            isRepeated = repetition.getPolicyHash().equals(record.getPolicyHash())
-                    && (ingestedVersions.isEmpty() || isIngestRepeated);
+            boolean hasSamePolicy = repetition.getPolicyHash().equals(record.getPolicyHash());
+            isRepeated = hasSamePolicy && (ingestedVersions.isEmpty() || isIngestRepeated);
+            isRestoredPolicyRemoved |= !hasSamePolicy;
         }
     }
 
@@ -73,6 +79,8 @@ final class LostChanges {
     private final ListMultimap<String, LostChange> changesByCurrentPath = ArrayListMultimap.create();
     /** The files that were labeled since the recovery. */
     private final Map<String, String> policyHashesByPath = new TreeMap<>();
+    /** The policy of each path's latest kept labeling, unless a rename has since moved another file there. */
+    private final NavigableMap<String, String> keptHashesByPath = new TreeMap<>();
 
     private final Set<String> revokedWords = new LinkedHashSet<>();
     private int lostRecordCount;
@@ -86,6 +94,7 @@ final class LostChanges {
         if (!(ACTIONS_BY_KIND.get(kind) instanceof String action)) {
             return;
         }
+        invalidateRenameTarget(record);
         LostChange change = changesByCurrentPath.get(path).stream()
                 .filter(earlier ->
                         action.equals(LABELING) && earlier.key.action().equals(LABELING) && earlier.paths.size() == 1)
@@ -110,6 +119,7 @@ final class LostChanges {
 
     private LostChange createChange(PathChange key, AccessRecord record) {
         LostChange change = new LostChange(key, record);
+        change.previousPolicyHash = keptHashesByPath.getOrDefault(key.path(), "");
         changes.add(change);
         if (record.getKind() == AccessKind.ACCESS_KIND_RENAME) {
             renames.add(change);
@@ -126,6 +136,10 @@ final class LostChanges {
         if (kind == AccessKind.ACCESS_KIND_REVOKE) {
             revokedWords.remove(path);
         }
+        invalidateRenameTarget(record);
+        if (LABELING.equals(ACTIONS_BY_KIND.get(kind))) {
+            keptHashesByPath.put(path, record.getPolicyHash());
+        }
         if (changes.isEmpty() || !(ACTIONS_BY_KIND.get(kind) instanceof String action)) {
             return;
         }
@@ -139,7 +153,21 @@ final class LostChanges {
         if (action.equals(LABELING)) {
             policyHashesByPath.put(path, record.getPolicyHash());
         } else if (kind != AccessKind.ACCESS_KIND_HOLD) {
-            changes.forEach(change -> change.isFileExpected = change.isFileExpected && !change.hasPathWithin(path));
+            for (LostChange change : changes) {
+                if (change.hasPathWithin(path)) {
+                    change.isFileExpected = false;
+                    change.isRestoredPolicyRemoved = true;
+                }
+            }
+        }
+    }
+
+    private void invalidateRenameTarget(AccessRecord record) {
+        if (record.getKind() == AccessKind.ACCESS_KIND_RENAME) {
+            String target = record.getPathsList().getLast();
+            keptHashesByPath.remove(target);
+            // '0' is the character after '/'.
+            keptHashesByPath.subMap(target + "/", target + "0").clear();
         }
     }
 
@@ -231,12 +259,33 @@ final class LostChanges {
         return hashesByPath;
     }
 
-    /** The files that got one of {@code policyHashes} since the recovery. They may have been removed since. */
+    /**
+     * The files that got, since the recovery, one of {@code policyHashes} or a replaced policy that its file no longer shows.
+     * If no record gives that policy, any but its replacement counts, except in a repetition. The files may have been removed.
+     */
     List<String> listLabeledPaths(Set<String> policyHashes) {
+        Set<String> supersededHashes = new HashSet<>(policyHashes);
+        Set<String> replacementsOfUnknownHashes = new HashSet<>();
+        for (LostChange change : selectUnrepeatedChanges()) {
+            if (change.key.action().equals(LABELING) && change.isRestoredPolicyRemoved) {
+                if (change.previousPolicyHash.isEmpty()) {
+                    replacementsOfUnknownHashes.add(change.record.getPolicyHash());
+                } else if (!change.previousPolicyHash.equals(change.record.getPolicyHash())) {
+                    supersededHashes.add(change.previousPolicyHash);
+                }
+            }
+        }
         return policyHashesByPath.entrySet().stream()
-                .filter(file -> policyHashes.contains(file.getValue()))
+                .filter(file -> supersededHashes.contains(file.getValue())
+                        || (!replacementsOfUnknownHashes.stream().allMatch(file.getValue()::equals)
+                                && !hasRepeatedLabeling(file.getKey())))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    private boolean hasRepeatedLabeling(String path) {
+        return changesByCurrentPath.get(path).stream()
+                .anyMatch(change -> change.key.action().equals(LABELING) && change.isRepeated);
     }
 
     List<String> listUnrepeatedRevocations() {

@@ -31,8 +31,7 @@ final class RecoveryHistory {
     void addRecord(AccessRecord record) {
         record.getPrunedMillisByIncarnationMap().forEach((id, millis) -> hasPrunedLostRecords |= checkLost(id, millis));
         String id = record.getIncarnationId();
-        // The kept records of the first ended incarnation precede every lost one.
-        if (checkLost(id, record.getCatalogMillis()) || id.equals(incarnationId) || endedIds.indexOf(id) > 0) {
+        if (checkLost(id, record.getCatalogMillis()) || id.equals(incarnationId) || endedIds.contains(id)) {
             records.add(record);
         }
     }
@@ -58,7 +57,9 @@ final class RecoveryHistory {
 
     LostChanges findLostChanges() {
         LostChanges changes = new LostChanges();
-        records.sort(Comparator.comparingInt(record -> computeRank(record.getIncarnationId())));
+        // An incarnation's kept records precede its lost ones, even if the coordinators' clocks differ.
+        records.sort(Comparator.comparingInt((AccessRecord record) -> computeRank(record.getIncarnationId()))
+                .thenComparing(record -> isLost(record.getIncarnationId(), record.getCatalogMillis())));
         for (AccessRecord record : records) {
             if (isLost(record.getIncarnationId(), record.getCatalogMillis())) {
                 changes.addLostRecord(record);

@@ -7,7 +7,10 @@ import dev.cordon.protocol.audit.AccessRecord;
 import dev.cordon.protocol.pool.PoolMode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class LostChangesTest {
     private RecoveryHistory history =
@@ -149,6 +152,46 @@ class LostChangesTest {
         addChange("current", AccessKind.ACCESS_KIND_REVOKE, "repeated");
 
         assertThat(history.findLostChanges().listUnrepeatedRevocations()).containsExactly("lost");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ACCESS_KIND_DELETE", "ACCESS_KIND_PURGE", "ACCESS_KIND_RELABEL"})
+    void supersededPolicyIsFoundAfterItsFileIsRemovedOrRelabeled(AccessKind kind) {
+        addRecord("earlier", 100, AccessKind.ACCESS_KIND_INGEST, "/visits/day1", "loose");
+        addRecord("earlier", 101, AccessKind.ACCESS_KIND_RELABEL, "/visits/day1", "strict");
+        addRecord("current", 101, AccessKind.ACCESS_KIND_INGEST, "/visits/day2", "loose");
+        addRecord("current", 102, AccessKind.ACCESS_KIND_INGEST, "/other", "other");
+        addRecord("current", 103, kind, "/visits/day1", "third");
+
+        assertThat(history.findLostChanges().listLabeledPaths(Set.of())).containsExactly("/visits/day2");
+    }
+
+    @Test
+    void unknownSupersededPolicyMatchesAllButItsReplacementAndRepetitions() {
+        addRecord("earlier", 99, AccessKind.ACCESS_KIND_INGEST, "/visits/day1", "strict");
+        history.addRecord(createRecord("earlier", AccessKind.ACCESS_KIND_RENAME, "/landing", "/visits")
+                .setCatalogMillis(100)
+                .build());
+        addRecord("earlier", 101, AccessKind.ACCESS_KIND_RELABEL, "/visits/day1", "strict");
+        addRecord("earlier", 102, AccessKind.ACCESS_KIND_INGEST, "/repeated", "other");
+        addRecord("current", 101, AccessKind.ACCESS_KIND_INGEST, "/repeated", "other");
+        addRecord("current", 102, AccessKind.ACCESS_KIND_INGEST, "/visits/day2", "loose");
+        addRecord("current", 103, AccessKind.ACCESS_KIND_INGEST, "/visits/day3", "strict");
+        addChange("current", AccessKind.ACCESS_KIND_DELETE, "/visits/day1");
+
+        assertThat(history.findLostChanges().listLabeledPaths(Set.of())).containsExactly("/visits/day2");
+    }
+
+    @Test
+    void lostIngestWithoutAPolicyChangeSupersedesNothing() {
+        addRecord("earlier", 100, AccessKind.ACCESS_KIND_INGEST, "/visits/day1", "loose");
+        addRecord("earlier", 101, AccessKind.ACCESS_KIND_INGEST, "/visits/day1", "loose");
+        addRecord("earlier", 102, AccessKind.ACCESS_KIND_INGEST, "/new", "strict");
+        addChange("current", AccessKind.ACCESS_KIND_DELETE, "/visits");
+        addRecord("current", 102, AccessKind.ACCESS_KIND_INGEST, "/visits/day2", "loose");
+        addRecord("current", 103, AccessKind.ACCESS_KIND_INGEST, "/other", "other");
+
+        assertThat(history.findLostChanges().listLabeledPaths(Set.of())).isEmpty();
     }
 
     private List<String> listHeldPaths() throws IOException {
