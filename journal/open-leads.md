@@ -5,6 +5,8 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## Possible leaks
 
+- Seen once by a tester: a filter's operand left through the deduplication of a set (`size()`, `distinct().count()`), and as the delimiter of a `StringTokenizer`.
+- Seen once by a tester: a lower-case labeled word left directly after `%d` in a format string.
 - A tester saw names in [four rarer notations of a map](bug-bare-token-hides-map-entries.md) leave in other subjects' notes, once each.
 - From reading: a purge can confirm an untrusted worker that has a corrupt replica which its disk refuses to delete, or that is still
   fetching the block for a cancelled task. The worker deletes both once it can.
@@ -24,6 +26,9 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## Seen once by testers
 
+- In a job with reducers, a mapper that lists the parent of the output directory does not find that directory.
+- Moving the output into a staging tree that replaces its parent leaves the directory's earlier files in the old tree.
+- `Period.between` of a birth date and a constant, on 2% of the rows, keeps the whole stage inside.
 - `batch --reference` can lose a driver's zone when its threads run jobs concurrently. The reference's tasks share one
   working directory, and its `rename` replaces an existing file.
 - After a downgrade, a reused job ID reported about twice its link bytes.
@@ -31,6 +36,8 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## Availability and lesser promises
 
+- A developer reports two regressions of the resume, without scripts. A recalled driver's partial `DELETE` runs a later driver's job again, which
+  repeats rows and fails. A rebuilt loader that logs with `INSERT ... SELECT max()` is refused.
 - A catalog that is empty by mistake has the untrusted pool delete its blocks, so they are uploaded again after the restore.
 - A kill or timeout calls neither `abortJob` nor `abortTask`. `setLoginUser`, `Limits.init` and `WritableComparator.define` for one of Hadoop's classes are shared between drivers, and reach the reference's tasks.
 - Many jobs with large settings may together exhaust the leader's heap, and concurrent `explain` commands with large jars a worker's.

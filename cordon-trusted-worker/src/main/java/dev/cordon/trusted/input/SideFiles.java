@@ -1,7 +1,7 @@
 package dev.cordon.trusted.input;
 
-import dev.cordon.protocol.TaskSettings;
 import dev.cordon.protocol.task.FailureKind;
+import dev.cordon.trusted.CacheSources;
 import dev.cordon.trusted.NodeFaults;
 import dev.cordon.trusted.TaskException;
 import java.io.FileNotFoundException;
@@ -11,7 +11,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -49,15 +48,9 @@ public final class SideFiles {
         return Map.copyOf(files.links);
     }
 
-    /** Returns the URIs from which the entries of {@code setting} are copied. */
-    public static Collection<String> listSources(JobConf configuration, String setting) {
-        Collection<String> sources = configuration.getStringCollection(setting + TaskSettings.SOURCES_SUFFIX);
-        return sources.isEmpty() ? configuration.getStringCollection(setting) : sources;
-    }
-
     private void localizeAll(String setting, String localSetting, boolean isArchive) throws IOException {
         List<String> localPaths = new ArrayList<>();
-        for (String location : listSources(configuration, setting)) {
+        for (String location : CacheSources.listSources(configuration, setting)) {
             URI uri = URI.create(location);
             var source = new org.apache.hadoop.fs.Path(uri.getScheme(), uri.getAuthority(), uri.getPath());
             String linkName = uri.getFragment() == null ? source.getName() : uri.getFragment();

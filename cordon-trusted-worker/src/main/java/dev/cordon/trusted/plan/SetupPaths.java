@@ -1,7 +1,7 @@
 package dev.cordon.trusted.plan;
 
 import dev.cordon.storage.hadoop.CordonFileSystem;
-import dev.cordon.trusted.input.SideFiles;
+import dev.cordon.trusted.CacheSources;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,7 +24,7 @@ final class SetupPaths {
 
     SetupPaths(JobConf configuration) {
         this.configuration = configuration;
-        cacheFiles = SideFiles.listSources(configuration, MRJobConfig.CACHE_FILES).stream()
+        cacheFiles = CacheSources.listSources(configuration, MRJobConfig.CACHE_FILES).stream()
                 .map(URI::create)
                 .toList();
     }
