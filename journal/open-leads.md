@@ -20,7 +20,8 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - A disk error that a shared library swallows other than in a quiet `close` is not seen.
 - A read of a tree misses a reload that only deletes and adds files, if it commits between two listings before the first file is opened, or if `setTimes` or a clock step then dates its additions after its deletions.
 - `setTimes` is [not isolated or undone](bug-set-times-changes-nothing.md) in a task, or on ingested files and job outputs; a commit drops the times of a task's output.
-- From reading: a driver that a change recalls can empty a table that an unchanged later driver's own SQL had filled, and that one is skipped.
+- From reading: a driver that a change recalls can empty a table that an unchanged later driver had filled without `INSERT INTO` (`MERGE`, `CREATE TABLE AS`, a procedure), and that one is skipped.
+  So is one whose inserts only a failed call has deleted.
 - From reading, a resume misses: a subprocess or procedure that empties another driver's table or removes local input; a load that changes only through
   a query, or a view, before another driver's copy; a deleting function in a `SELECT` from a table; a local input that is rewritten and not emptied.
 

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.util.functional.FunctionRaisingIOE;
@@ -75,7 +76,10 @@ final class ResumePlanner {
         }
         CompletedCall call = new CompletedCall(driver);
         if (call.completion.getHasUnrepeatableCopy()) {
-            if (!call.isUnchanged(false) || call.hasRemovedRows() || call.hasChangedSourceTable()) {
+            if (!call.isUnchanged(false)
+                    || call.hasRemovedRows()
+                    || call.hasChangedSourceTable()
+                    || !call.listDeletedInsertTargets().isEmpty()) {
                 throw new IOException(
                         "Something that the driver used has changed since it succeeded, and a further call would copy"
                                 + " the table of its job a second time; check the tables, and call the driver in a new run");
@@ -96,7 +100,26 @@ final class ResumePlanner {
                     "Another driver of this run has deleted rows of this driver's job, and a further call may repeat"
                             + " its other inserts; check the tables, and call the driver in a new run");
         }
-        return !hasChangedTable;
+        Set<String> deletedTargets = call.listDeletedInsertTargets();
+        if (!deletedTargets.isEmpty() && !call.canReplaceRows()) {
+            throw new IOException(
+                    ("Another driver of this run may have deleted the rows that this driver's SQL inserted into the table %s,"
+                                    + " and a further call may repeat or miss rows; check the tables, and call the driver in a new run")
+                            .formatted(String.join(", ", deletedTargets)));
+        }
+        return !hasChangedTable && deletedTargets.isEmpty();
+    }
+
+    /** The tables from which the succeeded elements of {@code calls} have deleted. */
+    private static Set<String> listDeletedTables(Stream<DriverCall> calls) throws IOException {
+        Set<String> tables = new TreeSet<>();
+        for (DriverCall call : calls.toList()) {
+            if (!call.getCompletion().isEmpty()) {
+                tables.addAll(DeflatedMessages.inflate(DriverCompletion.parser(), call.getCompletion())
+                        .getDeletedTablesList());
+            }
+        }
+        return tables;
     }
 
     private boolean hasCurrentFiles(CompletedCall call) throws IOException {
@@ -210,10 +233,32 @@ final class ResumePlanner {
                     .collect(Collectors.toSet());
         }
 
-        /** Whether the driver writes several tables, and does not delete from each. */
-        boolean hasOtherAppends() {
+        private Set<String> listWrittenTables() {
             Set<String> tables = new HashSet<>(completion.getInsertedTablesList());
             tables.addAll(listJobTables());
+            return tables;
+        }
+
+        /** The tables into which this call's SQL has inserted, and from which a driver that this one is after has since deleted. */
+        Set<String> listDeletedInsertTargets() throws IOException {
+            Set<String> tables = listDeletedTables(streamLaterUpstreamCalls());
+            tables.retainAll(completion.getInsertedTablesList());
+            return tables;
+        }
+
+        /** Whether the driver deletes from each table that it writes, and no source of its copies may have been drained. */
+        boolean canReplaceRows() throws IOException {
+            Set<String> drainedTables = listDeletedTables(Stream.concat(
+                    Stream.of(call), laterCalls.stream().filter(later -> later.getSequence() > call.getCallId())));
+            return !completion.getRunsOnce()
+                    && !completion.getAppendsCopiedRows()
+                    && completion.getDeletedTablesList().containsAll(listWrittenTables())
+                    && Collections.disjoint(drainedTables, completion.getCopiedTablesList());
+        }
+
+        /** Whether the driver writes several tables, and does not delete from each. */
+        boolean hasOtherAppends() {
+            Set<String> tables = listWrittenTables();
             return tables.size() > 1 && !completion.getDeletedTablesList().containsAll(tables);
         }
 

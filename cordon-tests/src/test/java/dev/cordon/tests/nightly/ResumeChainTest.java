@@ -141,6 +141,14 @@ class ResumeChainTest extends ResumeFixture {
                         "cleared",
                         "load /tables/row staging | delete from staging, delete from visits, 'insert into visits values (1), (2)', select 1",
                         ""),
+                new Chain(
+                        "refilled",
+                        "truncate table staging, truncate table visits, load /tables/corrected staging | delete from visits, 'insert into visits values (1), (2)'",
+                        ""),
+                new Chain(
+                        "inserted",
+                        reload + "insert into staging values (1), 'insert into visits values (1), (2)'",
+                        "inserted into the table staging"),
                 new Chain("published", reload + PUBLISH, ""),
                 new Chain("appended", reload + "insert into visits values (1), " + APPEND, "add those rows twice"),
                 new Chain("unchanged", "select 1, truncate table staging, load /tables/rows staging | " + APPEND, ""),
