@@ -1,13 +1,7 @@
 #!/bin/bash
 # A conditional copy of the fields that moves none of them makes a filter on a public column count as sensitive.
-set -u; CORDON=$(readlink -f "$1"); HERE=$(cd "$(dirname "$0")" && pwd); ROOT=$(dirname "$(dirname "$CORDON")")
-W=$(mktemp -d); export CORDON_CLUSTER=$W/cluster; cd "$W"
-trap '[ -d "$W/cluster" ] && "$CORDON" cluster stop >/dev/null 2>&1; rm -rf "$W"' EXIT
-start() { "$CORDON" cluster start --trusted 2 --untrusted 1 --worker-heap 512m >/dev/null 2>&1 || exit 2; }
+source "$(dirname "$0")/../lib/small-cluster.sh"
 run_cordon() { "$CORDON" "$@" >>commands.log 2>&1 || { echo "failed: cordon $*"; tail -5 commands.log; exit 2; }; }
-build() { # compiles $HERE/*.java into job.jar
-  local jdk=$("$ROOT/bin/find-jdk") cp="$ROOT/lib/*"; [ -d "$ROOT/lib" ] || cp=$(< "$ROOT/cordon-cli/target/cordon-cli.classpath")
-  $jdk/bin/javac -proc:none -cp "$cp" -d classes "$HERE"/*.java && $jdk/bin/jar cf job.jar -C classes . || exit 2; }
 build; start
 printf 'format: csv\ncolumns: {mrn: sensitive, ward: public, status: public}\n' >policy.yaml
 { echo mrn,ward,status; for index in $(seq 1000 1999); do printf 'MR1%d,ICU,open\nMR2%d,ER,closed\n' $index $index; done; } >visits.csv
