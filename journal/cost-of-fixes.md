@@ -17,6 +17,9 @@ bin/cordon bench night --profile clinic --rows 50000 --vocabulary DIRECTORY --pl
 The median makespan is 1.89 times as long on the wide night, and 1.40 times on the clinic night. Ingest takes 1.09 and 1.22
 times as long. All twelve nights were exact. They are short and cold, so fixed costs may inflate the ratios. Nothing was profiled.
 
+The wide night was measured again on 910beb94, in the same way. Its makespans were 51.8, 52.3 and 49.5 s against 30.2, 25.9 and
+28.9 s, or 1.79 times as long. Ingest took 37.4, 39.6 and 40.1 s against 36.3, 31.5 and 34.7 s, or 1.14 times. All six nights were exact.
+
 Where rows ran was recorded on 9f8b1f7d, with the same commands. The share mapped outside fell from 96.1% to 95.3% on the
 wide night, and from 83.1% to 78.6% on the clinic night. Withheld notes of the wide night rose from 5.4% to 7.8%, mostly for values
 of their own record. On the clinic night, `quality` mapped 90.6% of its rows outside instead of 98.4%, and `finance` combined 38

@@ -1,5 +1,6 @@
 package dev.cordon.client.driver;
 
+import com.google.common.collect.Sets;
 import dev.cordon.protocol.run.DriverCompletion;
 import java.util.Collections;
 import java.util.HashSet;
@@ -33,6 +34,8 @@ final class StagingTables {
     private final Set<String> reloadedTables = new HashSet<>();
 
     private final Set<String> deletedTables = new HashSet<>();
+    private final Set<String> emptiedTables = new HashSet<>();
+    private final Set<String> selectivelyDeletedTables = new HashSet<>();
     /** The driver has appended their rows to another table, or has saved them before their job. */
     private final Set<String> unrepeatableSources = new HashSet<>();
 
@@ -51,6 +54,10 @@ final class StagingTables {
     synchronized List<String> recordStatement(String statement) {
         deletedTables.addAll(listDeletedTables(statement));
         deletedTables.addAll(findNames(CLEARED_TABLE, statement));
+        boolean isComplete = SqlDeletion.parseStatement(statement)
+                .filter(SqlDeletion::isComplete)
+                .isPresent();
+        (isComplete ? emptiedTables : selectivelyDeletedTables).addAll(listDeletedTables(statement));
         hasRenamedTable |= RENAME.matcher(statement).matches();
         List<String> removedTables =
                 RENAME.matcher(statement).matches() ? findNames(NAME, statement) : listDeletedTables(statement);
@@ -59,9 +66,6 @@ final class StagingTables {
             removedTables = findNames(NESTED_DELETION, statement);
         } else if (!hasCalledProcedure && !RENAME.matcher(statement).matches()) {
             // A view, a query or another driver may have copied the rows of a table that is emptied after its job.
-            boolean isComplete = SqlDeletion.parseStatement(statement)
-                    .filter(SqlDeletion::isComplete)
-                    .isPresent();
             removedTables.stream()
                     .filter(table -> !copiedTables.contains(table) && !reloadedTables.contains(table))
                     .filter(table -> !isComplete || !isFilledTable.test(table))
@@ -101,6 +105,7 @@ final class StagingTables {
     /** Sets the fields of {@code completion} that describe the copies of a driver whose jobs have written {@code jobTables}. */
     synchronized void describeCopies(DriverCompletion.Builder completion, Set<String> jobTables) {
         completion.addAllDeletedTables(deletedTables).addAllInsertedTables(insertedTables);
+        completion.addAllSelectivelyDeletedTables(Sets.difference(selectivelyDeletedTables, emptiedTables));
         completion.setHasUnrepeatableCopy(!Collections.disjoint(unrepeatableSources, jobTables));
         completion
                 .addAllCopiedTables(hasCalledProcedure ? Set.of("*") : copiedTables)

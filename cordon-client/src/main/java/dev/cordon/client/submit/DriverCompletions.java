@@ -51,6 +51,7 @@ final class DriverCompletions {
                 .setSkippable(runsOnce || isSkippable)
                 .setRunsOnce(runsOnce)
                 .setHasUnverifiableRead(external.hasUnverifiableRead())
+                .setHasRunCommand(external.hasRunCommand())
                 .setChangedFiles(session.hasChangedFiles())
                 .build());
     }

@@ -209,22 +209,33 @@ final class ResumePlanner {
                     .anyMatch(upstream -> jobIds.stream().anyMatch(upstream::containsRemovalsByJobId));
         }
 
-        /** Whether the driver deletes from a table that a succeeded driver after it has written. A query is no reason to repeat that. */
+        /**
+         * Whether the driver deletes from a table that a succeeded driver after it has written, unless each replaces only selected
+         * rows. A query is no reason to repeat that, but a command is.
+         */
         boolean wouldDeleteDownstreamRows() throws IOException {
             List<String> tables = completion.getDeletedTablesList();
-            if (tables.isEmpty()) {
+            if (tables.isEmpty() || completion.getHasRunCommand()) {
                 return false;
             }
             for (Driver other : driversByName.values()) {
                 if (other.upstreamNames().contains(driver.name()) && hasSucceeded(other)) {
                     CompletedCall later = new CompletedCall(other);
                     if (!Collections.disjoint(tables, later.listJobTables())
-                            || !Collections.disjoint(tables, later.completion.getInsertedTablesList())) {
+                            || later.completion.getInsertedTablesList().stream()
+                                    .filter(tables::contains)
+                                    .anyMatch(table ->
+                                            !replacesSelectedRows(table) || !later.replacesSelectedRows(table))) {
                         return true;
                     }
                 }
             }
             return false;
+        }
+
+        private boolean replacesSelectedRows(String table) {
+            return completion.getInsertedTablesList().contains(table)
+                    && completion.getSelectivelyDeletedTablesList().contains(table);
         }
 
         private Set<String> listJobTables() {

@@ -149,6 +149,11 @@ class ResumeChainTest extends ResumeFixture {
                         "inserted",
                         reload + "insert into staging values (1), 'insert into visits values (1), (2)'",
                         "inserted into the table staging"),
+                new Chain(
+                        "status",
+                        "delete from staging where amount = 1, insert into staging values (1), select 1, " + PUBLISH
+                                + " | delete from staging where amount = 2, insert into staging values (2)",
+                        ""),
                 new Chain("published", reload + PUBLISH, ""),
                 new Chain("appended", reload + "insert into visits values (1), " + APPEND, "add those rows twice"),
                 new Chain("unchanged", "select 1, truncate table staging, load /tables/rows staging | " + APPEND, ""),
