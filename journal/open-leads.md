@@ -64,6 +64,8 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - `RevokedLeaderTest` failed once, since it expected the revoked leader to step down before its successor's first commit. Those
   are independent timers. It now requires that the revoked leader answers no read at that moment, and then waits for the step-down.
   A second reader (a model) agreed that the test was wrong, and had both conditions tightened.
+- `LastingFaultTest.subprocessOfALibraryEndsWithItsJob` failed once, since its job had failed before the kill. The job's error was not kept.
+  By reading, concurrent tasks of the test's mapper renamed one temporary file; each now has its own.
 - Many new tests were not run without their fixes; each bug's file says so.
 
 ## From the latest testers, each seen once

@@ -3,6 +3,7 @@ package dev.cordon.tests.recovery;
 import io.grpc.Context;
 import java.io.File;
 import java.io.IOException;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
@@ -67,8 +68,10 @@ public final class HarmfulJobs {
         @Override
         protected void setup(Context context) throws IOException, InterruptedException {
             String signal = context.getConfiguration().get("signal");
-            Shell.execCommand("sh", "-c", "sleep 600 >/dev/null 2>&1 & echo $! > $0.new", signal);
-            Shell.execCommand("mv", signal + ".new", signal);
+            // With one name for all tasks, the later of two concurrent renames would fail the job.
+            String temporaryFile = signal + "." + UUID.randomUUID();
+            Shell.execCommand("sh", "-c", "sleep 600 >/dev/null 2>&1 & echo $! > $0", temporaryFile);
+            Shell.execCommand("mv", temporaryFile, signal);
             Thread.sleep(Long.MAX_VALUE);
         }
     }
