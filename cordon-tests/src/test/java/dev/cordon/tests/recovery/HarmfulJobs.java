@@ -58,7 +58,7 @@ public final class HarmfulJobs {
             Shell.execCommand(
                     "sh",
                     "-c",
-                    "echo $$ > $0.new; mv $0.new $0; exec sleep 600",
+                    "echo $$ > $0.$$; mv $0.$$ $0; exec sleep 600",
                     context.getConfiguration().get("signal"));
         }
     }
