@@ -36,9 +36,9 @@
     <module>cordon-local</module>
     <module>cordon-reference</module>
     <module>cordon-client</module>
-    <module>cordon-bench-jobs</module>
-    <module>cordon-clinic-jobs</module>
-    <module>cordon-bench</module>
+    <module>benchmarks/cordon-bench-jobs</module>
+    <module>benchmarks/cordon-clinic-jobs</module>
+    <module>benchmarks/cordon-bench</module>
     <module>cordon-cli</module>
     <module>cordon-contract-tests</module>
     <module>cordon-tests</module>
@@ -359,7 +359,7 @@
     <profile>
       <id>peers</id>
       <modules>
-        <module>cordon-peers</module>
+        <module>benchmarks/cordon-peers</module>
         <module>benchmarks</module>
       </modules>
     </profile>

@@ -8,6 +8,7 @@ import com.google.common.graph.MutableGraph;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,9 +21,11 @@ class PackageCycleTest {
     @Test
     void noPackageDependsOnItself() throws IOException {
         MutableGraph<String> imports = GraphBuilder.directed().build();
-        try (Stream<Path> modules = Files.list(Path.of(".."))) {
-            for (Path module : modules.toList()) {
-                addImports(module.resolve("src/main/java"), imports);
+        for (String parent : List.of("..", "../benchmarks")) {
+            try (Stream<Path> modules = Files.list(Path.of(parent))) {
+                for (Path module : modules.toList()) {
+                    addImports(module.resolve("src/main/java"), imports);
+                }
             }
         }
 

@@ -101,7 +101,7 @@ final class PeersCommand implements Callable<Integer> {
         Launcher launcher = Launcher.forCluster(work.resolve("cluster"));
         Checkout checkout = Checkout.find();
         if (!engines.equals(List.of("cordon"))) {
-            checkout.build("-Ppeers", "-pl", "cordon-peers", "-am");
+            checkout.build("-Ppeers", "-pl", ":cordon-peers", "-am");
         }
         Map<String, List<Run>> runsByClass = selectRuns(workload.listRuns());
         Map<String, Map<String, List<Engine.Measurement>>> results = new TreeMap<>();

@@ -6,6 +6,7 @@
     <groupId>dev.cordon</groupId>
     <artifactId>cordon</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>cordon-clinic-jobs</artifactId>
   <packaging>pom</packaging>

@@ -146,7 +146,7 @@ public final class NightWorkspace {
         }
         String name = getName() + "-" + hasher.hash().toString().substring(0, 16) + ".sha256";
         Path published = launcher.executable()
-                .resolve("../../cordon-bench/digests")
+                .resolve("../../benchmarks/cordon-bench/digests")
                 .normalize()
                 .resolve(name);
         Path cached = Files.exists(published) ? published : directory.resolve(name);

@@ -6,6 +6,7 @@
     <groupId>dev.cordon</groupId>
     <artifactId>cordon</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>cordon-peers</artifactId>
   <description>The night's jobs on Hadoop's local runner, Spark and DuckDB. No other module depends on it.</description>

@@ -38,7 +38,7 @@ public final class PeerProcess implements Engine {
             throws IOException {
         this.workspace = workspace;
         this.work = work;
-        Path target = checkout.resolve("cordon-peers/target");
+        Path target = checkout.resolve("benchmarks/cordon-peers/target");
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx" + 4 * threadCount + "g",
