@@ -9,7 +9,7 @@
 | Upgrades of a bundled opencsv or Gson reuse stale blocks | Real, and so for a logging library. The key hashes them. |
 | Joined values under 10 characters | Not changed. They stand off any word boundary, which the threat model lists as a limit, and ordinary words consist of two names by chance. |
 | Found meanwhile: an operand that only a replay compares | Real. The prefix still read the setting, so the whole mapper's comparisons count. |
-| Distances of dates, partial copies, selected arrays, concatenated exceptions, and a `Text` that `super.map` overwrites | All real, and fixed (`RareFiltersTest`). So was [a filter behind a trap](bug-trap-hides-filter-operand.md). |
+| Distances of dates, partial copies, selected arrays, concatenated exceptions, and a `Text` that `super.map` overwrites | All real, and fixed (`RareFiltersTest`). So was [a filter behind a trap](bugs/trap-hides-filter-operand.md). |
 | An offset from 1 to 999 in an integer sum may be an operand | Not real, by reading. The sum of `x + c` is the sum of `x` plus `c` for each value, so no value is tested against `c`. The same term under a test, a call or further arithmetic is still searched. |
 
 The planner was also run once on 19 variants that the reproducers only suspected: four more calls on a sensitive field, five forms of
@@ -23,7 +23,7 @@ path, five mappers with hidden state or a clock, three reducers, and two keys th
 | Keep a mapper inside if a probed row needs a sensitive column | Misses every filter that the probe does not reach. |
 | **A flow analysis lists the operands, and only a probe clears one** | `InputFlow` finds where constants and settings meet the record. `CoverageProbes` shows which of those comparisons ran. |
 
-The probe is evidence, not a proof. `bug-probe-clears-shared-comparison.md` and `bug-short-filter-operand-leaves.md` say
+The probe is evidence, not a proof. `bugs/probe-clears-shared-comparison.md` and `bugs/short-filter-operand-leaves.md` say
 what was closed later, and what remains.
 
 ## Work that no longer leaves or reuses
@@ -49,7 +49,7 @@ withheld. At a larger one, a facility's ID [has matched a diagnosis code](lookup
 That size was not run, so neither is it known how many constants then equal a ZIP code.
 
 After the last fixes of filters, `explain` of the clinic night (20,000 encounters, 29 allowed words) lets 158 jobs leave. Just
-before them it let 121 leave; see `bug-header-constant-keeps-mappers-inside.md`. None of those 121 now stays inside.
+before them it let 121 leave; see `bugs/header-constant-keeps-mappers-inside.md`. None of those 121 now stays inside.
 
 ## Tests
 

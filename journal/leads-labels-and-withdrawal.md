@@ -2,7 +2,7 @@
 
 - **A rename during a `relabel`.** Real, by the same early removal of segments. The publication now fails before it removes
   anything. `LabelModelTest` overlaps commands with renames; two of its three seeds fail on bfbe6e28.
-- **`purge` or `fs -rm` during an upload.** Real, as in `bug-withdrawn-blocks-finish-uploading.md`, whose fix covers every
+- **`purge` or `fs -rm` during an upload.** Real, as in `bugs/withdrawn-blocks-finish-uploading.md`, whose fix covers every
   removal. A purge waits for the cancellation and names a silent gateway. `fs -rm` reports no withdrawal, and does not wait.
 - **A cluster of 0.1.0 whose dictionary is empty.** Real by reading: it was marked as complete without a check of its blocks.
   Any unmarked cluster with files is now upgraded, and nothing uploads before that. No test has such a directory.

@@ -30,7 +30,7 @@ was not read line by line, and the snapshots omit static fields.
 | Cached views, hash codes and texts of collections, `URI`, `Pattern`, `Date`, `StringBuffer` and `Text` | No listed method shows them. |
 | A `Collator` that is used as a `Comparator` changes its buffers | Its `compare` is synchronized, and resets them. |
 | `StringJoiner.merge` compacts its argument; `DataInputBuffer.reset` keeps its array | Both arguments count as written. Making the buffer a view made ordinary raw comparators stateful, and was undone. No wrong answer is known. |
-| Commons CSV consumes a `Reader` that it prints; a `JsonNode` shares its members | See `bug-copied-map-entry-hides-state.md`, which also has what the reading found. |
+| Commons CSV consumes a `Reader` that it prints; a `JsonNode` shares its members | See `bugs/copied-map-entry-hides-state.md`, which also has what the reading found. |
 
 Reused objects were also compared with new ones. In 1.5 million trials with calendars, only `set` of `ZONE_OFFSET` or `DST_OFFSET`
 survived `setTimeInMillis`. Seven date patterns and six number patterns showed no difference.
@@ -62,10 +62,10 @@ or a tenth of their rows outside, against bfbe6e28. On a second night, 166 stage
 |---|---|
 | A `Stream.Builder` as a `Consumer` loses its elements' overrides | Fixed: `Stream.builder` is not listed, and a consumer is written (`mappers.txt`). |
 | `LineReader.readLine(Text)` counts as read-only | Real, and fixed by its entry (`mappers.txt`). |
-| A mapper's own increments of `MAP_OUTPUT_RECORDS` are overwritten | Fixed for splits that are mapped from columns (`RewrittenCodeTest`). For a replayed mapper and for reducers, see `bug-own-increments-of-record-counters-are-lost.md`. |
+| A mapper's own increments of `MAP_OUTPUT_RECORDS` are overwritten | Fixed for splits that are mapped from columns (`RewrittenCodeTest`). For a replayed mapper and for reducers, see `bugs/own-increments-of-record-counters-are-lost.md`. |
 | Exception messages in compiled code have no test | Not real: every JVM runs without `OmitStackTraceInFastThrow` and without code details in messages. `UnprovenCodeTest` now compares such messages. |
 | A `CSVParser` in a field of type `Iterable` is consumed unnoticed | Found while writing the list, and fixed (`mappers.txt`). |
 | `StreamSupport.stream(spliterator, true)` is parallel | Likewise. |
-| A mapper that formats the clock in `setup` gets an honest worker blamed | Not reproduced. Of 119 mappers (17 ways to read the clock, in 7 positions), the planner found 111 nondeterministic, and put a trap before the read in the other 8. The likely cause was [a calendar's initial time](bug-calendar-field-reuses-earlier-clock.md). |
+| A mapper that formats the clock in `setup` gets an honest worker blamed | Not reproduced. Of 119 mappers (17 ways to read the clock, in 7 positions), the planner found 111 nondeterministic, and put a trap before the read in the other 8. The likely cause was [a calendar's initial time](bugs/calendar-field-reuses-earlier-clock.md). |
 | Upgrades of a bundled opencsv or Gson reuse stale blocks | Not since their classes are part of the key (`SetupInputsTest`). |
 | `intern()` shows what another task of the job has interned | Not fixed. The pool holds its strings weakly, so the reference's own result depends on garbage collection, and a Hadoop cluster, with one JVM for each task, gives yet another. `docs/jobs.md` lists it as unspecified. |

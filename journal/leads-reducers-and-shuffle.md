@@ -25,7 +25,7 @@ After the fixes, their author compared 169 more hand-written reducers with order
 | Under a grouping comparator, the key was read before `next` | ReadsKeyBeforeNext |
 
 A loop that may catch a failed static initializer, or trigger one that uses its accumulators, gets no combiner; see
-`bug-combiner-ignores-class-initializer.md`.
+`bugs/combiner-ignores-class-initializer.md`.
 
 ## What no longer combines
 

@@ -7,7 +7,7 @@ By a developer, a model, who wrote none of the changes. The first two sections a
 The replacement is **not as strict**. `driverThatDeletesItsOutputFirstIsSkipped` (3c1e60c9) resumed with nothing changed, and
 asserted that the run still had one job. Its replacement (6d64b587) changes a resource and a subprocess's result, and asserts
 the new outputs. That is a valid check of another property. The earlier assertion is gone because the code no longer meets
-it: such a driver's job [runs again in each resume](bug-resume-skips-delete-first-driver.md). The output is right, and the
+it: such a driver's job [runs again in each resume](bugs/resume-skips-delete-first-driver.md). The output is right, and the
 manual allows a rerun of a job whose output is gone, but here the resume's own call of the driver deleted it.
 
 ## A database job whose settings or upstream output changed
@@ -21,7 +21,7 @@ manual allows a rerun of a job whose output is gone, but here the resume's own c
 - If a setting now names another table or URL, with the same arguments and input, the job is refused too, since the check does
   not compare targets. That refusal is often needless, and is **not fixed**. Unequal names alone prove nothing: a view, a
   host's alias or a URL's options can name the same table.
-- A changed jar, arguments or original input, and a subprocess, [no longer bypass the check](bug-side-file-disables-repeated-insert-check.md).
+- A changed jar, arguments or original input, and a subprocess, [no longer bypass the check](bugs/side-file-disables-repeated-insert-check.md).
 
 ## Other leads
 
@@ -38,7 +38,7 @@ manual allows a rerun of a job whose output is gone, but here the resume's own c
 | A driver first moves files one by one to an existing directory, deletes its output, and gives its job only the files that it has just moved | **Not fixed**, and not reproduced. The resume deletes the output before it refuses the empty job. The input stays. |
 | A driver uploads and removes local input, deletes the upload after its job, and is then interrupted | **Not fixed**, and not reproduced. Only the end of a call records that an upload is gone. |
 | A failed task's move of its input stays, and the resumed job does not read that file | **Not fixed**, and not reproduced. It cannot be told from the quarantine of a bad file. |
-| Tasks' reads outside the cluster | [Open](bug-resume-ignores-local-file-of-task.md). |
+| Tasks' reads outside the cluster | [Open](bugs/resume-ignores-local-file-of-task.md). |
 
 The tests of the fixes are `ResumeTest.skippedDriverSeesWhatOnlyHadoopReadsAndSkippedJobKeepsItsId` and `ExitRewriterTest`.
 

@@ -11,8 +11,8 @@
 | Each remote read leaves a mapping | Fixed: no blob is mapped. |
 | `ResultCache` evicts by the wall clock | The interval is now monotonic. Idle times still use the wall clock, so a step can only cost cached results. |
 | An exception from `getRaftState` ends a coordinator | Fixed by reading, not reproduced: the probe of the floor skips that round. |
-| Nothing is collected if leaders change every 5 minutes | [Fixed](bug-frequent-failovers-stop-collection.md). |
-| `EntryTable` is memory-mapped | [Fixed](bug-full-worker-disk-blocks-withdrawal.md) for a full disk. A dropped table's unlinked file keeps its space until a garbage collection. |
+| Nothing is collected if leaders change every 5 minutes | [Fixed](bugs/frequent-failovers-stop-collection.md). |
+| `EntryTable` is memory-mapped | [Fixed](bugs/full-worker-disk-blocks-withdrawal.md) for a full disk. A dropped table's unlinked file keeps its space until a garbage collection. |
 | A purge after an upgrade erases dictionary state that a downgrade needs | True by reading, and no fix exists. The earlier merged file holds the purged values' hashes, so the purge must erase it, and an earlier release cannot rebuild it. The changelog says so. |
 | An empty catalog accepts ingests if only workers with new disks run | Open, by reading. The coordinators and running trusted workers are then as in a new cluster. Only surviving audit logs differ, and refusing on those would also refuse a cluster that was emptied on purpose. |
 
@@ -22,9 +22,9 @@ The tests of the first nine were run once against the earlier sources, with the 
 
 | Sentence | Result |
 |---|---|
-| A restart of the whole cluster waits for every voter | With three it always did. With five, a voter that was lost earlier [was a regression](bug-silent-fifth-voter-blocks-restart.md). For one that is lost during the restart, [no safe rule exists](old-disk-rule.md#a-restart-while-another-voter-is-down). |
+| A restart of the whole cluster waits for every voter | With three it always did. With five, a voter that was lost earlier [was a regression](bugs/silent-fifth-voter-blocks-restart.md). For one that is lost during the restart, [no safe rule exists](old-disk-rule.md#a-restart-while-another-voter-is-down). |
 | A restore loses files that were replaced since the backup | bfbe6e28 lost them too, and named only deleted ones. The old version is readable while its replicas exist. Keeping them for a backup would break the promise that replaced versions leave the disks within 17 minutes. The new version's blobs have no path outside the lost catalog, and belong to the lost history. Only a relabeled version is kept, whose content the current one holds anyway. |
-| A committed output can be lost with a majority of the coordinators, or with every copy | The same in bfbe6e28, whose `recovery.md` contradicted its `storage.md`. The record or the bytes then exist nowhere. Forced recovery lost [more than that](bug-forced-empty-replacements-outvote-surviving-catalog.md), which is fixed. |
+| A committed output can be lost with a majority of the coordinators, or with every copy | The same in bfbe6e28, whose `recovery.md` contradicted its `storage.md`. The record or the bytes then exist nowhere. Forced recovery lost [more than that](bugs/forced-empty-replacements-outvote-surviving-catalog.md), which is fixed. |
 
 ## `RecoveryProcedureTest` on bfbe6e28
 

@@ -1,6 +1,6 @@
 # Jobs that no longer leave, combine or reuse
 
-This compares bfbe6e28 with the build that has `bug-arithmetic-hides-filter-operand.md`, once each. Each night ran on a new
+This compares bfbe6e28 with the build that has `bugs/arithmetic-hides-filter-operand.md`, once each. Each night ran on a new
 cluster of 2 + 2 workers with `--placement untrusted`: first `bench night`, then `explain`, and then twice with reuse, the clinic
 night on two dates. The wide night had 4,000 rows. The clinic night had 20,000 encounters, the vocabulary and its 25 allowed words.
 Every `bench night` was exact; the outputs of the runs with reuse were not compared.
@@ -21,8 +21,8 @@ No stage lost its combiner, and the number of reused rows is equal. These 16 cli
 
 | Jobs | Reason |
 |---|---|
-| `quality_critical_value_worklist_1d` and `_30d`; `research_antibiotics_facility_type` and `_region`; `research_syndromes_facility`, `_facility_type` and `_region` | The table of facilities has a withheld field (`bug-lookup-filler-in-output-through-static-view.md`). |
-| `research_equity_ama_race`, `_emergency_zip` and `_telehealth_language`; `finance_patient_statements` and `finance_large_patient_balances` | The combiner tests a join tag in values that may hold a sensitive field (`bug-join-tag-position-is-ignored.md`). |
+| `quality_critical_value_worklist_1d` and `_30d`; `research_antibiotics_facility_type` and `_region`; `research_syndromes_facility`, `_facility_type` and `_region` | The table of facilities has a withheld field (`bugs/lookup-filler-in-output-through-static-view.md`). |
+| `research_equity_ama_race`, `_emergency_zip` and `_telehealth_language`; `finance_patient_statements` and `finance_large_patient_balances` | The combiner tests a join tag in values that may hold a sensitive field (`bugs/join-tag-position-is-ignored.md`). |
 | `research_social_history_author`, `_facility` and `_note_type` | A pattern contains the surname `beers`. Every note is withheld, so they mapped no row outside before. |
 | `research_readability_note_type` | No probed row reaches its pattern. It mapped no row outside before either. |
 

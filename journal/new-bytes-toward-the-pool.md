@@ -16,7 +16,7 @@ records texts for the check before sending. So two jobs that differ in such a va
 (`sentCodeIsEqualForTwoLabeledNamesOfASetting`). Both tests passed at once. The pool can notice that a family is absent, as it
 notices an alias: that says that some name is labeled, and not which.
 
-**Upload numbers.** These were influenced, and no longer are: `bug-upload-number-counts-stopped-blocks.md`.
+**Upload numbers.** These were influenced, and no longer are: `bugs/upload-number-counts-stopped-blocks.md`.
 
 **Cancellations.** One names only an upload that had been given its number. The cause is not
 sent: a failure, a deletion, a replacement, a hold, a withdrawal, or any change of the dictionary during a slow upload. If the block never

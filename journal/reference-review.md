@@ -17,6 +17,6 @@ Where the reference differs from Hadoop:
 
 - It flushes a task's unclosed streams before `commitTask`, so a committer that measures such a file may see more bytes.
 - After a failure it removes the new files that tasks committed under the algorithm 2, and an empty output directory. Hadoop
-  leaves both. Directly written files [stay](bug-reference-deletes-direct-files.md).
+  leaves both. Directly written files [stay](bugs/reference-deletes-direct-files.md).
 - Hadoop's own committer defaults to the algorithm 1 in the last stage, as in bfbe6e28. A job's own setting is honored.
 - All tasks share the command's working directory, as under Hadoop's local runner and unlike on a cluster.

@@ -8,7 +8,7 @@ A developer (a model) who wrote none of these changes read their differences. No
 |---|---|
 | `RestoreTest`: `link close` before `link status` (69b1ba2d) | **Less strict.** The test now closes the link itself, so it no longer shows that a restore alone does. It still requires the recovery's notice. `RecoveryProcedureTest` and `CatalogIncarnationTest` assert the closed link, but not through the command. A `link status` assertion before `link close` has since restored the check. |
 | `RestoreTest`: the other changes | Stricter: it also loses the audit logs and link totals, renames a file, and requires exactly one hold. Since job IDs no longer repeat, only the check of the workers' disks can find an earlier job's log; that check remains. |
-| `RepeatedTaskTest` | As strict. `runUntilGate` is extracted unchanged, and cases are added. Two tests of subprocesses came and went with the reverted filter (f6207711, 31f79b8b). [That bug](bug-retry-repeats-subprocess.md) has its script. |
+| `RepeatedTaskTest` | As strict. `runUntilGate` is extracted unchanged, and cases are added. Two tests of subprocesses came and went with the reverted filter (f6207711, 31f79b8b). [That bug](bugs/retry-repeats-subprocess.md) has its script. |
 | `GatedJobs` | As strict. No line of fc11e430 changed, and each later branch applies only to a new kind of job. |
 | `CatalogIncarnationTest` | As strict. `copyCatalog` repeats only the set-up. `workersServeNoEmptyCatalog` has **three workers instead of two**, so that two can get new disks afterwards. Its earlier assertions are unchanged, and run first. The rest are additions. |
 | `UntrustedPoolTest` | As strict. One test is added, and `createCode` seals the same bytes. |
@@ -41,6 +41,6 @@ This covers the files with removed lines. A file that is new in this range count
 | The script failed-job-loses-local-file-moved-to-output | **Workload changed** to a copy and a deletion, which still shows the bug. Its checks are unchanged, and `RepeatedTaskTest` covers `moveFromLocalFile`. |
 | The deleted script audit-fails-long-after-restore | Its replacement in `RestoreTest` is **less strict**: it does not run `audit --path`, and erases only the coordinator's `audit` directory, not also `catalog` and `link`. The script passes on 86f35e69. |
 | The deleted scripts local-write-loop-fails-after-restart and second-restore-holds-intact-files | Their replacements are **narrower**: unit tests of each cause, without a cluster. |
-| `RestoreTest`, against the tester's script for [restored-policy-leaks-new-partition](bug-restored-policy-leaks-new-partition.md) | The same sequence. It requires that day 2 is reported as held and that day 3 is refused; the script takes that refusal for a failed set-up. **Less strict in one respect:** the script searched the untrusted worker for the names, and `linkOpenProtectsTheDataOfUnrepeatedChanges` reads only messages, so it would miss an upload that preceded the hold. Changed to accept the refusal, the script finds no name on 86f35e69. |
+| `RestoreTest`, against the tester's script for [restored-policy-leaks-new-partition](bugs/restored-policy-leaks-new-partition.md) | The same sequence. It requires that day 2 is reported as held and that day 3 is refused; the script takes that refusal for a failed set-up. **Less strict in one respect:** the script searched the untrusted worker for the names, and `linkOpenProtectsTheDataOfUnrepeatedChanges` reads only messages, so it would miss an upload that preceded the hold. Changed to accept the refusal, the script finds no name on 86f35e69. |
 
 No limit, timeout, delay or seed changed.

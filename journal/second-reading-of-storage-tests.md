@@ -5,9 +5,9 @@ A developer (a model) who wrote none of them judged the changes to existing line
 | Change | Verdict | Action |
 |---|---|---|
 | `ReplicaRecoveryTest` expected the leader's refusal in place of "belongs to another catalog" | Loosened: the worker's own refusal was no longer checked. | The original text is expected again, and then the leader's refusal too. |
-| `ReplicaRecoveryTest` calls `forgetIncarnation` | Needed, since a client of the lost history must fail. But it turned the client's incarnation off, which no command does, and so [hid a bug](bug-first-calls-after-restore-are-refused.md). | It opens a new client. |
+| `ReplicaRecoveryTest` calls `forgetIncarnation` | Needed, since a client of the lost history must fail. But it turned the client's incarnation off, which no command does, and so [hid a bug](bugs/first-calls-after-restore-are-refused.md). | It opens a new client. |
 | `ReleasedClusterTest`: a fixture's name, two more rows, two more assertions | Stricter. The earlier rows and expectations are unchanged. | None. |
-| `SimulatedGroup.endFaults` starts the lost member unless enough others are current | Weaker, and necessarily so: [the earlier expectation loses an entry](old-disk-rule.md#a-restart-while-another-voter-is-down). Nothing checked that a member still stays down, or that one lost long before is not needed. | Both are asserted now. The second [found a regression](bug-silent-fifth-voter-blocks-restart.md). |
+| `SimulatedGroup.endFaults` starts the lost member unless enough others are current | Weaker, and necessarily so: [the earlier expectation loses an entry](old-disk-rule.md#a-restart-while-another-voter-is-down). Nothing checked that a member still stays down, or that one lost long before is not needed. | Both are asserted now. The second [found a regression](bugs/silent-fifth-voter-blocks-restart.md). |
 | `SimulatedMember` passes the stopped members to `MembershipRule` | It follows the product, but it still readmitted before it retired. Seeds, ticks and faults are unchanged. | It retires first. |
 | `RestartGuardTest` passes one more argument | No change in meaning. | None. |
 | `RestoreTest` in place of the case restore-exposes-earlier-job-logs | Looser: it planted one file on one worker, ran no job and had no analyst. | An administrator's job prints a row before the restore, and an analyst's after it. Her `job logs`, and both workers' disks, hold only hers. |
@@ -25,8 +25,8 @@ Another developer (a model), who wrote none of these, judged the changes to exis
 
 | Test | Change | Verdict |
 |---|---|---|
-| `CoordinatorRecoveryTest.memberThatLostAnAcknowledgedWriteElectsNoLeaderWithoutIt` | With two empty disks it [expects a new incarnation](bug-majority-replacement-skips-new-incarnation.md). | As strict. The faults and every earlier assertion remain, and the earlier client's refusal is required. With an old disk that client must still work. |
-| `MembershipRuleTest` | One silent voter of five is retired. | Reversed, and as exact. The earlier expectation guarded a real property, whose loss is [an open bug](bug-retired-fifth-coordinator-cannot-restore-majority.md) and now has its own script. |
+| `CoordinatorRecoveryTest.memberThatLostAnAcknowledgedWriteElectsNoLeaderWithoutIt` | With two empty disks it [expects a new incarnation](bugs/majority-replacement-skips-new-incarnation.md). | As strict. The faults and every earlier assertion remain, and the earlier client's refusal is required. With an old disk that client must still work. |
+| `MembershipRuleTest` | One silent voter of five is retired. | Reversed, and as exact. The earlier expectation guarded a real property, whose loss is [an open bug](bugs/retired-fifth-coordinator-cannot-restore-majority.md) and now has its own script. |
 | `RestartSimulationTest`, the main test | A positive sum of retirements became "any seed has one". | Equivalent, with one more assertion. Seeds, ticks and faults are unchanged. |
 | `RestartSimulationTest.voteFromAnOldDiskIsCaught` | Its planted defect is a forced recovery at each start, which now hears the members that answer. | Stricter: the same seeds must catch a smaller defect. |
 | `CoordinatorGroupTest.oldDiskVotesForAMemberThatWasRetiredInItsTime` | The copy of a running member's disk starts again if a file is renamed meanwhile. It failed once on `raft-meta.conf.tmp`. | As strict. Only the set-up is repeated, from an empty target and before the voters change. |

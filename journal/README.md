@@ -1,0 +1,139 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, what failed, and the choice. A file describes the code
+of its day; the [manual](../README.md#documentation) describes today's. [`bugs`](bugs) has one file for each bug of the first three releases. Developers and testers were models.
+
+## Labels and ingest
+
+- [Matching rules, malformed records and later labels](matching-rules.md)
+- [Labels without a parser for each notation](labels-without-parsers.md)
+- [Withheld shares under the third matching rules](labeled-shares.md)
+- [Second headers, domains and null markers](column-domains.md)
+- [The dictionary's size](dictionary-scale.md)
+- [The ingest pipeline](ingest-pipeline.md)
+- [Reading sources on the workers](worker-loading.md)
+- [Block boundaries and pages](block-boundaries.md)
+- [Converted files](converted-files.md)
+- [Typed and nested records in blocks](typed-tables.md)
+- [A Kerberos login that jobs do not share](kerberos-login.md)
+- [The nightly cycle](nightly-cycle.md)
+
+## What may cross the link
+
+- [What the code check and the block cutter may depend on](code-check.md)
+- [An unknown call is a filter](unknown-calls.md)
+- [Labeled names, filters and bound objects](aliases-and-conditions.md)
+- [Lookup tables leave as sanitized text](lookup-tables.md)
+- [Fields that were added toward the untrusted pool after bfbe6e28](new-bytes-toward-the-pool.md)
+
+## Mappers
+
+- [Proving that a mapper is independent between records](mapper-analysis.md)
+- [Running unmodified mappers over columns](symbolic-mappers.md)
+- [One class hierarchy and one table of library behavior](bytecode-core.md)
+- [One interface for each side of an input format](input-adapters.md)
+- [Mapping RowInputFormat jobs over columns](row-mapping.md)
+- [Running simple mappers as column loops](column-loops.md)
+- [Placeholders in containers and parsers](containers-and-parsers.md)
+- [Parsers that read columns](verified-parsers.md)
+- [Unproven code costs nothing until a row reaches it](unproven-code.md)
+- [Mappers with state](replay.md)
+- [State that does not need whole splits](split-state.md)
+- [Jobs that no longer leave, combine or reuse](lost-offloading.md)
+- [Sharing text work between jobs](shared-text.md)
+- [Text work on deferred rows](deferred-text.md)
+- [Mapping text jobs in rounds](text-rounds.md)
+- [Skipping positions in regular expression searches](regex-prefilter.md)
+- [Reusing map output between nights](reuse.md)
+
+## Reducers and the shuffle
+
+- [Reducer decomposition](reducer-decomposition.md)
+- [How published systems decompose reducers](reducer-prior-art.md)
+- [Combiners for vectors and lazily created accumulators](vector-folds.md)
+- [The speed of aggregation over many keys](aggregation-speed.md)
+- [The ordered shuffle](ordered-shuffle.md)
+- [Groupings whose keys hardly repeat](uncombined-sort.md)
+- [Partitioners and comparators that can tell where they run](shuffle-code.md)
+- [One partition on several workers](key-ranges.md)
+- [The trusted merge and reduce](trusted-merge.md)
+- [The trusted CPU time that follows the map](trusted-shuffle-costs.md)
+
+## Jobs and drivers
+
+- [Isolating jobs](job-isolation.md)
+- [One version of each library that jobs see](library-versions.md)
+- [Running Hive, Pig, Crunch and Streaming](frameworks-run-inside.md)
+- [The file system follows HDFS](file-system-follows-hdfs.md)
+- [Effects outside the cluster are detected in the JDK](outside-effects.md)
+- [A resume interprets no effect](resume-rule.md)
+- [Submitting a night's drivers](driver-submission.md)
+- [Recording a run](run-record.md)
+- [One version for each reader](mixed-read.md)
+
+## Scheduling and the link
+
+- [Exactly once: the untrusted pool only accelerates a trusted map task](coverage-and-stores.md)
+- [Fragments of tasks](task-fragments.md)
+- [Placement and pacing on the link](link-placement.md)
+- [Coding results against their block, in place of a unit of many blocks](result-coding.md)
+- [Merging partials across the untrusted pool](pool-merge.md)
+- [Worker groups and gateways](worker-groups-and-gateways.md)
+- [Rebalancing between groups](group-rebalancing.md)
+- [Suspending jobs while the spill disks are full](spill-admission.md)
+- [The projected finish](projected-finish.md)
+- [Stalls, and the silent loss of packets](silent-loss.md)
+
+## Storage and recovery
+
+- [A coordinator on an old or empty disk](old-disk-rule.md)
+- [A recovery holds every file](recovery-holds-every-file.md)
+- [The catalog clock](catalog-clock.md)
+- [The catalog at 100 TB](input-manifests.md)
+- [Starting and failing over at 100 TB](coordinator-scale.md)
+- [Deployment on separate machines](deployment.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [Calibrating the benchmark's jobs and data](benchmark-jobs.md)
+- [The clinic night](clinic-night.md)
+- [The warehouse night](warehouse-night.md)
+- [First contact with new jobs](first-contact.md)
+- [The wide night on 7 + 90 and 70 + 900 machines](full-size-run.md)
+- [The figures of the first release](first-release-figures.md)
+- [Cost of the fixes](cost-of-fixes.md)
+- [Fixed costs](fixed-costs.md)
+- [The cost of a row in the trusted pool](trusted-row-cost.md)
+- [Cold workers](cold-workers.md)
+- [Compilation on single-core workers](worker-compilation.md)
+
+## Checks and reviews
+
+- [Chaos nights](chaos.md)
+- [Planted defects](planted-defects.md)
+- [Fault cases from other engines](fault-cases.md)
+- [Independent check of the changes since the first release](independent-check.md)
+- [Review of the link and of assumptions about libraries](assumptions-review.md)
+- [Six ways to differ from the reference](exactness-review.md)
+- [The reference's changes, compared with Hadoop](reference-review.md)
+- [The testers' scripts under the new rules](reproducers-under-the-rules.md)
+- [Job tests that the fixes changed](changed-job-tests.md)
+- [A second reading of the job tests](second-reading-of-job-tests.md)
+- [Second reading of the changed label tests](second-reading-of-label-tests.md)
+- [A second reading of the storage tests](second-reading-of-storage-tests.md)
+- [A second reading of later test changes](second-reading-of-later-tests.md)
+
+## Leads
+
+- [Open leads](open-leads.md)
+- [Filters that the code check cannot follow, and the cost of failing closed](leads-code-check.md)
+- [Leads on the operator's commands and the task environment](leads-commands-and-task-environment.md)
+- [Identifiers were taken for dates](leads-identifiers-as-dates.md)
+- [Leads about file formats](leads-ingest-formats.md)
+- [Leads on labels and withdrawal](leads-labels-and-withdrawal.md)
+- [Library rules and rewritten code fail closed](leads-library-rules.md)
+- [Leads about reducers and the shuffle](leads-reducers-and-shuffle.md)
+- [Leads: drivers and resumes](leads-resume.md)
+- [Leads on recovery, scheduling and workers](leads-scheduling.md)
+- [Leads about recovery, replicas and coordinators](leads-storage.md)

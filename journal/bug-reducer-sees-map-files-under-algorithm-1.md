@@ -1,10 +1,0 @@
-# reducer-sees-map-files-under-algorithm-1
-
-- **Found by:** a tester, a model, beside [reducer-misses-map-files-in-temporary-directory](bug-reducer-misses-map-files-in-temporary-directory.md).
-  A developer, a model, reproduced it.
-- **Showed as:** With commit algorithm 1, a reducer counted one `MultipleOutputs` file of a mapper in the output directory, and none on the reference.
-- **Cause:** Reducers see the map tasks' committed files at their final paths under either algorithm. Algorithm 1 moves them there only in `commitJob`.
-  This is inferred from the results, and was not traced in the code.
-- **Fix:** **Open. No fix was attempted,** for lack of time to test a change to the commit.
-- **Test:** `open-bugs/reducer-sees-map-files-under-algorithm-1`. It passes with `CONTROL=1`, which uses algorithm 2.
-- **Cost:** None.
