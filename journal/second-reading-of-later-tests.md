@@ -44,3 +44,8 @@ This covers the files with removed lines. A file that is new in this range count
 | `RestoreTest`, against the tester's script for [restored-policy-leaks-new-partition](bugs/restored-policy-leaks-new-partition.md) | The same sequence. It requires that day 2 is reported as held and that day 3 is refused; the script takes that refusal for a failed set-up. **Less strict in one respect:** the script searched the untrusted worker for the names, and `linkOpenProtectsTheDataOfUnrepeatedChanges` reads only messages, so it would miss an upload that preceded the hold. Changed to accept the refusal, the script finds no name on 86f35e69. |
 
 No limit, timeout, delay or seed changed.
+
+## The three corrections
+
+All three tests that were less strict are in `RestoreTest`. It asserts `link status` before `link close`, and searches the untrusted worker after a restore.
+It now also erases the coordinator's `catalog` and `link`, and runs `audit --path` while a worker is down.

@@ -146,13 +146,13 @@ class RestoreTest {
         cordon.run("ingest", "rows.csv", "/partitions/day=3").assertSuccess();
         cordon.run("purge", "/raw").assertSuccess();
 
-        stopNodes(List.of("coordinator-3"));
-        deleteTree(cordon.getCluster().getNodeDirectory("coordinator-3").resolve("audit"));
-        cordon.getCluster().start();
+        replaceDisk("coordinator-3");
         stopNodes(List.of("trusted-2"));
-        CommandResult audit = cordon.run("audit", "--access");
+        CommandResult accessAudit = cordon.run("audit", "--access");
+        CommandResult linkAudit = cordon.run("audit", "--path", "/wards");
         cordon.getCluster().start();
-        assertThat(audit.assertSuccess().output()).containsPattern("purge.*/raw");
+        assertThat(accessAudit.assertSuccess().output()).containsPattern("purge.*/raw");
+        assertThat(linkAudit.assertSuccess().output()).contains("/wards/day=2");
     }
 
     private static void restoreWithoutAuditLogs(String backup) throws IOException {
@@ -173,16 +173,20 @@ class RestoreTest {
         List<String> expectedLogs = readAuditLogs();
         assertThat(expectedLogs).allMatch(log -> log.contains("/audited"));
         for (String id : Iterables.concat(GATEWAY_IDS, COORDINATOR_IDS)) {
-            stopNodes(List.of(id));
-            for (String name : List.of("audit", "link", "catalog")) {
-                Path path = cordon.getCluster().getNodeDirectory(id).resolve(name);
-                if (Files.exists(path)) {
-                    deleteTree(path);
-                }
-            }
-            cordon.getCluster().start();
+            replaceDisk(id);
         }
         assertThat(readAuditLogs()).isEqualTo(expectedLogs);
+    }
+
+    private static void replaceDisk(String id) throws IOException {
+        stopNodes(List.of(id));
+        for (String name : List.of("audit", "link", "catalog")) {
+            Path path = cordon.getCluster().getNodeDirectory(id).resolve(name);
+            if (Files.exists(path)) {
+                deleteTree(path);
+            }
+        }
+        cordon.getCluster().start();
     }
 
     private static List<String> readAuditLogs() throws IOException {
