@@ -66,6 +66,10 @@ SQL*Plus are known to write it. With a `label_column`, a marker was an unknown l
 the 13 exports. Markers are now compared as bytes, with their quotes: ignoring case would stop labeling the surname Null.
 Jobs still read a marker as it is written, as they do on Hadoop.
 
+That left the surname `NULL` in capitals unlabeled. Making it an own value would withhold the other null fields of most Sqoop rows, and
+miss other subjects' notes; an ordinary dictionary value would fail the code check of every job that compares with `"null"`. So it enters the
+dictionary for fields only, and a field that is itself a marker is searched as a public one, which a whole value of four letters does not match.
+
 ## Stray quotes
 
 `RowInputFormat` could read such a line without its quote, but the columns of a block would then have to agree with it. It

@@ -27,14 +27,14 @@ class NullMarkerTest {
     void markerWithholdsNothingAndJoinsNoRecords(String marker) throws IOException {
         String file = """
                 @,Ng,East,fine,@
-                @,@,@,Ng saw a null N,@
+                @,@,@,Ng saw an N,@
                 70011,@,West,@,ward
                 70012,@,East,cut short
                 """.replace("@", marker);
         MemoryIngest.IngestedFile ingested = MemoryIngest.ingest(POLICY + "delimiter: ','", file.getBytes(UTF_8));
 
         assertThat(Blocks.readSanitizedRows(ingested))
-                .containsExactly("#|#|East|fine|#", "#|#|" + marker + "|Ng saw a null N|#", "#|#|#|" + marker + "|#");
+                .containsExactly("#|#|East|fine|#", "#|#|" + marker + "|Ng saw an N|#", "#|#|#|" + marker + "|#");
         assertThat(ingested.dictionary().findValuesInConstant("null")).isEmpty();
     }
 
@@ -46,6 +46,15 @@ class NullMarkerTest {
         assertThat(sanitize(POLICY, file.formatted("\"NULL\""))).noneMatch(row -> row.contains("Null"));
         assertThat(sanitize(POLICY + "null_markers: []", file.formatted("NULL")))
                 .endsWith("#|#|East|#|#");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"70011,NULL,East,fine,", "70011,null,East,fine,", "70011,NULL,East", "70011,Al,NULL,,ward"})
+    void labeledWordNullWithholdsTheTextsThatContainIt(String record) throws IOException {
+        String file = "70012,Al,East,met Mr Null,\n70013,Bo,Mr NULL,Null,\n70014,Cy,NULL,null,\n";
+
+        assertThat(sanitize(POLICY, file + record + "\n")).startsWith("#|#|East|#|#", "#|#|#|#|#", "#|#|NULL|null|#");
+        assertThat(sanitize(POLICY, file)).startsWith("#|#|East|met Mr Null|#", "#|#|Mr NULL|Null|#");
     }
 
     @Test

@@ -47,6 +47,7 @@ final class BatchValues {
     private final LabeledValue value;
     private final PropertyNames propertyNames = new PropertyNames();
     private @Nullable StockPhrases stockPhrases;
+    private boolean hasNullWord;
 
     BatchValues(Records records) {
         this.records = records;
@@ -94,7 +95,22 @@ final class BatchValues {
                         addSubjectValues(column, subjectKey, isFoundEverywhere);
                     }
                 }
+            } else if (!hasNullWord && labels.fields.holdsLabeledNullMarker(field)) {
+                addNullMarker(record.getFieldText(field));
             }
+        }
+    }
+
+    /**
+     * The marker NULL is also a surname, so a text that contains the word is withheld. A field that is only a marker is
+     * not, since it is searched as a public one, and the code check ignores the entries.
+     */
+    private void addNullMarker(String marker) {
+        if (marker.strip().equalsIgnoreCase("null")
+                && schema.getPolicy().nullMarkers().contains(marker.strip())) {
+            hasNullWord = true;
+            text.setValue(marker.strip());
+            ValueMatcher.addFieldEntries(text, Entries.VALUE | Entries.IDENTIFIER, entryConsumer);
         }
     }
 
@@ -371,6 +387,7 @@ final class BatchValues {
      * @param findOneField gives the part of a fragment with delimiters that is certainly one field, if there is one
      */
     private void addFragments(Collection<Fragment> pieces, Function<Fragment, Optional<Fragment>> findOneField) {
+        pieces.forEach(piece -> addNullMarker(piece.text()));
         List<Fragment> fragments = pieces.stream()
                 .filter(piece ->
                         !schema.getPolicy().nullMarkers().contains(piece.text().strip()))

@@ -49,6 +49,13 @@ final class FieldLabels {
                         && !schema.isNullMarker(Objects.requireNonNull(record), field));
     }
 
+    boolean holdsLabeledNullMarker(int field) {
+        return !holdsLabeledValue(field)
+                && labeled[field]
+                && field != schema.getLabelColumn()
+                && !schema.isStructure(field);
+    }
+
     boolean isLabeled(int column) {
         return labeled[column];
     }

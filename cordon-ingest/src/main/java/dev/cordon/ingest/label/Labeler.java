@@ -236,7 +236,9 @@ public final class Labeler {
 
     private @Nullable WithholdingReason searchField(RecordParser fields, int index, int columnIndex) {
         Schema.Column column = schema.getColumn(columnIndex);
-        ValueMatcher.Scope scope = column.isPublic() ? ValueMatcher.Scope.PUBLIC : ValueMatcher.Scope.SCAN;
+        ValueMatcher.Scope scope = column.isPublic() || schema.isNullMarker(fields, index)
+                ? ValueMatcher.Scope.PUBLIC
+                : ValueMatcher.Scope.SCAN;
         text.setText(fields, index);
         long signature = 0;
         boolean hasFoundEntry = false;

@@ -83,6 +83,10 @@ public final class LaterLabels {
     private boolean occurInField(ColumnVector vector, int row, int columnIndex, Subject subject) {
         Schema.Column column = schema.getColumn(columnIndex);
         readField(vector, row);
+        // No later label makes a missing value a copy.
+        if (schema.isNullMarker(field.array, field.offset, field.length)) {
+            return false;
+        }
         text.setText(field.array, field.offset, field.length, encoding);
         if (occurInText(column, subject)) {
             return true;

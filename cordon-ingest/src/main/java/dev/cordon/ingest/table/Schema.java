@@ -212,9 +212,12 @@ public final class Schema {
 
     /** Whether the field, less outer spaces, is one of the policy's null markers. */
     public boolean isNullMarker(RecordParser record, int field) {
-        byte[] data = record.getFieldData();
-        int start = record.getFieldStart(field);
-        int end = start + record.getFieldLength(field);
+        return isNullMarker(record.getFieldData(), record.getFieldStart(field), record.getFieldLength(field));
+    }
+
+    public boolean isNullMarker(byte[] data, int offset, int length) {
+        int start = offset;
+        int end = start + length;
         while (start < end && data[start] == ' ') {
             start++;
         }
