@@ -250,9 +250,8 @@ class MatchingTest {
                 .isTrue();
     }
 
-    /** The file with the unlabeled copy may be purged or replaced later. */
     @Test
-    void unlabeledCopyInAnotherFileCancelsNoLabelForScanFields() throws IOException {
+    void unlabeledCopyInAnotherBatchCancelsNoLabelForScanFields() throws IOException {
         String policy = "{format: csv, label_column: labels, default: public}";
         Dictionary dictionary = ValueCollector.collectDictionary(List.of(
                 readRecords(policy, "contact,labels\nZelda Quillfeather,\nDrevany,\n"),

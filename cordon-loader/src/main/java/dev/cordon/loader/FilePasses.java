@@ -6,7 +6,6 @@ import dev.cordon.ingest.label.ValueCollector;
 import dev.cordon.protocol.files.FileEntry;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** The passes of an ingest over whole files. Consumers are called from any thread, and results are in the files' order. */
@@ -34,9 +33,8 @@ interface FilePasses extends AutoCloseable {
      */
     List<FirstPass> scanFiles(List<Source> sources, boolean refusesProblems, LongConsumer meter) throws IOException;
 
-    /** Gives {@code clearedKeys} those of {@code candidateKeys} that the files hold unlabeled. */
-    void compareFiles(List<ScannedFile> files, EntrySet candidateKeys, Consumer<long[]> clearedKeys, LongConsumer meter)
-            throws IOException;
+    /** Returns, for each file, those of {@code candidateKeys} that it holds unlabeled. */
+    List<long[]> compareFiles(List<ScannedFile> files, EntrySet candidateKeys, LongConsumer meter) throws IOException;
 
     /** Gives {@code entries} each stored but unpublished file. An exception from it ends the pass. */
     void sanitizeFiles(List<ScannedFile> files, Round round, EntryConsumer entries) throws IOException;

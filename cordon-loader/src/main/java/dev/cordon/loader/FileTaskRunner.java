@@ -136,21 +136,12 @@ public final class FileTaskRunner {
     }
 
     private FileTaskResult compareFiles(FileTask task, List<ScannedFile> files, LongConsumer meter) throws IOException {
-        EntrySet cleared = new EntrySet();
+        FileTaskResult.Builder result = FileTaskResult.newBuilder();
         try (FilePasses passes = createPasses(task, (_, _) -> {})) {
-            passes.compareFiles(
-                    files,
-                    loadCandidateKeys(task.getCompare().getCandidateSegmentsList()),
-                    keys -> {
-                        synchronized (cleared) {
-                            LongStream.of(keys).forEach(cleared::addEntry);
-                        }
-                    },
-                    meter);
+            passes.compareFiles(files, loadCandidateKeys(task.getCompare().getCandidateSegmentsList()), meter)
+                    .forEach(keys -> result.addComparisonsBuilder().addAllClearedKeys(Longs.asList(keys)));
         }
-        return FileTaskResult.newBuilder()
-                .addAllClearedKeys(Longs.asList(cleared.toArray()))
-                .build();
+        return result.build();
     }
 
     private synchronized EntrySet loadCandidateKeys(List<Block> segments) throws IOException {

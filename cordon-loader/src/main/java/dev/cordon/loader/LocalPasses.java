@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -44,17 +43,18 @@ final class LocalPasses implements FilePasses {
     }
 
     @Override
-    public void compareFiles(
-            List<ScannedFile> scanned, EntrySet candidateKeys, Consumer<long[]> clearedKeys, LongConsumer meter)
+    public List<long[]> compareFiles(List<ScannedFile> scanned, EntrySet candidateKeys, LongConsumer meter)
             throws IOException {
-        files.mapItems(scanned, file -> {
-            TaskPool.Sequence<long[]> tasks = batches.startSequence(clearedKeys::accept);
+        return files.mapItems(scanned, file -> {
+            EntrySet cleared = new EntrySet();
+            TaskPool.Sequence<long[]> tasks =
+                    batches.startSequence(keys -> LongStream.of(keys).forEach(cleared::addEntry));
             file.readAgain(batch -> {
                 tasks.submitTask(() -> ValueCollector.findClearedKeys(batch, candidateKeys));
                 meter.accept(batch.length());
             });
             tasks.awaitResults();
-            return file;
+            return cleared.toArray();
         });
     }
 

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 
@@ -79,8 +78,7 @@ final class WorkerPasses implements FilePasses {
 
     /** The keys travel as unpublished blobs, which each worker reads once. */
     @Override
-    public void compareFiles(
-            List<ScannedFile> files, EntrySet candidateKeys, Consumer<long[]> clearedKeys, LongConsumer meter)
+    public List<long[]> compareFiles(List<ScannedFile> files, EntrySet candidateKeys, LongConsumer meter)
             throws IOException {
         CompareStep.Builder builder = CompareStep.newBuilder();
         for (List<Long> keys : Lists.partition(Longs.asList(candidateKeys.toArray()), DictionarySegment.MAX_ENTRIES)) {
@@ -88,11 +86,21 @@ final class WorkerPasses implements FilePasses {
                     .values());
         }
         CompareStep step = builder.build();
+        Map<String, long[]> keysByPath = new ConcurrentHashMap<>();
         runTasks(
                 files,
                 _ -> FileTask.newBuilder().setCompare(step),
-                (_, result) -> clearedKeys.accept(Longs.toArray(result.getClearedKeysList())),
+                (batch, result) -> {
+                    for (int index = 0; index < batch.size(); index++) {
+                        keysByPath.put(
+                                batch.get(index).source().path(),
+                                Longs.toArray(result.getComparisons(index).getClearedKeysList()));
+                    }
+                },
                 meter);
+        return files.stream()
+                .map(file -> Objects.requireNonNull(keysByPath.get(file.source().path())))
+                .toList();
     }
 
     @Override

@@ -11,17 +11,16 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the dictionary entries of one ingest, in two passes over all of its files. The first pass takes the labeled
- * values. Those of a public column are only candidates, which an unlabeled copy in the same column cancels. A copy in the
- * same batch cancels a candidate entirely. One that the second pass finds does so only for public fields and code, since
- * its file may be purged later. Within a pass, batches may be given in any order and from any thread.
+ * Finds the dictionary entries of a file, in two passes. The first pass takes the labeled values. Those of a public
+ * column are only candidates, which an unlabeled copy in the same column cancels. A copy in the same batch cancels a
+ * candidate entirely. One that the second pass finds does so only for public fields and code. The copy must be in the
+ * file that has the label, since any other file may be deleted while the label stays.
  */
 public final class ValueCollector {
     /** Paired with a {@linkplain #computeColumnKey column's key}, which never enters the dictionary. */
     static final long NO_ENTRY = 0;
 
-    private final EntrySet candidateKeys = new EntrySet();
-    private final EntrySet clearedKeys = new EntrySet();
+    private ValueCollector() {}
 
     /**
      * What the first pass found in one batch.
@@ -37,25 +36,22 @@ public final class ValueCollector {
 
     public static Values collectValues(Records records) {
         BatchValues batch = new BatchValues(records);
-        ValueCollector collector = new ValueCollector();
-        if (batch.candidateKeys.getSize() > 0) {
-            collector.addClearedKeys(findClearedKeys(records, batch.candidateKeys));
-        }
-        LongStream.of(collector.selectEntries(batch.scanCandidates.build().toArray()))
+        long[] clearedKeys =
+                batch.candidateKeys.getSize() > 0 ? findClearedKeys(records, batch.candidateKeys) : new long[0];
+        LongStream.of(selectEntries(batch.scanCandidates.build().toArray(), clearedKeys))
                 .forEach(batch.entries::addEntry);
         return new Values(batch.entries.toArray(), batch.candidates.build().toArray(), batch.problem);
     }
 
-    /** Takes {@link Values#candidates} of the first pass. */
-    public synchronized void addCandidates(long[] candidates) {
-        for (int index = 0; index < candidates.length; index += 2) {
-            candidateKeys.addEntry(candidates[index]);
+    /** The keys of several {@link Values#candidates}. The second pass is needed unless there is none. */
+    public static EntrySet collectCandidateKeys(List<long[]> candidateLists) {
+        EntrySet keys = new EntrySet();
+        for (long[] candidates : candidateLists) {
+            for (int index = 0; index < candidates.length; index += 2) {
+                keys.addEntry(candidates[index]);
+            }
         }
-    }
-
-    /** After the first pass. The second is needed unless there is none. */
-    public synchronized EntrySet getCandidateKeys() {
-        return candidateKeys;
+        return keys;
     }
 
     /** The second pass: returns those of {@code candidateKeys} that {@code records} hold unlabeled. */
@@ -127,12 +123,10 @@ public final class ValueCollector {
         return Entries.combineKeys(candidateKey, Entries.SHORT_VALUE);
     }
 
-    public synchronized void addClearedKeys(long[] keys) {
+    /** After the second pass: the entries of the {@code candidates} that are not among {@code keys}. */
+    public static long[] selectEntries(long[] candidates, long[] keys) {
+        EntrySet clearedKeys = new EntrySet();
         LongStream.of(keys).forEach(clearedKeys::addEntry);
-    }
-
-    /** After the second pass: the entries of the {@code candidates} that no record left unlabeled. */
-    public synchronized long[] selectEntries(long[] candidates) {
         LongStream.Builder entries = LongStream.builder();
         for (int index = 0; index < candidates.length; index += 2) {
             if (candidates[index + 1] != NO_ENTRY && clearedKeys.getFlags(Entries.getKey(candidates[index])) == 0) {
@@ -142,24 +136,24 @@ public final class ValueCollector {
         return entries.build().toArray();
     }
 
-    /** Runs both passes over batches that are in memory. */
+    /** Runs both passes over the batches of one file. */
     public static EntrySet collectDictionary(List<Records> batches) throws InvalidInputException {
-        ValueCollector collector = new ValueCollector();
         List<Values> found = new ArrayList<>();
         for (Records batch : batches) {
             found.add(collectValues(batch));
-            collector.addCandidates(found.getLast().candidates());
             if (found.getLast().problem() instanceof Problem problem) {
                 throw new InvalidInputException(problem.message());
             }
         }
-        if (collector.getCandidateKeys().getSize() > 0) {
-            batches.forEach(batch -> collector.addClearedKeys(findClearedKeys(batch, collector.getCandidateKeys())));
-        }
+        EntrySet candidateKeys =
+                collectCandidateKeys(found.stream().map(Values::candidates).toList());
+        long[] clearedKeys = batches.stream()
+                .flatMapToLong(batch -> LongStream.of(findClearedKeys(batch, candidateKeys)))
+                .toArray();
         EntrySet dictionary = new EntrySet();
         for (Values values : found) {
             LongStream.of(values.entries()).forEach(dictionary::addEntry);
-            LongStream.of(collector.selectEntries(values.candidates())).forEach(dictionary::addEntry);
+            LongStream.of(selectEntries(values.candidates(), clearedKeys)).forEach(dictionary::addEntry);
         }
         return dictionary;
     }

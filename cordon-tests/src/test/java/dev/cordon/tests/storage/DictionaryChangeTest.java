@@ -318,6 +318,24 @@ class DictionaryChangeTest {
     }
 
     @Test
+    void anUnlabeledCopyCancelsNoLabelAfterItsFileIsPurged() throws IOException {
+        String policy = "{format: csv, label_column: labels, default: public}";
+        String header = "contact,visitor,labels\n";
+        try (Ingester ingester = createIngester("", () -> {})) {
+            ingester.ingestFiles(
+                    List.of(
+                            createSource("/witness/1", policy, header + "Wilma Witness,x,\n"),
+                            createSource("/witness/2", policy, header + "Wilma Witness,x,contact\n")),
+                    REPLACE);
+        }
+
+        cluster.catalog.purgePath("/witness/1");
+
+        ingest("/witness/3", policy, header + "x,Wilma Witness,\n");
+        assertThat(isSecondFieldWithheld("/witness/3")).isTrue();
+    }
+
+    @Test
     void anIngestFailsWhenItsSegmentsAreGone() throws IOException {
         Set<String> earlierPaths = Set.copyOf(cluster.catalog.listFilePaths(DictionaryPaths.CONTENTS));
         try (Ingester ingester = createIngester("sanitizing", () -> {
