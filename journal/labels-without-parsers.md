@@ -136,3 +136,35 @@ The rest of labeling's increase is spread over cutting own values and probing th
 The developer's new rows and tests that need the change fail on the release; its guards against withholding too much pass there, as they should. The eight rows of `SpellingTest` that now expect withholding are stricter about leaks, and follow the rule.
 The removed tests of schema keys and the dropped rows about prose had no replacement, and guarded against exactly the regression above. `MapNotationTest` now tests both again, under the new rules.
 The map notations of the deleted script are all in `MapNotationTest`. The purge script's replacement covers notes only, and the script for public fields is among the open bugs.
+
+## Names within prose, and further spellings
+
+The developer is a model. The same comparison, with 12 values within two of 32 notations, in a `sensitive` and in a labeled `scan` column (24,576 inputs), counts the copies that the release withheld and that left:
+
+| Copy in | Before | After |
+|---|---|---|
+| Another subject's note | 767 | 0 |
+| Another subject's public field | 200 | 0 |
+| The subject's public field | 596 | 4 |
+| A constant | 658 | 2 |
+
+The rest is `kin=[b]True[/b]`, which without its tags is Python's literal. Three rules did this:
+
+- Whatever is in brackets, and one short line between `;` or `|` in prose, is also cut as it would be alone.
+- `Null` is a name, and so is `True` unless it is the unquoted value of a key.
+- A name that is the value of a heading is labeled for `scan` fields, unless its batch shows that it is an ordinary word. The release did not label it.
+
+No form tells `Kin: Drevany` from `Neck: Supple`, so the last rule has a price. The share of 37 other subjects' whole notes of ACI-Bench that is withheld:
+
+| Labeled | Before | Ordinary if 8 subjects' texts have it | **Also if 2 have it in lower case** |
+|---|---|---|---|
+| 20 notes in a `sensitive` column | 3% | 14% | 14% |
+| 50 notes in a `sensitive` column | 16% | 43% | 19% |
+| 50 notes of a `scan` column | 0% | 32% | 5% |
+
+One subject in lower case is not enough, since that text may be the copy. Labeling every capitalized word within a sentence was not built: those are drugs, months and acronyms.
+
+A searched decimal loses its zeros after the second place, a year of two digits may follow any two equal separators, and 8 digits may be a date with the year last. As a labeled value, such a number
+labels its date only for `scan` fields and its subject: a million serial numbers from 10,000,000 would otherwise withhold every public date in October.
+
+The nights' shares of fields did not move: wide 1.615%, narrow 1.698%, and the clinic with the real vocabulary 0.720%.

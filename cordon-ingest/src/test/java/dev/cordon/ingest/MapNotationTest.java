@@ -232,6 +232,57 @@ class MapNotationTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "%s; kin: van Drevany; will call",
+                "%s; Drevany; will call",
+                "%s|kin=Drevany&role=wife",
+                "%s; <b>Drevany</b>;<b>Orr</b>",
+                "%s [Drevany, Al Bo] and will call",
+                "%s with List(Drevany, Orr) and will call",
+                "%s with kin=Drevany and will call",
+                "%s.\nKin: Drevany\nPlan: rest",
+                "%s.\n• Kin: van Drevany. She will call.",
+                "{\"Drevany; %s\": \"wife\"}",
+                "kin=List(Drevany, Orr);text=%s"
+            })
+    void labelsNameInListOrAfterHeadingWithinProse(String template) throws IOException {
+        String value = template.formatted("She spoke with the family and they were all there today");
+        for (String row : List.of("P100,,\"%s\",\n", "P100,note,,\"%s\"\n")) {
+            String rows = "id,labels,history,note\n" + row.formatted(value.replace("\"", "\"\"")) + "P200,,,";
+            String policy = "{format: csv, subject: id, label_column: labels, columns: {note: scan}}";
+
+            assertThat(isLastRowWithheld(parseFile(policy, rows + "Mrs Drevany called\n")))
+                    .as(row)
+                    .isTrue();
+            assertThat(isLastRowWithheld(parseFile(policy, rows + "she has a family\n")))
+                    .as(row)
+                    .isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void treatsValueOfHeadingInTextsOfManySubjectsAsOwnValueOnly(Format format) throws IOException {
+        String value = format.encodeString(PROSE + "Neck: Supple.");
+
+        assertThat(format.isOtherNoteWithheld(format.generateRows(100, 8, value), "neck is supple"))
+                .isFalse();
+        assertThat(format.isOtherNoteWithheld(
+                        format.generateRows(100, 1, value) + format.formatRow("P200", "{}", "ER", "it is supple"),
+                        "neck is supple"))
+                .isFalse();
+        assertThat(List.of(
+                        format.generateRows(100, 6, value),
+                        format.generateRows(100, 1, value).repeat(30)))
+                .allSatisfy(rows -> assertThat(format.isOtherNoteWithheld(rows, "neck is supple"))
+                        .isTrue());
+        assertThat(collectDictionary(format.parseRows(format.generateRows(100, 1, value)))
+                        .findValuesInConstant("Supple"))
+                .isEmpty();
+    }
+
     @Test
     void labelsNoHeadingOfLabeledNote() throws IOException {
         assertThat(isLastRowWithheld(parseFile(

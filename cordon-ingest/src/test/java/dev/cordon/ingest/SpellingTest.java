@@ -112,6 +112,15 @@ class SpellingTest {
             2026-03-14T14:35 | died 2026-03-14 2:35 p.m.
             3/14/2026 9:30:15 AM | died 2026-03-14T09:30:15Z
             48213.7500 | balance 48,213.75
+            48213.75 | balance 48213.750
+            48213.75 | balance 48,213.750000
+            48213.5 | Betrag 48213,500
+            1961-03-14 | born 14.03.61
+            1961-03-14 | born 3-14-61
+            14.03.61 | born 1961-03-14
+            1961-03-04 | born 03041961
+            1961-03-14 | DOB14031961
+            03041961 | born 1961-03-04
             58213.5 | balance 58213.50
             58213.5000 | balance 58213.50
             A123456 | 990071A12345620260314
@@ -304,6 +313,9 @@ class SpellingTest {
         "Ted Well, tolerated well on day 10",
         "E11.9, for E11.95",
         "1961-03-04, born 3/5/1961",
+        "1961-03-04, chart 903041961",
+        "1950-10-12, range 10-12.50",
+        "48213.75, balance 48213.751",
         "Müller, met Möller",
         "Mu\uFFFDoz, met Mutoz",
         "Fran, met François",
@@ -429,8 +441,11 @@ class SpellingTest {
             {имя=Жукова, mrn=483920} ! called Жукова ! true ! true
             {"first": "Nan", "last": "Pellinore"} ! Nan called ! true ! true
             Nan;Tavrenok ! Nan called ! true ! true
-            {"last": "True"} ! Ms True called ! true ! false
-            True;Tavrenok ! Ms True called ! true ! false
+            {"last": "True"} ! Ms True called ! true ! true
+            True;Tavrenok ! Ms True called ! true ! true
+            <b>Null</b>;<b>Orr</b> ! Ms Null called ! true ! true
+            <kin>True</kin><son>Orr</son> ! Ms True called ! true ! true
+            {'kin': None, 'active': False} ! none is false ! true ! false
             [Drevany [wife], Pell] ! met Drevany ! true ! true
             {"Drevany "Bud" Orr": "son"} ! met Drevany ! true ! true
             {"Drevany"=>"wife"} ! met Drevany ! true ! true
@@ -493,6 +508,10 @@ class SpellingTest {
             Partial/complete loss ! PARTIAL ! false
             12 Mill Rd #4, Boston, Massachusetts ! Massachusetts ! false
             Ng;Wu ! Wu ! true
+            {'active': True} ! True ! false
+            <kin>True</kin><son>Orr</son> ! True ! true
+            Zelda Quill, Al Bo=wife ! Zelda Quill ! true
+            03041961 ! 1961-03-04 ! true
             Kin: wife; Drevany ! Drevany ! true
             {"Drevany": "wife"} ! Drevany ! true
             ["True", "Al Bo"] ! True ! true

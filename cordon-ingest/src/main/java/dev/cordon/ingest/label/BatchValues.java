@@ -46,6 +46,7 @@ final class BatchValues {
     private final LongConsumer entryConsumer = entries::addEntry;
     private final LabeledValue value;
     private final PropertyNames propertyNames = new PropertyNames();
+    private final FrequentWords frequentWords = new FrequentWords();
     private @Nullable StockPhrases stockPhrases;
     private boolean hasNullWord;
 
@@ -70,6 +71,7 @@ final class BatchValues {
             addEnvelopedRecords(labels.record);
         }
         propertyNames.listEntries(entryConsumer);
+        frequentWords.listEntries(records, entryConsumer);
     }
 
     /**
@@ -124,6 +126,13 @@ final class BatchValues {
     private boolean addDictionaryValue(Schema.Column column, long[] subjectKeys) {
         int tokenCount = text.getTokenCount();
         if (!text.isOwnValue(0, tokenCount) || !value.entersDictionary()) {
+            return false;
+        }
+        if (value.getOrigin() == Reading.Origin.AMBIGUOUS) {
+            if (!column.common() && isDictionaryValue(text, column)) {
+                frequentWords.addWord(
+                        text, consumer -> ValueMatcher.addFieldEntries(text, Entries.SHORT_VALUE, consumer));
+            }
             return false;
         }
         // The keys of a schema, such as name and value, are constants of most programs.

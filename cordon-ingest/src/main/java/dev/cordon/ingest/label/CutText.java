@@ -1,6 +1,7 @@
 package dev.cordon.ingest.label;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Booleans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -158,15 +159,23 @@ final class CutText {
         return isProseGap[range.first()] || isProseGap[range.end()];
     }
 
+    boolean hasProse() {
+        return Booleans.contains(isProseGap, true);
+    }
+
     boolean isProseGap(int index) {
         return isProseGap[index];
     }
 
     /** Cuts the words at each gap whose index {@code isCut} accepts. */
     List<Range> listRanges(IntPredicate isCut) {
+        return listRanges(new Range(0, words.size()), isCut);
+    }
+
+    List<Range> listRanges(Range outer, IntPredicate isCut) {
         List<Range> ranges = new ArrayList<>();
-        for (int first = 0, end = 1; end <= words.size(); end++) {
-            if (end == words.size() || isCut.test(end)) {
+        for (int first = outer.first(), end = first + 1; end <= outer.end(); end++) {
+            if (end == outer.end() || isCut.test(end)) {
                 ranges.add(new Range(first, end));
                 first = end;
             }

@@ -84,7 +84,7 @@ final class LabeledValue {
     }
 
     boolean entersDictionary() {
-        return origin.compareTo(Origin.WORD) <= 0 && !text.isOwnValueOnly();
+        return origin.compareTo(Origin.AMBIGUOUS) <= 0 && !text.isOwnValueOnly();
     }
 
     private Origin resolveOrigin() {

@@ -115,7 +115,7 @@ final class NormalizedText {
                 spellings.addDecodings();
             }
             if (mayHaveReadings && splitsCamelCase) {
-                spellings.addIsoSpellings();
+                spellings.addTypedSpellings();
             } else if (mayHaveReadings) {
                 spellings.addReadings(isFreeText);
             }
@@ -152,6 +152,24 @@ final class NormalizedText {
             if (source[index] == character) {
                 return true;
             }
+        }
+        return false;
+    }
+
+    /** Returns false only if the current spelling has no slash, and no number of 1 or 2 digits before two equal separators. */
+    boolean mayHaveShortDate() {
+        int end = sourceOffset + sourceLength;
+        int digitCount = 0;
+        for (int index = sourceOffset; index < end; index++) {
+            byte character = source[index];
+            boolean isSeparator = (character == '-' || character == '.') && digitCount > 0 && digitCount <= 2;
+            if (character == '/'
+                    || (isSeparator
+                            && index + 3 < end
+                            && (source[index + 2] == character || source[index + 3] == character))) {
+                return true;
+            }
+            digitCount = character >= '0' && character <= '9' ? digitCount + 1 : 0;
         }
         return false;
     }

@@ -15,7 +15,6 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Lists the pieces, names and codes of a labeled value. No notation is parsed: the {@link Origin} of a piece depends only on
@@ -28,10 +27,10 @@ final class Pieces {
     /** A period after a longer word ends a sentence, and one after a shorter name is an abbreviation's. */
     private static final int MAX_ABBREVIATION_LENGTH = 3;
 
+    /** A longer text after a heading is a sentence. */
+    private static final int MAX_HEADING_VALUE_WORDS = 4;
+
     private static final Splitter SUBWORDS = Splitter.on(CharMatcher.anyOf("._@?\u2010\u2011-'’"));
-    private static final List<Splitter> INNER_VALUES = Stream.of(";|", "\"", "'")
-            .map(separators -> Splitter.on(CharMatcher.anyOf(separators)).trimResults())
-            .toList();
     private static final CharMatcher NAME_SEPARATOR = CharMatcher.anyOf(".\u2010\u2011-");
     private static final Pattern KEY_SUFFIX = Pattern.compile("[\"'\\s]*+(?::(?!:|//)|=|->|\\x03)");
     private static final Pattern HEADING_SUFFIX = Pattern.compile("\\h*+[:\\r\\n\\\\]");
@@ -43,6 +42,8 @@ final class Pieces {
     private static final Pattern PERSONAL_CODE = Pattern.compile(".@|\\d{6}|^(?:\\D*+\\d){9}");
 
     private static final Set<String> KEYWORDS = Set.of("true", "false", "null", "none");
+    private static final Set<String> KEYWORD_SURNAMES = Set.of("true", "null");
+    private static final CharMatcher KEY_OPERATOR = CharMatcher.anyOf(":=>");
     private static final CharMatcher OPERATOR =
             CutText.SPACE_OR_COMMA.or(LIST_SEPARATOR).or(CutText.QUOTE).negate();
 
@@ -102,7 +103,9 @@ final class Pieces {
         if (pieces.words.getWordCount() > 1 && pieces.words.hasDelimiter()) {
             pieces.addCompoundItems();
             pieces.addPlainListItems();
-            pieces.addInnerCollections(value, isFreeText);
+        }
+        if (pieces.words.hasDelimiter() || pieces.words.hasProse()) {
+            pieces.addInnerValues(value, isFreeText);
         }
         return pieces.readings;
     }
@@ -159,6 +162,10 @@ final class Pieces {
         for (Range item : words.listRanges(words::isDelimiter)) {
             if (words.hasInnerGap(item, Gap.PUNCTUATION) && (!item.isClause() || words.isBesideDelimiter(item))) {
                 addReading(item, Origin.ITEM);
+                List<Range> names = words.listRanges(item, index -> words.getGap(index) != Gap.SPACE);
+                if (!words.isWithinProse(item) && names.stream().allMatch(this::isFullName)) {
+                    names.forEach(name -> addReading(name, Origin.ITEM));
+                }
             }
         }
     }
@@ -183,17 +190,16 @@ final class Pieces {
         }
     }
 
-    /** A collection within a list, a string or prose is cut as it would be alone. */
-    private void addInnerCollections(String value, boolean isFreeText) {
-        for (Splitter splitter : INNER_VALUES) {
-            for (String part : splitter.split(value)) {
-                if (part.length() < value.length()
-                        && CutText.COLLECTION.matcher(part).matches()) {
-                    Pieces inner = new Pieces(new CutText(part, isFreeText));
-                    inner.addPieces();
-                    inner.addCompoundItems();
-                    readings.addAll(inner.readings);
+    private void addInnerValues(String value, boolean isFreeText) {
+        for (String part : InnerValues.listParts(value, words.hasProse())) {
+            Pieces inner = new Pieces(new CutText(part, isFreeText));
+            if (InnerValues.isCollection(part) || !inner.words.hasProse()) {
+                inner.addPieces();
+                inner.addCompoundItems();
+                if (!inner.words.hasDelimiter() && inner.words.getWordCount() > 0) {
+                    inner.addReading(new Range(0, inner.words.getWordCount()), Origin.ITEM);
                 }
+                readings.addAll(inner.readings);
             }
         }
     }
@@ -261,6 +267,9 @@ final class Pieces {
             }
             if (words.isWithinProse(name)) {
                 addReading(name, isPersonalName(name, piece) ? Origin.WORD : Origin.PART);
+                if (isValueOfHeading(name, piece)) {
+                    addText(words.getText(name), Origin.AMBIGUOUS);
+                }
                 continue;
             }
             addWords(name);
@@ -279,6 +288,18 @@ final class Pieces {
                 && !HEADING_SUFFIX.matcher(words.getSeparator(piece.end())).lookingAt()
                 && IntStream.of(name.first(), name.end() - 1)
                         .allMatch(index -> words.getWord(index).codePoints().anyMatch(Character::isLowerCase));
+    }
+
+    /** Whether {@code name} ends a short piece after a colon, as in {@code kin: van Drevany}, or follows an equals sign. */
+    private boolean isValueOfHeading(Range name, Range piece) {
+        String before = words.getSeparator(piece.first());
+        return KEY_OPERATOR.matchesAnyOf(before)
+                && (words.isProseGap(piece.first()) || CutText.QUOTE.matchesNoneOf(before))
+                && !isKeyword(words.getText(name))
+                && ((name.first() == piece.first() && before.contains("="))
+                        || (name.end() - piece.first() <= MAX_HEADING_VALUE_WORDS
+                                && (name.end() == piece.end() || startsSentence(name.end()))
+                                && !words.getSeparator(name.end()).startsWith(":")));
     }
 
     /** As in {@code Mrs. Drevany} or {@code Pell-Drevany}. A short part is too often a word, as in {@code Self-Pay}. */
@@ -348,13 +369,9 @@ final class Pieces {
         String before = words.getSeparator(range.first());
         String after = words.getSeparator(range.end());
         boolean isKey = origin == Origin.ITEM && KEY_SUFFIX.matcher(after).lookingAt();
-        if (text.length() <= "false".length() && KEYWORDS.contains(text.toLowerCase(Locale.ROOT))) {
-            // Quoted or in another case, it may be a surname such as True or Null.
-            if (before.endsWith("\"") || before.endsWith("'")) {
-                addText(text, isKey ? Origin.KEY : Origin.GUESS);
-            } else if (!KEYWORDS.contains(text)) {
-                addText(text, Origin.PART);
-            }
+        // No notation spells a literal as Null. Python's True counts as one only as the unquoted value of a key.
+        if (isKeyword(text) && !text.equals("Null") && (!text.equals("True") || isValueOfKey(before))) {
+            addKeyword(text, before.endsWith("\"") || before.endsWith("'"), isKey);
         } else if (text.equals("Patient") && after.equals("/")) {
             // The prefix of a FHIR reference is a word of most notes.
             return;
@@ -371,6 +388,26 @@ final class Pieces {
                 || LIST_SEPARATOR.matchesAnyOf(before + after)) {
             readings.add(new Reading(
                     text, words.isWithinProse(range) && !isItemOfProse(range) ? Origin.GUESS : Origin.ITEM));
+        }
+    }
+
+    private static boolean isKeyword(String text) {
+        return text.length() <= "false".length() && KEYWORDS.contains(text.toLowerCase(Locale.ROOT));
+    }
+
+    private static boolean isValueOfKey(String separator) {
+        String operator = separator.strip();
+        return operator.endsWith(":") || operator.endsWith("=");
+    }
+
+    /** Unless it is in lower case and unquoted, a keyword may be a surname. */
+    private void addKeyword(String text, boolean isQuoted, boolean isKey) {
+        if (isQuoted) {
+            addText(text, isKey ? Origin.KEY : Origin.GUESS);
+        }
+        if (!KEYWORDS.contains(text)) {
+            boolean isSurname = KEYWORD_SURNAMES.contains(text.toLowerCase(Locale.ROOT));
+            addText(text, isSurname ? Origin.AMBIGUOUS : Origin.PART);
         }
     }
 

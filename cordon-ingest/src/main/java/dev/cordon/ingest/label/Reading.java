@@ -11,6 +11,11 @@ record Reading(String text, Origin origin) {
         KEY,
         /** A name or code within text. It is in the dictionary for scan fields, and otherwise like a {@link #PART}. */
         WORD,
+        /**
+         * What may be a name or a date, but more often is not, such as the value of a heading in prose. It is a {@link #WORD}
+         * that job code may hold, and only a {@link #PART} if it is among the {@link FrequentWords}.
+         */
+        AMBIGUOUS,
         /** What a value may stand for, but what is too often an ordinary word or date to enter the dictionary. */
         GUESS,
         /**
@@ -20,7 +25,7 @@ record Reading(String text, Origin origin) {
         PART;
 
         boolean countsInPublicFields() {
-            return this != WORD && this != PART;
+            return this != WORD && this != AMBIGUOUS && this != PART;
         }
 
         /** The origin of a reading that is derived from one of origin {@code parent}. */
@@ -33,7 +38,7 @@ record Reading(String text, Origin origin) {
     /** Whether the text stays out of the dictionary. */
     boolean isOwnValueOnly() {
         return switch (origin) {
-            case WHOLE, KEY, WORD -> false;
+            case WHOLE, KEY, WORD, AMBIGUOUS -> false;
             case ITEM -> Pieces.isOrdinaryText(text);
             case GUESS, PART -> true;
         };

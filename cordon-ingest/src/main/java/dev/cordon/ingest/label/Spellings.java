@@ -64,10 +64,10 @@ final class Spellings {
         addTexts(Escapes.listDecodings(reading.text(), isValue));
     }
 
-    /** Adds the current spelling of a searched text with its dates in ISO 8601. */
-    void addIsoSpellings() {
+    /** Adds the current spelling of a searched text with its dates and decimals in their canonical form. */
+    void addTypedSpellings() {
         if (!current.isMasked()) {
-            addTexts(TypedValues.listIsoSpellings(current.reading().text()));
+            addTexts(TypedValues.listSpellings(current.reading().text()));
         }
     }
 

@@ -31,6 +31,9 @@ final class TypedValues {
                     + "(?: ?(?<period>[ap])\\.?m\\b\\.?)?)?")
             .replace("#", MONTH));
 
+    /** Three numbers with two equal separators, unlike a range such as {@code 10-12.50}. */
+    private static final Pattern SHORT_DATE = Pattern.compile("\\d++([-/.])\\d++\\1|.*/");
+
     private static final Pattern ISO_TEXT = Pattern.compile("\\d{4}-\\d\\d-\\d\\d(?: \\d\\d:.*)?");
     private static final Pattern ISO_TIMESTAMP =
             Pattern.compile("(?<date>\\d{4}-\\d\\d-\\d\\d)[T ](?<time>\\d\\d:\\d\\d:\\d\\d)Z?");
@@ -38,12 +41,22 @@ final class TypedValues {
             Pattern.compile(" ?(?:Z|[A-Z]{3,4})?(?:[-+]\\d\\d(?::?\\d\\d)?)?(?:\\[[\\w/]++])?");
     private static final Pattern DECIMAL =
             Pattern.compile("[-+]?(?<whole>\\d++(?:,\\d{3})*+)\\.(?<fraction>\\d{0,30}[1-9])0*+");
+
+    /** A decimal with zeros after its second place. A comma is a decimal separator if it cannot separate thousands. */
+    private static final Pattern PADDED_DECIMAL =
+            Pattern.compile("(?<=\\d\\.|\\d{4},)(?=\\d{3})(?<fraction>\\d{0,30}[1-9])0++(?!\\d)");
+
+    /** A month and a day in either order, and a year. With the year first, a date has the tokens of ISO 8601 already. */
+    private static final Pattern COMPACT_DATE =
+            Pattern.compile("(?<!\\d)(?<first>[0-3]\\d)(?<second>[0-3]\\d)(?<year>(?:19|20)\\d\\d)(?!\\d)");
+
+    private static final int COMPACT_DATE_LENGTH = "14032026".length();
     private static final int DATE_LENGTH = "2026-03-14".length();
     private static final int MINUTE_LENGTH = "2026-03-14 09:30".length();
 
     private TypedValues() {}
 
-    /** Returns false only if neither {@link #listIsoSpellings} nor, for a value, {@link #listReadings} adds a spelling. */
+    /** Returns false only if neither {@link #listSpellings} nor, for a value, {@link #listReadings} adds a spelling. */
     static boolean mayHaveSpellings(NormalizedText text, boolean isValue) {
         int tokenCount = text.getTokenCount();
         if (isValue && tokenCount > 1 && text.isNumber(0)) {
@@ -54,16 +67,35 @@ final class TypedValues {
                 return true;
             }
         }
-        boolean hasSlash = tokenCount > 2 && text.hasCharacter('/');
-        for (int token = 2; token < tokenCount; token++) {
-            if (text.isNumber(token) && mayEndDate(text, token, hasSlash)) {
+        boolean mayHaveShortDate = tokenCount > 2 && text.mayHaveShortDate();
+        for (int token = 0; token < tokenCount; token++) {
+            if (text.isNumber(token)
+                    && (mayBeCompactDate(text, token)
+                            || (token > 0 && !isValue && mayBePaddedFraction(text, token))
+                            || (token > 1 && mayEndDate(text, token, mayHaveShortDate)))) {
                 return true;
             }
         }
         return false;
     }
 
-    private static boolean mayEndDate(NormalizedText text, int token, boolean hasSlash) {
+    private static boolean mayBeCompactDate(NormalizedText text, int token) {
+        int start = text.getTokenStart(token);
+        return text.getLength(token, token + 1) == COMPACT_DATE_LENGTH
+                && (text.getBigram(start + 4) == ('1' | '9' << 8) || text.getBigram(start + 4) == ('2' | '0' << 8))
+                && (text.getBigram(start) & 0xFF) <= '3'
+                && (text.getBigram(start + 2) & 0xFF) <= '3';
+    }
+
+    private static boolean mayBePaddedFraction(NormalizedText text, int token) {
+        return text.getLength(token, token + 1) > 2
+                && text.isNumber(token - 1)
+                && (text.getBigram(text.getTokenStart(token + 1) - 1) & 0xFF) == '0'
+                && !text.isZero(token)
+                && (text.hasCharacter('.') || text.hasCharacter(','));
+    }
+
+    private static boolean mayEndDate(NormalizedText text, int token, boolean mayHaveShortDate) {
         int length = text.getLength(token, token + 1);
         int secondLength = text.getLength(token - 1, token);
         int firstLength = text.getLength(token - 2, token - 1);
@@ -79,7 +111,7 @@ final class TypedValues {
         }
         return firstLength == 4
                 ? length <= 2 && (length + secondLength < 4 || hasUnusualTime(text, token + 1))
-                : firstLength <= 2 && (length == 4 || (length == 2 && hasSlash));
+                : firstLength <= 2 && (length == 4 || (length == 2 && mayHaveShortDate));
     }
 
     /** Whether the tokens from {@code token} may be a time with an hour of one digit, or with AM or PM. */
@@ -107,8 +139,20 @@ final class TypedValues {
         return false;
     }
 
+    /** Returns a searched {@code text} with its dates in ISO 8601, and with its decimals without trailing zeros. */
+    static List<String> listSpellings(String text) {
+        List<String> spellings = listIsoSpellings(text);
+        spellings.add(PADDED_DECIMAL.matcher(text).replaceAll("${fraction}"));
+        spellings.add(separateCompactDates(text));
+        return spellings;
+    }
+
+    private static String separateCompactDates(String text) {
+        return COMPACT_DATE.matcher(text).replaceAll("${first}/${second}/${year}");
+    }
+
     /** Returns {@code text} with its dates in ISO 8601, for each order of month and day and each century that may be meant. */
-    static List<String> listIsoSpellings(String text) {
+    private static List<String> listIsoSpellings(String text) {
         List<MatchResult> dates = DATE.matcher(text).results().toList();
         List<String> spellings = new ArrayList<>();
         boolean hasShortYear =
@@ -143,8 +187,10 @@ final class TypedValues {
             month = day;
             day = parseField(first);
         }
-        boolean isShortYear =
-                year.length() == 2 && (date.group().contains("/") || !isNumber(first) || !isNumber(second));
+        boolean isShortYear = year.length() == 2
+                && (!isNumber(first)
+                        || !isNumber(second)
+                        || SHORT_DATE.matcher(date.group()).lookingAt());
         if (month < 1 || month > 12 || day < 1 || day > 31 || (year.length() != 4 && !isShortYear)) {
             return date.group();
         }
@@ -187,6 +233,13 @@ final class TypedValues {
             Origin origin = stripped.length() > NormalizedText.DISTINCTIVE_LENGTH ? Origin.WHOLE : Origin.PART;
             return Stream.of(stripped, stripped + (decimal.group("fraction").length() == 1 ? "0" : ""))
                     .map(spelling -> new Reading(spelling, origin))
+                    .toList();
+        }
+        if (COMPACT_DATE.matcher(value).matches()) {
+            // It may also be a serial number, which must not label a date in public fields or code.
+            return listIsoSpellings(separateCompactDates(value)).stream()
+                    .filter(spelling -> ISO_TEXT.matcher(spelling).matches())
+                    .flatMap(date -> Stream.of(new Reading(date, Origin.GUESS), new Reading(date, Origin.AMBIGUOUS)))
                     .toList();
         }
         Matcher iso = ISO_TIMESTAMP.matcher(value);
