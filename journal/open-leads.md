@@ -9,7 +9,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## Availability and lesser promises
 
-- Labeling a record is quadratic in its lists: a sensitive and a public list of 40,000 numbers each took 22 s, since `OwnValues` compares each token with every value.
 - A batch's drivers share `Limits.init`, so the first one's counter limits apply to the client side of all.
 - Many jobs with large settings may together exhaust the leader's heap, and concurrent `explain` commands with large jars a worker's.
 

@@ -580,6 +580,26 @@ class SpellingTest {
                 .isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "number 2998, true",
+        "number 2999, false",
+        "number 002998, true",
+        "number 29980, true",
+        "number 29982, false",
+        "the Pells, true",
+        "the Pellets, false",
+        "call 446175550124000, true",
+        "call 446175550125000, false"
+    })
+    void findsOwnValueAmongThousandsOfItems(String note, boolean expected) throws IOException {
+        String list = IntStream.range(0, 2000)
+                .mapToObj(index -> (1000 + 2 * index) + ";" + (6175550000L + 2 * index))
+                .collect(Collectors.joining(";", "Pell;Pelletier;29980;", ""));
+
+        assertThat(isWithheld(formatRow("", "", list, "", note))).isEqualTo(expected);
+    }
+
     @Test
     void decodesEveryItemOfALongList() throws IOException {
         String list =

@@ -1,5 +1,6 @@
 package dev.cordon.ingest.label;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -8,8 +9,12 @@ import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.Records;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -25,6 +30,7 @@ final class FrequentWords {
     private static final int MIN_LOWER_CASE_SUBJECT_COUNT = 2;
 
     private static final int MAX_WORD_TOKENS = 3;
+    private static final Pattern LOWER_CASE_WORD = Pattern.compile(" (\\p{Ll}++)");
 
     private final Map<Long, long[]> entriesByKey = new HashMap<>();
     private final EntrySet firstTokenKeys = new EntrySet();
@@ -66,6 +72,11 @@ final class FrequentWords {
     }
 
     private void countWords(NormalizedText text, long subjectKey) {
+        Supplier<Set<String>> lowerCaseWords = Suppliers.memoize(() -> LOWER_CASE_WORD
+                .matcher(text.getSpelling())
+                .results()
+                .map(word -> word.group(1))
+                .collect(Collectors.toSet()));
         for (int token = 0; token < text.getTokenCount(); token++) {
             int start = text.getTokenStart(token);
             if (firstTokenKeys.getFlags(text.computeKey(start, text.getLength(token, token + 1))) == 0) {
@@ -74,7 +85,7 @@ final class FrequentWords {
             for (int end = token + 1; end <= Math.min(text.getTokenCount(), token + MAX_WORD_TOKENS); end++) {
                 long key = text.computeKey(start, text.getLength(token, end));
                 if (entriesByKey.containsKey(key) && subjectsByKey.put(key, subjectKey)) {
-                    if (text.getSpelling().contains(" " + text.formatTokens(token, end))) {
+                    if (lowerCaseWords.get().contains(text.formatTokens(token, token + 1))) {
                         lowerCaseCounts.add(key);
                     }
                     if (subjectsByKey.get(key).size() == MIN_SUBJECT_COUNT

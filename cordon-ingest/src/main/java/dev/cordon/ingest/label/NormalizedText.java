@@ -48,6 +48,9 @@ final class NormalizedText {
     private int length;
     private int tokenCount;
 
+    /** {@link #hasWord} is asked for each match, and resumes at this token. */
+    private int firstPossibleWord;
+
     private byte[] source = bytes;
     private int sourceOffset;
     private int sourceLength;
@@ -201,6 +204,7 @@ final class NormalizedText {
         sourceLength = count;
         sourceEncoding = encoding;
         spelling = null;
+        firstPossibleWord = 0;
         ascii = splitAscii(text, offset, offset + count);
         if (!ascii) {
             String folded = NON_ASCII_SEPARATOR.replaceFrom(Escapes.foldUnicode(getSpelling()), ' ');
@@ -405,6 +409,11 @@ final class NormalizedText {
         return ascii;
     }
 
+    /** The tokens, followed by other bytes. The array must not be changed. */
+    byte[] getBytes() {
+        return bytes;
+    }
+
     int getLength() {
         return length;
     }
@@ -514,12 +523,11 @@ final class NormalizedText {
 
     /** Whether the text has more than numbers, and the single letters of a timestamp. */
     boolean hasWord() {
-        for (int token = 0; token < tokenCount; token++) {
-            if (!isNumber(token) && getLength(token, token + 1) > 1) {
-                return true;
-            }
+        while (firstPossibleWord < tokenCount
+                && (isNumber(firstPossibleWord) || getLength(firstPossibleWord, firstPossibleWord + 1) == 1)) {
+            firstPossibleWord++;
         }
-        return false;
+        return firstPossibleWord < tokenCount;
     }
 
     boolean isNumber(int token) {

@@ -1,18 +1,19 @@
 package dev.cordon.ingest.label;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.primitives.Bytes;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Comparator;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
-/** The few labeled values of one record, behind a filter of their first two bytes. */
+/** The labeled values of one record, behind a filter of their first two bytes. */
 final class OwnValues {
     /** In a signature, stands for a number that may hold another or be held by one. */
     private static final long LONG_NUMBER_BIT = 1;
 
-    private final List<Value> values = new ArrayList<>();
-    private final List<byte[]> longNumbers = new ArrayList<>();
+    private final PrefixIndex<Value> values =
+            new PrefixIndex<>(Value::bytes, Comparator.comparing(Value::publicFields));
+    private final PrefixIndex<byte[]> longNumbers = new PrefixIndex<>(Function.identity(), (_, _) -> 0);
     private final long[] filter = new long[64];
 
     private long signature;
@@ -104,12 +105,12 @@ final class OwnValues {
         PublicFields publicFields = isPart
                 ? PublicFields.NONE
                 : isSubject ? PublicFields.ALL : choosePublicFields(bytes.length, isNumber, hasSign);
-        values.add(new Value(bytes, publicFields));
+        values.addElement(new Value(bytes, publicFields));
         int bit = getFilterBit(bytes.length == 1 ? bytes[0] & 0xFF : bytes[0] & 0xFF | (bytes[1] & 0xFF) << 8);
         filter[bit >> 6] |= 1L << bit;
         long bits = 1L << bit;
         if (bytes.length >= NormalizedText.IDENTIFIER_DIGITS && isNumber) {
-            longNumbers.add(bytes);
+            longNumbers.addElement(bytes);
             bits |= LONG_NUMBER_BIT;
         }
         signature |= bits;
@@ -143,16 +144,10 @@ final class OwnValues {
     boolean occursIn(NormalizedText text, boolean isPublic) {
         int runStart = 0;
         for (int token = 0; token < text.getTokenCount(); token++) {
-            if (hasFilterBit(getFilterBit(text.getBigram(text.getTokenStart(token))))
-                    || hasFilterBit(getTailBit(text, token))) {
-                for (Value value : values) {
-                    if ((text.matchesAt(token, value.bytes)
-                                    || (text.isPadded(token)
-                                            && Arrays.equals(text.copyUnpaddedToken(token), value.bytes)))
-                            && (!isPublic || value.countsIn(text, token))) {
-                        return true;
-                    }
-                }
+            if ((hasFilterBit(getFilterBit(text.getBigram(text.getTokenStart(token))))
+                            || hasFilterBit(getTailBit(text, token)))
+                    && occursAt(text, token, isPublic)) {
+                return true;
             }
             if (!text.isNumber(token)) {
                 runStart = token + 1;
@@ -164,12 +159,35 @@ final class OwnValues {
         return false;
     }
 
+    private boolean occursAt(NormalizedText text, int token, boolean isPublic) {
+        if (values.anyMatch(
+                text.getBytes(),
+                text.getTokenStart(token),
+                text.getLength(),
+                value -> text.matchesAt(token, value.bytes) && (!isPublic || value.countsIn(text, token)))) {
+            return true;
+        }
+        if (!text.isPadded(token)) {
+            return false;
+        }
+        byte[] unpadded = text.copyUnpaddedToken(token);
+        return values.anyMatch(
+                unpadded,
+                0,
+                unpadded.length,
+                value -> Arrays.equals(unpadded, value.bytes) && (!isPublic || value.countsIn(text, token)));
+    }
+
     private boolean containsLongNumber(NormalizedText text, int firstToken, int endToken) {
         if (text.getLength(firstToken, endToken) <= NormalizedText.IDENTIFIER_DIGITS || longNumbers.isEmpty()) {
             return false;
         }
         byte[] digits = text.copyTokens(firstToken, endToken);
-        return longNumbers.stream().anyMatch(number -> Bytes.indexOf(digits, number) >= 0);
+        return IntStream.rangeClosed(0, digits.length - NormalizedText.IDENTIFIER_DIGITS)
+                .anyMatch(start -> longNumbers.anyMatch(digits, start, digits.length, number -> {
+                    int end = Math.min(digits.length, start + number.length);
+                    return Arrays.equals(digits, start, end, number, 0, number.length);
+                }));
     }
 
     private boolean hasFilterBit(int bit) {

@@ -67,11 +67,12 @@ final class TypedValues {
                 return true;
             }
         }
+        boolean mayHaveFraction = !isValue && tokenCount > 1 && (text.hasCharacter('.') || text.hasCharacter(','));
         boolean mayHaveShortDate = tokenCount > 2 && text.mayHaveShortDate();
         for (int token = 0; token < tokenCount; token++) {
             if (text.isNumber(token)
                     && (mayBeCompactDate(text, token)
-                            || (token > 0 && !isValue && mayBePaddedFraction(text, token))
+                            || (token > 0 && mayHaveFraction && mayBePaddedFraction(text, token))
                             || (token > 1 && mayEndDate(text, token, mayHaveShortDate)))) {
                 return true;
             }
@@ -91,8 +92,7 @@ final class TypedValues {
         return text.getLength(token, token + 1) > 2
                 && text.isNumber(token - 1)
                 && (text.getBigram(text.getTokenStart(token + 1) - 1) & 0xFF) == '0'
-                && !text.isZero(token)
-                && (text.hasCharacter('.') || text.hasCharacter(','));
+                && !text.isZero(token);
     }
 
     private static boolean mayEndDate(NormalizedText text, int token, boolean mayHaveShortDate) {
