@@ -10,7 +10,7 @@
   <artifactId>cordon-tests</artifactId>
   <description>Multi-process, fault and leak tests.</description>
   <properties>
-    <cordon.forkCount>0.25C</cordon.forkCount>
+    <cordon.forkCount>0.375C</cordon.forkCount>
   </properties>
   <dependencies>
     <dependency>
@@ -31,7 +31,7 @@
   </dependencies>
   <build>
     <plugins>
-      <!-- One test class at a time for every four cores, and at least one. -->
+      <!-- Three test classes at a time for every eight cores, and at least one. -->
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
@@ -137,4 +137,31 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <!-- The tests' commands and nodes start from AOT caches, as an installed release's do. -->
+    <profile>
+      <id>aot-caches</id>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <version>3.6.4</version>
+            <executions>
+              <execution>
+                <phase>process-test-classes</phase>
+                <goals>
+                  <goal>exec</goal>
+                </goals>
+                <configuration>
+                  <executable>${project.basedir}/../bin/create-aot-caches</executable>
+                  <skip>${skipTests}</skip>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

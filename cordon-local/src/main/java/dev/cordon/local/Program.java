@@ -25,7 +25,7 @@ public record Program(String moduleName, String mainClassName) {
     }
 
     /** Finds the cache that {@code bin/create-aot-caches} made from the module's jar. */
-    Optional<Path> findAotCache() throws IOException {
+    public Optional<Path> findAotCache() throws IOException {
         Path module = locateModule();
         Path cache = module.resolveSibling(moduleName + ".aot");
         boolean isCurrent = Files.isRegularFile(module)

@@ -100,6 +100,8 @@ public final class TestCluster implements AutoCloseable {
     public RunningCommand startJava(List<String> javaOptions, Object... arguments) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xlog:disable",
+                "-Xlog:all=warning,cds*=off,aot*=off:stderr",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:+EnableDynamicAgentLoading",
@@ -111,6 +113,7 @@ public final class TestCluster implements AutoCloseable {
                 COMMAND.readClassPath(),
                 COMMAND.mainClassName()));
         command.addAll(1, javaOptions);
+        COMMAND.findAotCache().ifPresent(cache -> command.add(1, "-XX:AOTCache=" + cache));
         List<String> words = Stream.of(arguments).map(Object::toString).toList();
         command.addAll(words);
         if (!allowsReuse
