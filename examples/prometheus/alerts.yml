@@ -36,6 +36,12 @@ groups:
         annotations:
           summary: Run {{ $labels.run }} is projected to miss its deadline
           description: The status page names the bottleneck.
+      - alert: CordonReuseDropped
+        expr: cordon_manifest_reused_percent < max_over_time(cordon_manifest_reused_percent[7d]) - 30
+        labels: {severity: warning}
+        annotations:
+          summary: The last run of {{ $labels.manifest }} reused far fewer rows than earlier ones
+          description: See `cordon batch status` for the costliest jobs, and `cordon job report` for why one was not reused.
       - alert: CordonNoRecentRun
         expr: time() - max without (run) (cordon_run_start_timestamp_seconds) > 26 * 3600
         labels: {severity: warning}

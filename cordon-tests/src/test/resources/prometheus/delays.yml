@@ -76,3 +76,16 @@ tests:
         eval_time: 28m
         exp_samples:
           - {labels: '{alertname="CordonMetricsMissing"}', value: 1}
+  - name: reuse that rises, and reuse that drops
+    interval: 1m
+    input_series:
+      - {series: 'cordon_leader_up', values: 1x30}
+      - {series: 'cordon_manifest_reused_percent{manifest="a"}', values: 0x5 99x5 90x5 20x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="CordonReuseDropped"}', value: 1}

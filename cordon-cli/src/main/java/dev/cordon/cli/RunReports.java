@@ -2,7 +2,9 @@ package dev.cordon.cli;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.cordon.cli.status.CriticalPath;
 import dev.cordon.cli.status.JobTotals;
+import dev.cordon.cli.status.PoolForecast;
 import dev.cordon.cli.status.RunSummary;
 import dev.cordon.cli.status.RunText;
 import dev.cordon.protocol.job.JobReport;
@@ -49,7 +51,7 @@ final class RunReports {
         RunSummary summary = text.summary();
         ObjectNode json = summarizeAsJson(summary);
         ArrayNode drivers = json.putArray("drivers");
-        for (DriverStatus driver : summary.run().getDriversList()) {
+        for (DriverStatus driver : summary.listDrivers()) {
             drivers.addObject()
                     .put("name", driver.getName())
                     .put("class", driver.getClassName())
@@ -61,9 +63,21 @@ final class RunReports {
             ArrayNode jobIds = costs.addObject()
                     .put("reason", cost.reason())
                     .put("cpu_seconds", cost.cpuSeconds())
+                    .put("savable_cpu_seconds", cost.savableSeconds())
                     .putArray("job_ids");
             cost.jobs().forEach(job -> jobIds.add(job.getId()));
         }
+        json.put("percent_reused", new JobTotals(summary.jobs()).getPercentReused());
+        ArrayNode criticalIds = json.putArray("critical_path_job_ids");
+        CriticalPath.listJobs(summary).forEach(job -> criticalIds.add(job.getId()));
+        PoolForecast.fitRun(summary).ifPresent(forecast -> {
+            ObjectNode node = json.putObject("forecast")
+                    .put("untrusted_threads", forecast.untrustedThreadCount())
+                    .put("useful_untrusted_threads", forecast.getUsefulThreadCount())
+                    .put("seconds_without_pool", forecast.forecastSeconds(0))
+                    .put("seconds_with_half_pool", forecast.forecastSeconds(forecast.untrustedThreadCount() / 2));
+            summary.findThreadCountForDeadline().ifPresent(count -> node.put("untrusted_threads_for_deadline", count));
+        });
         return json.set("jobs", JobReports.convertToJson(summary.jobs()));
     }
 
@@ -79,7 +93,7 @@ final class RunReports {
                 "Started %s; %s elapsed.%n",
                 RunText.formatTime(summary.getStart(), text.zone()), text.describeElapsedTime());
         Stream.of(
-                        Stream.of(text.describeFinish()),
+                        Stream.of(text.describeCriticalPath(), text.describeForecast(), text.describeFinish()),
                         summary.listDrivers(DriverState.DRIVER_STATE_FAILED).stream()
                                 .map(driver -> "Failed: " + driver.getName() + ": " + driver.getFailure()),
                         summary.listRunningJobs().stream()
@@ -118,14 +132,15 @@ final class RunReports {
                     100 * cost.cpuSeconds() / totals.sum(JobReport::getCpuSecondsTrusted),
                     cost.reason());
             System.out.printf(
-                    "%17s %d of %d jobs, most of all %s%n",
+                    "%17s %d of %d jobs, most of all %s%s%n",
                     "",
                     cost.jobs().size(),
                     totals.jobs().size(),
                     cost.jobs().stream()
                             .limit(MAX_EXAMPLE_COUNT)
                             .map(job -> job.getId() + " (" + JobTotals.getDisplayName(job) + ")")
-                            .collect(Collectors.joining(", ")));
+                            .collect(Collectors.joining(", ")),
+                    cost.describeSaving());
         });
         System.out.println();
     }

@@ -13,8 +13,19 @@ public record JobTotals(List<JobReport> jobs) {
     private static final double MAP_WEIGHT = 0.9;
     private static final Pattern CODE_LOCATION = Pattern.compile(" \\([\\w.$<>]+(, line \\d+)?\\)$");
 
-    /** The jobs that used the trusted pool for one reason, the costliest first. */
-    public record TrustedCost(String reason, double cpuSeconds, List<JobReport> jobs) {}
+    /**
+     * The jobs that used the trusted pool for one reason, the costliest first.
+     *
+     * @param savableSeconds an estimate of the part of {@code cpuSeconds} that would leave without that reason
+     */
+    public record TrustedCost(String reason, double cpuSeconds, double savableSeconds, List<JobReport> jobs) {
+        /** Empty, or a clause to append to the reason's list of jobs. */
+        public String describeSaving() {
+            return savableSeconds < 0.05
+                    ? ""
+                    : "; about " + RunText.formatDuration(savableSeconds) + " less if they left";
+        }
+    }
 
     public static String getStateName(JobReport job) {
         return job.getState().name().replace("JOB_STATE_", "");
@@ -43,8 +54,15 @@ public record JobTotals(List<JobReport> jobs) {
         return 100 * rowsOutside / Math.max(1, rowsOutside + sum(JobReport::getRowsMappedTrusted));
     }
 
+    /** The share of all input rows whose map output came from the cache. */
+    public double getPercentReused() {
+        double reusedCount = sum(JobReport::getRowsReused);
+        return 100 * reusedCount / Math.max(1, reusedCount + sum(JobTotals::countMappedRows));
+    }
+
     /** The costliest first. All of a job's trusted CPU time counts toward its main reason. */
     public List<TrustedCost> rankTrustedCosts() {
+        double leavingShare = estimateLeavingShare();
         return jobs.stream()
                 .filter(job -> job.getCpuSecondsTrusted() > 0)
                 .sorted(Comparator.comparingDouble(JobReport::getCpuSecondsTrusted)
@@ -55,6 +73,9 @@ public record JobTotals(List<JobReport> jobs) {
                 .map(group -> new TrustedCost(
                         group.getKey(),
                         new JobTotals(group.getValue()).sum(JobReport::getCpuSecondsTrusted),
+                        leavingShare
+                                * new JobTotals(group.getValue())
+                                        .sum(job -> isMappedInside(job) ? job.getCpuSecondsTrustedMap() : 0),
                         group.getValue()))
                 .sorted(Comparator.comparingDouble(TrustedCost::cpuSeconds).reversed())
                 .toList();
@@ -63,7 +84,8 @@ public record JobTotals(List<JobReport> jobs) {
     public String describe() {
         return String.format(
                 Locale.ROOT,
-                "%.0f%% of rows mapped outside; CPU time %.1f s trusted and %.1f s untrusted; link %.2f MB out and %.2f MB in.",
+                "%.0f%% of rows reused, and %.0f%% of the other rows mapped outside; CPU time %.1f s trusted and %.1f s untrusted; link %.2f MB out and %.2f MB in.",
+                getPercentReused(),
                 getPercentOutside(),
                 sum(JobReport::getCpuSecondsTrusted),
                 sum(JobReport::getCpuSecondsUntrusted),
@@ -71,9 +93,28 @@ public record JobTotals(List<JobReport> jobs) {
                 sum(JobReport::getLinkBytesToTrusted) / 1e6);
     }
 
+    /** The untrusted pool's share of the map CPU time of the jobs that mostly ran there, or 1 without such jobs. */
+    private double estimateLeavingShare() {
+        JobTotals offloaded = new JobTotals(jobs.stream()
+                .filter(job -> job.getRowsMappedUntrusted() > job.getRowsMappedTrusted())
+                .toList());
+        double outsideSeconds = offloaded.sum(JobReport::getCpuSecondsUntrusted);
+        return outsideSeconds == 0
+                ? 1
+                : outsideSeconds / (outsideSeconds + offloaded.sum(JobReport::getCpuSecondsTrustedMap));
+    }
+
+    private static boolean isMappedInside(JobReport job) {
+        return job.getRowsMappedTrusted() > job.getRowsMappedUntrusted();
+    }
+
+    private static long countMappedRows(JobReport job) {
+        return job.getRowsMappedTrusted() + job.getRowsMappedUntrusted();
+    }
+
     /** Without a code location, so that jobs with the same cause have the same reason. */
     private static String getMainReason(JobReport job) {
-        if (job.getRowsReused() > job.getRowsMappedTrusted() + job.getRowsMappedUntrusted()) {
+        if (job.getRowsReused() > countMappedRows(job)) {
             return "most rows were reused; the trusted pool read their results and reduced them";
         }
         if (job.getRowsDeferred() > job.getRowsMappedUntrusted()) {
@@ -85,10 +126,10 @@ public record JobTotals(List<JobReport> jobs) {
         if (job.getPlacementReasonsCount() > 0) {
             return CODE_LOCATION.matcher(job.getPlacementReasons(0)).replaceFirst("");
         }
-        if (job.getRowsMappedTrusted() + job.getRowsMappedUntrusted() == 0) {
+        if (countMappedRows(job) == 0) {
             return "planning and attempts that have mapped no row";
         }
-        return job.getRowsMappedTrusted() > job.getRowsMappedUntrusted()
+        return isMappedInside(job)
                 ? "the code may leave, but placement kept most rows inside"
                 : "most rows were mapped outside; the trusted pool completed and reduced them";
     }

@@ -8,11 +8,13 @@ import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.run.DriverState;
 import dev.cordon.protocol.run.DriverStatus;
 import dev.cordon.protocol.run.Run;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 
 /**
@@ -51,10 +53,12 @@ public record RunSummary(Run run, List<JobReport> jobs, boolean lacksTrustedWork
     }
 
     public State getState() {
-        if (countDrivers(DriverState.DRIVER_STATE_SUCCEEDED) == run.getDriversCount()) {
+        List<DriverState> states =
+                run.getDriversList().stream().map(DriverStatus::getState).toList();
+        if (states.stream().allMatch(DriverState.DRIVER_STATE_SUCCEEDED::equals)) {
             return State.SUCCEEDED;
         }
-        if (countDrivers(DriverState.DRIVER_STATE_WAITING) + countDrivers(DriverState.DRIVER_STATE_RUNNING) == 0) {
+        if (!states.contains(DriverState.DRIVER_STATE_WAITING) && !states.contains(DriverState.DRIVER_STATE_RUNNING)) {
             return State.FAILED;
         }
         if (run.getEnded() || run.getSilentMillis() > RunRecorder.HEARTBEAT_TIMEOUT.toMillis()) {
@@ -76,8 +80,25 @@ public record RunSummary(Run run, List<JobReport> jobs, boolean lacksTrustedWork
     }
 
     public List<DriverStatus> listDrivers(DriverState state) {
-        return run.getDriversList().stream()
+        return listDrivers().stream()
                 .filter(driver -> driver.getState() == state)
+                .toList();
+    }
+
+    /** In the manifest's order. A driver that still runs after one of its jobs has failed has that job's state and failure. */
+    public List<DriverStatus> listDrivers() {
+        ListMultimap<String, JobReport> jobsByDriver = indexJobsByDriver();
+        return run.getDriversList().stream()
+                .map(driver -> findFailedJob(jobsByDriver.get(driver.getName()))
+                        .filter(_ -> driver.getState() == DriverState.DRIVER_STATE_RUNNING)
+                        .map(job -> driver.toBuilder()
+                                .setState(DriverState.DRIVER_STATE_FAILED)
+                                .setFailure("its driver has not ended, but job " + job.getId()
+                                        + (job.getState() == JobState.JOB_STATE_KILLED
+                                                ? " was killed"
+                                                : " has failed: " + job.getFailure()))
+                                .build())
+                        .orElse(driver))
                 .toList();
     }
 
@@ -99,17 +120,6 @@ public record RunSummary(Run run, List<JobReport> jobs, boolean lacksTrustedWork
                 + listDrivers(DriverState.DRIVER_STATE_RUNNING).stream()
                         .filter(driver -> !submitted.contains(driver.getName()))
                         .count();
-    }
-
-    /** The drivers that have failed, and the running ones that will, because one of their jobs has. */
-    public List<DriverStatus> listFailingDrivers() {
-        ListMultimap<String, JobReport> jobsByDriver = indexJobsByDriver();
-        return run.getDriversList().stream()
-                .filter(driver -> driver.getState() == DriverState.DRIVER_STATE_FAILED
-                        || (driver.getState() == DriverState.DRIVER_STATE_RUNNING
-                                && findFailedJob(jobsByDriver.get(driver.getName()))
-                                        .isPresent()))
-                .toList();
     }
 
     /** The last of {@code driverJobs} that the latest batch command submitted or adopted, and that has failed or was killed. */
@@ -155,6 +165,15 @@ public record RunSummary(Run run, List<JobReport> jobs, boolean lacksTrustedWork
         return Optional.of(run.getDeadlineMillis()).filter(millis -> millis > 0).map(Instant::ofEpochMilli);
     }
 
+    /** The fewest untrusted threads with which this run would have met its deadline. Empty if none would, or if that is unknown. */
+    public OptionalInt findThreadCountForDeadline() {
+        return PoolForecast.fitRun(this)
+                .flatMap(forecast -> findDeadline()
+                        .map(deadline -> forecast.findThreadCount(
+                                Duration.between(getStart(), deadline).toMillis() / 1e3)))
+                .orElse(OptionalInt.empty());
+    }
+
     public Verdict getVerdict() {
         Instant deadline = findDeadline().orElse(null);
         if (deadline == null) {
@@ -171,7 +190,7 @@ public record RunSummary(Run run, List<JobReport> jobs, boolean lacksTrustedWork
                 && findProjectedFinish().isPresent()
                 && countUnsubmittedDrivers() == 0
                 && listRunningJobs().stream().noneMatch(JobReport::getProjectionExceeded)
-                && listFailingDrivers().isEmpty();
+                && countDrivers(DriverState.DRIVER_STATE_FAILED) == 0;
         return isFullyProjected ? Verdict.ON_TIME : Verdict.UNKNOWN;
     }
 }

@@ -9,6 +9,9 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalInt;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The sentences about a run that the command and the page share. None quotes a message of job code. */
 public record RunText(RunSummary summary, ZoneId zone) {
@@ -87,7 +90,7 @@ public record RunText(RunSummary summary, ZoneId zone) {
             case LATE -> "LATE";
             case UNKNOWN -> {
                 if (summary.getState() != RunSummary.State.RUNNING
-                        || !summary.listFailingDrivers().isEmpty()) {
+                        || summary.countDrivers(DriverState.DRIVER_STATE_FAILED) > 0) {
                     yield "AT RISK";
                 }
                 yield summary.listRunningJobs().stream().anyMatch(JobReport::getProjectionExceeded)
@@ -95,6 +98,45 @@ public record RunText(RunSummary summary, ZoneId zone) {
                         : "unknown until every job is submitted";
             }
         };
+    }
+
+    /** Empty before the first job. */
+    public String describeCriticalPath() {
+        List<JobReport> path = CriticalPath.listJobs(summary);
+        return path.isEmpty()
+                ? ""
+                : path.stream()
+                        .map(job -> "%d (%s, %s)"
+                                .formatted(
+                                        job.getId(),
+                                        JobTotals.getDisplayName(job),
+                                        formatDuration(job.getElapsedSeconds())))
+                        .collect(Collectors.joining(", then ", "Critical path: job ", "."));
+    }
+
+    /** How the size of the untrusted pool would change this run. Empty if that is unknown. */
+    public String describeForecast() {
+        if (!(PoolForecast.fitRun(summary).orElse(null) instanceof PoolForecast forecast)) {
+            return "";
+        }
+        int threadCount = forecast.untrustedThreadCount();
+        int usefulCount = forecast.getUsefulThreadCount();
+        String text = "Forecast by untrusted threads: "
+                + IntStream.of(0, threadCount / 2, threadCount, Math.max(threadCount, usefulCount))
+                        .distinct()
+                        .mapToObj(count -> formatDuration(forecast.forecastSeconds(count)) + " with " + count
+                                + (count == threadCount ? " (this run)" : ""))
+                        .collect(Collectors.joining(", "))
+                + ". More than " + usefulCount + " gain nothing.";
+        if (summary.findDeadline().isEmpty()) {
+            return text;
+        }
+        OptionalInt neededCount = summary.findThreadCountForDeadline();
+        return text
+                + (neededCount.isEmpty()
+                        ? " No pool meets the deadline."
+                        : " The deadline needs %d, which is %.0f%% of this run's machines."
+                                .formatted(neededCount.getAsInt(), 100.0 * neededCount.getAsInt() / threadCount));
     }
 
     /** What the operator should do, with commands in backquotes; empty when nothing is wrong. */
@@ -107,7 +149,7 @@ public record RunText(RunSummary summary, ZoneId zone) {
         return switch (summary.getState()) {
             case SUCCEEDED -> "";
             case RUNNING ->
-                summary.listFailingDrivers().isEmpty()
+                summary.countDrivers(DriverState.DRIVER_STATE_FAILED) == 0
                         ? ""
                         : "Fix the cause, and when the run has ended, run " + resume + ".";
             case FAILED -> "Fix the cause, then run " + resume + ".";

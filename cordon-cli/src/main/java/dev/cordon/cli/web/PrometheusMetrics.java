@@ -1,5 +1,6 @@
 package dev.cordon.cli.web;
 
+import dev.cordon.cli.status.JobTotals;
 import dev.cordon.cli.status.RunSummary;
 import dev.cordon.cli.web.ClusterSnapshot.LeaderView;
 import dev.cordon.protocol.job.ClusterLoad;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's status in Prometheus's text format. A value that is unknown has no sample, and never reads as zero. */
@@ -33,6 +35,7 @@ final class PrometheusMetrics {
         if (view != null) {
             metrics.addCluster(view, status.linkBytes());
             view.history().listRecentRuns().forEach(metrics::addRun);
+            metrics.addManifests(view.history().listRecentRuns());
         }
         return String.join("", metrics.textByName.values());
     }
@@ -82,6 +85,18 @@ final class PrometheusMetrics {
                         && run.findProjectedFinish().isEmpty(),
                 "run",
                 id);
+    }
+
+    /** One series for each manifest, so that an alert can compare its last successful run with those before. */
+    private void addManifests(List<RunSummary> runs) {
+        Map<String, JobTotals> totalsByManifest = new TreeMap<>();
+        runs.stream()
+                .filter(run -> run.getState() == RunSummary.State.SUCCEEDED)
+                .forEach(run -> totalsByManifest.put(run.run().getManifestPath(), new JobTotals(run.jobs())));
+        totalsByManifest.forEach((path, totals) -> {
+            addSample("cordon_manifest_reused_percent", Math.round(totals.getPercentReused()), "manifest", path);
+            addSample("cordon_manifest_outside_percent", Math.round(totals.getPercentOutside()), "manifest", path);
+        });
     }
 
     private void addFlag(String name, boolean value, String... labels) {

@@ -63,7 +63,7 @@ record RunView(RunSummary summary, ZoneId zone) {
         JobTotals totals = new JobTotals(summary.jobs());
         return render(
                 """
-                <tr><td>%s<br><small>%s</small><td>%s<br><small>%s</small><td class='number'>%s<td class='wide'>%s<td class='wide'>%s
+                <tr><td>%s<br><small>%s</small><td>%s<br><small>%s</small><td class='number'>%s<td class='wide'>%s<td>%s
                 <td class='number wide'>%.0f%%<td class='number wide'>%s""",
                 renderLink(),
                 summary.run().getManifestPath(),
@@ -82,18 +82,22 @@ record RunView(RunSummary summary, ZoneId zone) {
         if (costs.isEmpty()) {
             return Html.EMPTY;
         }
+        RunText text = new RunText(summary, zone);
         return render(
-                "<h2>Trusted CPU time by reason</h2><p>%s</p><table>%s</table>",
+                "<h2>Trusted CPU time by reason</h2><p>%s</p><p>%s</p><p>%s</p><table>%s</table>",
                 totals.describe(),
+                text.describeCriticalPath(),
+                text.describeForecast(),
                 Html.join(costs.stream()
                         .limit(MAX_REASON_COUNT)
                         .map(cost -> render(
-                                "<tr><td class='number'>%s<td>%s<br><small>%d of %d jobs, most of all %s</small>",
+                                "<tr><td class='number'>%s<td>%s<br><small>%d of %d jobs, most of all %s%s</small>",
                                 RunText.formatDuration(cost.cpuSeconds()),
                                 cost.reason(),
                                 cost.jobs().size(),
                                 totals.jobs().size(),
-                                JobView.renderLink(cost.jobs().getFirst())))));
+                                JobView.renderLink(cost.jobs().getFirst()),
+                                cost.describeSaving()))));
     }
 
     /** One row for each driver that matches {@code filter}, failures first. */
@@ -108,7 +112,7 @@ record RunView(RunSummary summary, ZoneId zone) {
                                 summary.findProjectedFinish().orElse(summary.getEnd()))
                         .toMillis());
         Map<DriverState, String> stateNames = Maps.toMap(ROW_ORDER, text::getDriverStateName);
-        List<Html> rows = summary.run().getDriversList().stream()
+        List<Html> rows = summary.listDrivers().stream()
                 .sorted(Comparator.comparingInt(driver -> ROW_ORDER.indexOf(driver.getState())))
                 .filter(driver -> JobView.matches(
                         filter,
@@ -142,7 +146,7 @@ record RunView(RunSummary summary, ZoneId zone) {
         if (nextStep.isEmpty()) {
             return Html.EMPTY;
         }
-        List<DriverStatus> failed = summary.listFailingDrivers();
+        List<DriverStatus> failed = summary.listDrivers(DriverState.DRIVER_STATE_FAILED);
         ListMultimap<String, JobReport> jobsByDriver = summary.indexJobsByDriver();
         Html failures = Html.join(failed.stream()
                 .limit(MAX_FAILURE_COUNT)

@@ -134,7 +134,7 @@ record WebPages(ClusterMonitor.Status status, Map<String, String> parameters) {
         return render("""
                 <h2 class='headline'>Runs</h2><p class='note'>Open a run to compare its jobs with another run's. <a href='/jobs?filter=jar'>Jobs
                 of <code>cordon jar</code></a> belong to no run.</p><table><tr><th>Run and manifest<th>State<th class='number'>Time<th class='wide'>Started
-                <th class='wide'>Deadline<th class='number wide'>Outside<th class='number wide'>Trusted CPU%s</table>""", Html.join(runs.stream().map(run -> new RunView(run, status.zone()).renderRow())));
+                <th>Deadline<th class='number wide'>Outside<th class='number wide'>Trusted CPU%s</table>""", Html.join(runs.stream().map(run -> new RunView(run, status.zone()).renderRow())));
     }
 
     private Html renderOtherRuns(LeaderView view, Optional<RunSummary> shown) {

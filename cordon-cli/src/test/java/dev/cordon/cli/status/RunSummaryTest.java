@@ -99,6 +99,22 @@ class RunSummaryTest {
     }
 
     @Test
+    void driverThatOutlivesItsFailedJobCountsAsFailedWithThatJobsCause() {
+        JobReport job = createJob(0)
+                .setId(7)
+                .setState(JobState.JOB_STATE_FAILED)
+                .setFailure("no such column")
+                .build();
+        RunSummary summary = new RunSummary(
+                createRun(DRIVER_STATE_RUNNING).build(), List.of(job), false, Instant.ofEpochMilli(NOW_MILLIS));
+
+        assertThat(summary.getState()).isEqualTo(State.RUNNING);
+        assertThat(new RunText(summary, ZoneOffset.UTC).describeProgress()).isEqualTo("0 of 1 done, 1 failed");
+        assertThat(summary.listDrivers(DRIVER_STATE_FAILED).getFirst().getFailure())
+                .endsWith("job 7 has failed: no such column");
+    }
+
+    @Test
     void laterBatchDoesNotHideTheActiveRun() {
         Runs runs = Runs.newBuilder()
                 .setNowMillis(NOW_MILLIS)

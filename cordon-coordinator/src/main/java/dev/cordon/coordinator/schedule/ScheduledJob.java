@@ -6,12 +6,14 @@ import com.google.common.collect.Multiset;
 import dev.cordon.coordinator.JobCatalog.RunningJob;
 import dev.cordon.coordinator.block.CompactFile;
 import dev.cordon.protocol.JobPlans;
+import dev.cordon.protocol.job.ClusterLoad;
 import dev.cordon.protocol.job.ExternalWrite;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.job.Placement;
 import dev.cordon.protocol.job.PlacementReason;
+import dev.cordon.protocol.job.PoolCapacity;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.SealedCode;
 import java.util.BitSet;
@@ -250,6 +252,13 @@ final class ScheduledJob {
     void addTrustedMapCpu(long cpuNanos) {
         addTrustedCpu(cpuNanos);
         report.setCpuSecondsTrustedMap(report.getCpuSecondsTrustedMap() + cpuNanos / 1e9);
+    }
+
+    void recordCapacity(ClusterLoad load) {
+        PoolCapacity.Builder capacity = report.getCapacityBuilder();
+        capacity.setTrustedThreads(Math.max(capacity.getTrustedThreads(), load.getTrustedThreads()))
+                .setUntrustedThreads(Math.max(capacity.getUntrustedThreads(), load.getUntrustedThreads()))
+                .setLinkBytesPerSecond(Math.max(capacity.getLinkBytesPerSecond(), load.getLinkBytesPerSecond()));
     }
 
     void addReason(String reason) {

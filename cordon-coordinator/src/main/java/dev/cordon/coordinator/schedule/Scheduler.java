@@ -475,7 +475,9 @@ public final class Scheduler implements UntrustedPool.Listener {
             JobSchedulingException.runForJob(job, () -> checkJob(job, nowNanos, saves));
         }
         untrusted.tick(nowNanos);
-        MergePolicy.decide(jobs.getOrder(), getLoad().getTrustedThreads(), decision, untrusted.getLinkRate());
+        ClusterLoad load = getLoad();
+        jobs.getOrder().forEach(job -> job.recordCapacity(load));
+        MergePolicy.decide(jobs.getOrder(), load.getTrustedThreads(), decision, untrusted.getLinkRate());
         merges.tick();
         List<ScheduledJob> unfinished = Stream.concat(
                         jobs.getOrder().stream(),

@@ -159,6 +159,10 @@ class StatusPageTest {
                     .isEqualTo(PHONE_WIDTH);
         }
         browser.saveScreenshot("phone");
+        openPage("/runs", true);
+        assertThat(browser.measure("document.querySelector('th:nth-child(5)').offsetWidth"))
+                .as("the width of the verdicts' column")
+                .isPositive();
     }
 
     @Test
