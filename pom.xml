@@ -52,6 +52,9 @@
     <grpc.version>1.85.1</grpc.version>
     <jackson.version>2.23.0</jackson.version>
     <protobuf.version>4.36.2</protobuf.version>
+    <!-- One test class of a module at a time for every eight cores, and at least one. -->
+    <cordon.forkCount>0.125C</cordon.forkCount>
+    <cordon.skipUnitTests>false</cordon.skipUnitTests>
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading -Xmx3g -Duser.timezone=UTC -Duser.language=en -Duser.country=US</argLine>
   </properties>
 
@@ -349,6 +352,10 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
+          <configuration>
+            <forkCount>${cordon.forkCount}</forkCount>
+            <skip>${cordon.skipUnitTests}</skip>
+          </configuration>
         </plugin>
       </plugins>
     </pluginManagement>

@@ -10,7 +10,9 @@
   <artifactId>cordon-tests</artifactId>
   <description>Multi-process, fault and leak tests.</description>
   <properties>
+    <!-- Three test classes at a time for every eight cores, and at least one. -->
     <cordon.forkCount>0.375C</cordon.forkCount>
+    <cordon.skipClusterTests>false</cordon.skipClusterTests>
   </properties>
   <dependencies>
     <dependency>
@@ -31,11 +33,10 @@
   </dependencies>
   <build>
     <plugins>
-      <!-- Three test classes at a time for every eight cores, and at least one. -->
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>${cordon.forkCount}</forkCount>
+          <skip>${cordon.skipClusterTests}</skip>
           <!-- PowerLossTest observes syncs through an agent. -->
           <argLine>${argLine} -Djdk.attach.allowAttachSelf=true</argLine>
         </configuration>
