@@ -61,6 +61,12 @@ public final class ProcessStateRewriter extends MethodVisitor implements Opcodes
                     "java/sql/DriverManager.drivers" ->
                 super.visitMethodInsn(
                         INVOKESTATIC, Type.getInternalName(JdbcDrivers.class), "registerDrivers", "()V", false);
+            case "java/lang/Thread.<init>" -> {
+                // Only the constructor whose last parameter is inheritInheritableThreadLocals has a boolean.
+                if (descriptor.endsWith("Z)V")) {
+                    guardCall("java/lang/Thread$Builder", "inheritInheritableThreadLocals");
+                }
+            }
             case "java/util/TimeZone.setDefault", "java/util/Locale.setDefault" ->
                 callGuard("beforeSetDefault", "(Ljava/lang/Object;)V", DUP);
             case "java/lang/System.setProperty" ->
