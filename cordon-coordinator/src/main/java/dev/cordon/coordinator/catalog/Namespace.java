@@ -31,6 +31,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -401,13 +402,18 @@ final class Namespace {
     /** A hold also covers retired versions. A release does not: they were not rescanned. */
     int setHeld(SetHeld request) {
         getNode(request.getPath());
+        return setHeld(request.getPath(), request.getHeld(), _ -> true);
+    }
+
+    int setHeld(String path, boolean held, Predicate<FileEntry> isSelected) {
         int fileCount = 0;
-        for (FileVersion file : listVersions(request.getPath())) {
+        for (FileVersion file : listVersions(path)) {
             FileEntry metadata = file.getMetadata();
             if (metadata.hasTable()
-                    && metadata.getHeld() != request.getHeld()
-                    && (request.getHeld() || !file.isRetired())) {
-                file.setHeld(request.getHeld());
+                    && metadata.getHeld() != held
+                    && (held || !file.isRetired())
+                    && isSelected.test(metadata)) {
+                file.setHeld(held);
                 changedFiles.add(file);
                 fileCount += file.isRetired() ? 0 : 1;
             }

@@ -1,10 +1,12 @@
 package dev.cordon.coordinator.catalog;
 
 import dev.cordon.protocol.catalog.ChangeDictionary;
-import dev.cordon.protocol.catalog.SetHeld;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.storage.DictionaryPaths;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A recovery invalidates every earlier permission to leave the trusted pool, since a lost change may have withdrawn any of them.
@@ -16,7 +18,8 @@ record RecoveryHolds(Namespace namespace) {
 
     /**
      * Follows each log record. Also covers the recovery of an earlier release. If that release has opened the link since, it has held
-     * the files that a lost change had reached, so only the files that are still held get the mark.
+     * the files that a lost change had reached, so only the policies of the files that are still held are in doubt. All files of those
+     * policies are held, since one file without the mark would pass its policy on.
      */
     void applyIfDue(int formatVersion, long timeMillis) {
         RecoverySettings settings = namespace.getRecoverySettings();
@@ -24,16 +27,24 @@ record RecoveryHolds(Namespace namespace) {
             return;
         }
         if (settings.isLinkClosedByRecovery()) {
-            namespace.setHeld(SetHeld.newBuilder()
-                    .setPath(CatalogPaths.ROOT)
-                    .setHeld(true)
-                    .build());
+            namespace.setHeld(CatalogPaths.ROOT, true, _ -> true);
             revokeWords(timeMillis);
+        } else {
+            Set<String> policyHashes = streamHeldFiles()
+                    .map(file -> file.getMetadata().getTable().getPolicyHash())
+                    .collect(Collectors.toSet());
+            namespace.setHeld(
+                    CatalogPaths.ROOT,
+                    true,
+                    file -> policyHashes.contains(file.getTable().getPolicyHash()));
         }
-        namespace.listVersions(CatalogPaths.ROOT).stream()
+        streamHeldFiles().forEach(FileVersion::markPolicyUnconfirmed);
+    }
+
+    private Stream<FileVersion> streamHeldFiles() {
+        return namespace.listVersions(CatalogPaths.ROOT).stream()
                 .filter(file ->
-                        file.getMetadata().hasTable() && file.getMetadata().getHeld())
-                .forEach(FileVersion::markPolicyUnconfirmed);
+                        file.getMetadata().hasTable() && file.getMetadata().getHeld());
     }
 
     private void revokeWords(long timeMillis) {

@@ -93,6 +93,9 @@ class RecoveryHoldsTest {
     void upgradeMarksTheFilesThatAreStillHeldAfterAnEarlierRecovery(boolean wasRecovered) {
         driver.formatVersion = 6;
         driver.replaceFiles(driver.createFile("/released", "bb", "released"));
+        FileEntry.Builder otherPolicy = driver.getFile("/released", 0).toBuilder();
+        otherPolicy.getTableBuilder().setPolicyHash("other");
+        driver.replaceFiles(otherPolicy.build(), driver.createFile("/same-policy", "cc", "same"));
         if (wasRecovered) {
             recoverCatalog("first");
         }
@@ -103,6 +106,7 @@ class RecoveryHoldsTest {
         driver.formatVersion = CatalogFormat.VERSION;
         driver.apply(LogRecord.newBuilder().setPadding(ByteString.EMPTY));
         assertThat(describeFile("/table")).isEqualTo("held=true unconfirmed=" + wasRecovered);
+        assertThat(describeFile("/same-policy")).isEqualTo("held=" + wasRecovered + " unconfirmed=" + wasRecovered);
         assertThat(describeFile("/released")).isEqualTo("held=false unconfirmed=false");
     }
 
