@@ -1,11 +1,14 @@
 package dev.cordon.cli;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.cordon.api.Compression;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.ingest.table.DomainProposal;
+import dev.cordon.ingest.table.JsonColumns;
 import dev.cordon.ingest.table.Schema;
 import dev.cordon.loader.Source;
 import dev.cordon.loader.SourceList;
@@ -28,7 +31,7 @@ final class PolicyCommand {
 
     // These match a column's name as words in lower case.
     private static final Pattern SUBJECT = Pattern.compile(
-            "(patient|pat|pt|person|member|subject)( ?(id|key|no|num|number|mrn))?|mrn|medical record n\\w+");
+            "(patient|pat|pt|person|member|subject)( ?(id|key|no|num|number|mrn|reference))?|mrn|medical record n\\w+");
     private static final Pattern PERSON_NAME =
             Pattern.compile("((patient|pat|pt|person|member|guarantor|contact|spouse|mother|father) ?)?"
                     + "((full|first|middle|last|given|family|maiden|sur) ?)?name|first|middle|last|maiden");
@@ -65,9 +68,14 @@ final class PolicyCommand {
         if (titleRowCount != null) {
             policy.append("title_rows: ").append(titleRowCount).append('\n');
         }
-        SourceList sources = new SourceList(PolicyParser.parse(policy.toString()), "/");
-        sources.addFile(file, file.toString(), name);
-        Source source = sources.getSources().getFirst();
+        Source source = openSource(file, policy.toString());
+        if (source.readSchema().getPolicy().format() == Policy.Format.JSONL) {
+            ObjectNode paths = JsonNodeFactory.instance.objectNode();
+            source.readFirstBatch()
+                    .map(JsonColumns::listValuePaths)
+                    .ifPresent(found -> found.forEach(path -> paths.put(path, "sensitive")));
+            source = openSource(file, policy + "columns: " + paths);
+        }
         Schema schema = source.readSchema();
         Table table = schema.getTable();
         StringBuilder columns = new StringBuilder("""
@@ -111,6 +119,12 @@ final class PolicyCommand {
         return 0;
     }
 
+    private static Source openSource(Path file, String policy) throws IOException {
+        SourceList sources = new SourceList(PolicyParser.parse(policy), "/");
+        sources.addFile(file, file.toString(), String.valueOf(file.getFileName()));
+        return sources.getSources().getFirst();
+    }
+
     /** Guesses from the names alone. */
     private static String proposeKeys(List<String> names, String fileName) {
         List<String> subjects = selectNames(names, SUBJECT);
@@ -144,7 +158,7 @@ final class PolicyCommand {
     }
 
     private static String quoteName(String name) {
-        return name.matches("[A-Za-z_]\\w*") ? name : TextNode.valueOf(name).toString();
+        return name.matches("[A-Za-z_][\\w.]*") ? name : TextNode.valueOf(name).toString();
     }
 
     private static Policy.Format guessFormat(String fileName) {

@@ -6,11 +6,18 @@ public sealed interface RecordLayout {
     record Delimited(char delimiter) implements RecordLayout {}
 
     /**
-     * A record is a JSON object. A field is the member's token as written, and is empty for an absent member. A nested
-     * value is only its first character, and a question mark precedes the token of a member whose name is spelled
-     * differently from its column's.
+     * A record is a JSON object. A field is the member's value as written, and is empty for an absent member. A question
+     * mark precedes the value of a member whose name is spelled differently from its column's. In a sensitive column, an
+     * array or object is only its first character.
+     *
+     * <p>The members of a nested object may be columns too. Its own field is then <code>{</code>, {@code [} and the length
+     * for an array of objects, {@code [} for any other array, {@code null}, or {@code ?} for another value. Below an array, a
+     * field has one entry for each of the parent's objects, and {@link #SEPARATOR} precedes each entry.
      */
-    record JsonMembers() implements RecordLayout {}
+    record JsonMembers() implements RecordLayout {
+        /** It cannot occur in JSON text. It also joins the member names in the name of an original block's column. */
+        public static final char SEPARATOR = '\u001F';
+    }
 
     /** The fields do not determine what a parser reads from the record, so no mapper runs on them. */
     record Opaque() implements RecordLayout {}

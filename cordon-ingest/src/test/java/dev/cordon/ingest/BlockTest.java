@@ -90,7 +90,6 @@ class BlockTest {
             csv   | Ng,7,12,                          | " subtotal:",7,12,
             csv   | Okafor,A,1,~,Okafor,12,           | Subtotal,A,1,~,Subtotal,12,
             jsonl | {"name":"a\\u00e9","charge":1}    | {"name":"a\\ud83d","charge":1}
-            jsonl | {"ward":"B2","labels":"ward"}     | {"ward":{"bed":["B2"]},"labels":"ward"}
             """)
     void withheldContentDoesNotDecideWhetherARecordIsARow(String format, String ordinary, String irregular)
             throws IOException {

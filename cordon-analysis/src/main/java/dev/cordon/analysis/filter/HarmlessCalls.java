@@ -43,6 +43,7 @@ final class HarmlessCalls {
     private static final String WRITABLE = "org/apache/hadoop/io/(Text|WritableUtils|(?!\\w*Map)\\w*Writable)";
     private static final String IO = "java/io/\\w*(Reader|Writer|Stream|DataInput|DataOutput)";
     private static final String CSV_FORMAT = "org/apache/commons/csv/CSVFormat.*";
+    private static final String BINDING_MODELS = "dev/cordon/runtime/symbolic/BindingModels";
     private static final String JSON = "com/(fasterxml/jackson/databind|google/gson)/.*|dev/cordon/runtime/gson/.*";
 
     private record Rule(CallKind kind, Pattern owners, Pattern names) {}
@@ -56,6 +57,8 @@ final class HarmlessCalls {
             createRule(INDEPENDENT, ".*", "getClass"),
             createRule(INDEPENDENT, "java/lang/Enum|java/time/.*", "ordinal"),
             createRule(INDEPENDENT, join(STRING, BUILDER, COLLECTION, JSON, ".*/CSVRecord"), "length|size"),
+            // They give an index or a length, and their constants are the names of members.
+            createRule(INDEPENDENT, BINDING_MODELS, "beginRecord|findObject|countElements"),
             // The content of a file is not derived from its path.
             createRule(INDEPENDENT, "java/nio/file/Files|java/io/File(Reader|InputStream)", ".*"),
             createRule(INDEPENDENT, "org/apache/hadoop/fs/FileSystem", "open"),
@@ -99,6 +102,7 @@ final class HarmlessCalls {
             createRule(SELECTION, CSV_FORMAT, "(set|with)Header"),
             createRule(SELECTION, "java/util/Objects", "requireNonNull"),
             createRule(SELECTION, JSON, "as(Text|Int|Long|Double)|read(Tree|Value)|parse(String)?"),
+            createRule(SELECTION, BINDING_MODELS, "readTree"),
             createRule(SELECTION, IO + "|" + WRITABLE, "read\\w*|getBytes"),
             createRule(LOOKUP, COLLECTION + "|" + JSON, "get|getOrDefault|getProperty|path|has|hasNonNull"),
             createRule(LOOKUP, "java/lang/Enum", "valueOf"),

@@ -9,7 +9,6 @@ import dev.cordon.ingest.label.WithholdingReason;
 import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
-import dev.cordon.protocol.files.TableColumn;
 import dev.cordon.protocol.ingest.RecordLabels;
 import java.util.stream.IntStream;
 
@@ -33,8 +32,8 @@ public final class BlockEncoder {
         schema = records.schema();
         parser = records.createParser();
         writer = new OriginalWriter(
-                schema.getTable().getColumnsList().stream()
-                        .map(TableColumn::getName)
+                IntStream.range(0, schema.getColumnCount())
+                        .mapToObj(schema::getStoredName)
                         .toList(),
                 column -> schema.getColumn(column).isSensitive(),
                 schema.getLayout(),

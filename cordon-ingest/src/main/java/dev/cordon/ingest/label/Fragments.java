@@ -269,12 +269,15 @@ final class Fragments {
             depth += CharMatcher.is('{').countIn(values) - CharMatcher.is('}').countIn(values);
             String name = line.substring(nameStart, nameEnd.start());
             if (depth > 1) {
-                // The members of a nested object have no class of their own.
-                column = NO_COLUMN;
-                fragments.add(new Fragment(CharMatcher.is('"').trimFrom(name.strip()), parentColumn, true, true));
+                // The depth is in doubt, so a nested member that may leave counts as unlisted.
+                column = schema.findSensitiveMember(parentColumn, name);
+                String key = CharMatcher.is('"').trimFrom(name.strip());
+                if (!schema.isCommonName(key)) {
+                    fragments.add(new Fragment(key, parentColumn, true, true));
+                }
             } else {
-                column = schema.findSimilarColumn(name);
-                parentColumn = column;
+                parentColumn = schema.findSimilarColumn(name);
+                column = parentColumn >= 0 && schema.isStructure(parentColumn) ? NO_COLUMN : parentColumn;
             }
         }
         addValues(line.substring(start), column, schema, fragments);

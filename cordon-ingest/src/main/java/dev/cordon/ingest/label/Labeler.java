@@ -122,7 +122,7 @@ public final class Labeler {
                 addExcludedRecord(length, Exclusion.IRREGULAR_JSON);
                 return;
             } else if (reason == null) {
-                weight += record.getFieldLength(index);
+                weight += record.getFieldWeight(index);
                 hash = hashField(hash, index);
                 continue;
             }

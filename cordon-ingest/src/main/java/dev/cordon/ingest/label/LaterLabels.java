@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import dev.cordon.format.BlockView;
 import dev.cordon.format.ColumnVector;
 import dev.cordon.format.FieldBytes;
@@ -14,7 +16,9 @@ import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.Schema;
 import java.io.IOException;
 import java.nio.charset.Charset;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +33,8 @@ public final class LaterLabels {
     private final Charset encoding;
     private final NormalizedText text = new NormalizedText();
     private final FieldBytes field = new FieldBytes();
+    /** The values and names within the array, object or entries of the JSON field that was read last. */
+    private final List<String> nestedTexts = new ArrayList<>();
 
     private LaterLabels(
             BlockView sanitized,
@@ -83,6 +89,13 @@ public final class LaterLabels {
     private boolean occurInField(ColumnVector vector, int row, int columnIndex, Subject subject) {
         Schema.Column column = schema.getColumn(columnIndex);
         readField(vector, row);
+        for (String nested : nestedTexts) {
+            byte[] bytes = nested.getBytes(UTF_8);
+            text.setText(bytes, 0, bytes.length, UTF_8);
+            if (occurInText(column, subject)) {
+                return true;
+            }
+        }
         // No later label makes a missing value a copy.
         if (schema.isNullMarker(field.array, field.offset, field.length)) {
             return false;
@@ -115,24 +128,34 @@ public final class LaterLabels {
     private void readField(ColumnVector vector, int row) {
         vector.readField(row, field);
         if (hasJsonTokens) {
-            // A question mark precedes the token of a member whose name has another case.
-            String token =
-                    CharMatcher.is('?').trimLeadingFrom(new String(field.array, field.offset, field.length, UTF_8));
-            field.array = decodeToken(token).getBytes(UTF_8);
+            field.array = decodeToken(new String(field.array, field.offset, field.length, UTF_8))
+                    .getBytes(UTF_8);
             field.offset = 0;
             field.length = field.array.length;
         }
     }
 
-    private static String decodeToken(String token) {
-        if (!token.startsWith("\"")) {
-            return token.equals("null") ? "" : token;
+    private String decodeToken(String token) {
+        List<String> values = new ArrayList<>(1);
+        nestedTexts.clear();
+        for (String entry : Splitter.on(RecordLayout.JsonMembers.SEPARATOR).split(token)) {
+            // A question mark precedes the token of a member whose name has another case.
+            try (JsonParser parser = JSON.createParser(CharMatcher.is('?').trimLeadingFrom(entry))) {
+                for (JsonToken kind = parser.nextToken(); kind != null; kind = parser.nextToken()) {
+                    if (kind == JsonToken.FIELD_NAME) {
+                        nestedTexts.add(parser.getText());
+                    } else if (kind.isScalarValue() && kind != JsonToken.VALUE_NULL) {
+                        values.add(parser.getText());
+                    }
+                }
+            } catch (IOException e) {
+                values.add(entry);
+            }
         }
-        try (JsonParser parser = JSON.createParser(token)) {
-            return String.valueOf(parser.nextTextValue());
-        } catch (IOException e) {
-            return token;
+        if (values.size() > 1) {
+            nestedTexts.addAll(values);
         }
+        return String.join(";", values);
     }
 
     private Subject readSubject(int row) {
@@ -145,7 +168,8 @@ public final class LaterLabels {
         }
         subjects.readField(row, field);
         if (schema.getPolicy().format() == Policy.Format.JSONL
-                && new String(field.array, field.offset, field.length, UTF_8).matches("\\??[{\\[]")) {
+                && new String(field.array, field.offset, field.length, UTF_8)
+                        .matches("\\x1F?\\??[{\\[]|(?s)\\x1F.*\\x1F.*")) {
             return Subject.ANY;
         }
         readField(subjects, row);

@@ -3,6 +3,7 @@ package dev.cordon.ingest.policy;
 import com.google.common.base.CaseFormat;
 import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
+import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.protocol.files.ColumnClass;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -104,6 +105,32 @@ public record Policy(
             }
         }
         return result;
+    }
+
+    /** Whether the policy lists one of a nested field's {@code paths}, and so lets the members within it leave. */
+    public boolean releasesMembers(List<String> paths) {
+        return getNestedClass(paths) != ColumnClass.COLUMN_CLASS_SENSITIVE
+                && paths.stream().map(Policy::normalizeName).anyMatch(columns::containsKey);
+    }
+
+    /** Refuses a class for the last of {@code paths} that a sensitive field above it overrides. */
+    public void verifyNestedClass(List<String> paths) throws InvalidInputException {
+        String path = normalizeName(paths.getLast());
+        if (paths.size() > 1
+                && columns.getOrDefault(path, ColumnClass.COLUMN_CLASS_SENSITIVE) != ColumnClass.COLUMN_CLASS_SENSITIVE
+                && getNestedClass(paths) == ColumnClass.COLUMN_CLASS_SENSITIVE) {
+            throw new InvalidInputException("the policy lets '" + path + "' leave, but a field"
+                    + " above it is sensitive, which applies to all below; list its members instead");
+        }
+    }
+
+    /** Refuses the keys that need a value for {@code path}, which has members. */
+    public void verifyStructure(String path) throws InvalidInputException {
+        if (path.equals(subject) || path.equals(labelColumn) || domains.containsKey(path)) {
+            throw new InvalidInputException(
+                    "'" + path
+                            + "' has members, so it cannot be the subject or the label_column, or have a domain; name one member");
+        }
     }
 
     /** The delimiters that a file may have, the default first. */

@@ -2,8 +2,6 @@ package dev.cordon.ingest.table;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import dev.cordon.format.BlockLimits;
 import dev.cordon.format.ByteOrderMark;
 import dev.cordon.format.typed.RecordType;
@@ -12,17 +10,12 @@ import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.policy.Policy.Format;
 import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.files.TableColumn;
-import java.io.IOException;
 import java.nio.charset.Charset;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
@@ -31,7 +24,6 @@ import java.util.zip.Inflater;
  * Binds a policy to a file, from the file's first bytes. A file whose header or delimiter is ambiguous is refused.
  */
 final class HeaderReader {
-    private static final int SAMPLE_RECORDS = 1_000;
     private static final int BINARY_CHECK_BYTES = 4_096;
 
     /** The magic numbers of gzip, bzip2, zstd, xz and zip. */
@@ -91,7 +83,7 @@ final class HeaderReader {
                                 String.valueOf(DelimiterSearch.findDelimiter(policy, delimited)),
                                 0,
                                 start);
-            case JSONL -> bindColumns(findMemberNames(), "", 0, start);
+            case JSONL -> bindMembers();
             case TEXT ->
                 bindColumns(
                         policy.columns().isEmpty()
@@ -155,52 +147,17 @@ final class HeaderReader {
                 header.fields(), String.valueOf(header.delimiter()), search.countTitleRows(header), header.end());
     }
 
-    /** The policy's columns, then the other members of the first records, each as it is first spelled. */
-    private List<String> findMemberNames() throws InvalidInputException {
-        Map<String, String> spellings = new LinkedHashMap<>();
-        LineParser lines = new LineParser(head, start, head.length, encoding);
-        for (int count = 0; count < SAMPLE_RECORDS && lines.parseNextRecord(); count++) {
-            parseMemberNames(lines.getFieldText(0))
-                    .forEach(name -> spellings.putIfAbsent(Policy.normalizeName(name), name));
-        }
-        Set<String> members = spellings.keySet();
-        Set<String> missing = policy.listRequiredColumns();
-        missing.removeAll(members);
-        // Spark omits a null member. If the policy names every member, none can be a missing column under another name.
-        if (!members.isEmpty() && policy.listNamedColumns().containsAll(members)) {
-            missing.removeIf(name -> !name.equals(policy.labelColumn()) && !name.equals(policy.subject()));
-        }
-        if (!missing.isEmpty()) {
-            throw new InvalidInputException(
-                    "none of the first " + SAMPLE_RECORDS
-                            + " lines is a JSON object with the policy's columns " + missing
-                            + "; write one object on each line, not an array, and list a column under 'optional' if it may be absent");
-        }
-        Set<String> names = policy.listNamedColumns();
-        Set<String> listedNames = names.stream()
-                .filter(members::contains)
-                .map(Schema::simplifyName)
-                .collect(Collectors.toSet());
-        // A member that differs from a listed one only in punctuation makes its record malformed.
-        members.stream()
-                .filter(name -> !listedNames.contains(Schema.simplifyName(name)))
-                .forEach(names::add);
-        return names.stream().map(name -> spellings.getOrDefault(name, name)).toList();
-    }
-
-    private static List<String> parseMemberNames(String line) {
-        List<String> names = new ArrayList<>();
-        try (JsonParser parser = JsonLinesParser.JSON.createParser(line)) {
-            boolean object = parser.nextToken() == JsonToken.START_OBJECT;
-            while (object && parser.nextToken() == JsonToken.FIELD_NAME) {
-                names.add(parser.currentName());
-                parser.nextToken();
-                parser.skipChildren();
-            }
-            return names;
-        } catch (IOException e) {
-            return List.of();
-        }
+    private Header bindMembers() throws InvalidInputException {
+        List<TableColumn> columns =
+                new JsonColumns(policy, new LineParser(head, start, head.length, encoding)).listColumns();
+        Table.Builder table = createTable(
+                        columns.stream().map(TableColumn::getName).toList(), "", 0)
+                .clearColumns()
+                .addAllColumns(columns);
+        Schema schema = new Schema(table.build(), policy);
+        table.addAllCommonNames(
+                JsonColumns.findCommonNames(schema, new JsonLinesParser(head, start, head.length, schema)));
+        return new Header(new Schema(table.build(), policy), start);
     }
 
     private Header bindTypedHeader(TypedHeader header) throws InvalidInputException {

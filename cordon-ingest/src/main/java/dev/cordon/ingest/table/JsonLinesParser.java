@@ -1,34 +1,56 @@
 package dev.cordon.ingest.table;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import dev.cordon.format.RecordLayout.JsonMembers;
+import dev.cordon.ingest.policy.Policy;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One JSON object on each line. A field is a member's unescaped text, and is empty for a null or absent member. The
- * values of a member that is not a column, and those nested in a labeled field, are further fields, and sensitive.
- * A record that nests values in any other field counts as misquoted, since the policy cannot classify them.
+ * values of a member that is not a column, and those nested in a labeled field, are further fields, and sensitive. The
+ * values nested in any other field are its entries. If only the policy's default would let them leave, the record counts
+ * as misquoted.
  */
 final class JsonLinesParser extends LineParser {
     static final JsonFactory JSON = new JsonFactory();
 
     private final Schema schema;
     private final int labelColumn;
-    private final BitSet seenColumns = new BitSet();
+    private final String[] memberNames;
+    /** By normalized name, for the record and then for each column. */
+    private final List<Map<String, Integer>> childrenByName = new ArrayList<>();
+
+    private final BitSet classifiesMembers = new BitSet();
+    /** For each column, the last object that had it. */
+    private final long[] objectSerials;
+
+    private long objectCount;
     private final Map<Integer, List<String>> nestedValues = new TreeMap<>();
     private final SetMultimap<Integer, String> mapKeysByColumn = LinkedHashMultimap.create();
+    private final SetMultimap<Integer, String> unlabeledNames = LinkedHashMultimap.create();
+    /** The columns whose value in this record is an array or object; after parsing, those that have entries. */
+    private final BitSet containerColumns = new BitSet();
+
+    private final Map<Integer, StringBuilder> repeatedTokens = new HashMap<>();
     private int firstMapKeyField;
     private final Map<Integer, Integer> parentColumnsByField = new HashMap<>();
     private byte[] data = new byte[1024];
@@ -37,6 +59,7 @@ final class JsonLinesParser extends LineParser {
     private final int[] tokenLengths;
     private final int[] shapes;
     private boolean isStorable;
+    private String line = "";
 
     JsonLinesParser(byte[] bytes, int start, int end, Schema schema) {
         super(bytes, start, end, schema.getEncoding());
@@ -44,6 +67,20 @@ final class JsonLinesParser extends LineParser {
         tokenStarts = new int[schema.getColumnCount()];
         tokenLengths = new int[schema.getColumnCount()];
         shapes = new int[schema.getColumnCount()];
+        objectSerials = new long[schema.getColumnCount()];
+        memberNames = new String[schema.getColumnCount()];
+        for (int column = 0; column < memberNames.length; column++) {
+            memberNames[column] = schema.getMemberName(column);
+            classifiesMembers.set(column, !schema.getColumn(column).isSensitive() && schema.classifiesMembers(column));
+        }
+        for (int parent = -1; parent < memberNames.length; parent++) {
+            Map<String, Integer> children = new HashMap<>();
+            int nestedEnd = parent < 0 ? memberNames.length : schema.getNestedEnd(parent);
+            for (int child = parent + 1; child < nestedEnd; child = schema.getNestedEnd(child)) {
+                children.put(Policy.normalizeName(memberNames[child]), child);
+            }
+            childrenByName.add(children);
+        }
         labelColumn = schema.getLabelColumn();
     }
 
@@ -51,23 +88,25 @@ final class JsonLinesParser extends LineParser {
     int parseFields() {
         int end = ByteSearch.findLineEnd(bytes, recordStart, limit);
         dataSize = 0;
-        String line = new String(bytes, recordStart, end - recordStart, encoding);
+        line = new String(bytes, recordStart, end - recordStart, encoding);
         if (line.isBlank()) {
             status = Status.BLANK;
-        } else if (!parseObject(line)) {
+        } else if (!parseLine()) {
             status = Status.MISALIGNED;
             fieldCount = 0;
         }
         return end;
     }
 
-    private boolean parseObject(String line) {
+    private boolean parseLine() {
         for (int column = 0; column < schema.getColumnCount(); column++) {
             addField(0, 0);
         }
-        seenColumns.clear();
         nestedValues.clear();
         mapKeysByColumn.clear();
+        unlabeledNames.clear();
+        containerColumns.clear();
+        repeatedTokens.clear();
         parentColumnsByField.clear();
         Arrays.fill(tokenStarts, 0);
         Arrays.fill(tokenLengths, 0);
@@ -77,27 +116,14 @@ final class JsonLinesParser extends LineParser {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 return false;
             }
-            while (parser.nextToken() == JsonToken.FIELD_NAME) {
-                String name = parser.currentName();
-                int column = schema.findColumn(name);
-                // A damaged name must not turn the value of a public member into a labeled one.
-                if (column >= 0 ? seenColumns.get(column) : schema.findSimilarColumn(name) >= 0) {
-                    return false;
-                }
-
-                parser.nextToken();
-                if (column < 0) {
-                    addUnlistedValues(readScalars(parser, column));
-                } else {
-                    seenColumns.set(column);
-                    parseMember(parser, line, name, column);
-                }
-            }
-            nestedValues.forEach(this::addNestedValues);
+            parseObject(parser, -1, false);
+            repeatedTokens.forEach((column, token) -> setToken(column, token.toString(), false));
+            classifyNestedValues();
             firstMapKeyField = fieldCount;
             mapKeysByColumn.forEach((column, key) -> {
-                parentColumnsByField.put(fieldCount, column);
-                addField(appendText(key), dataSize);
+                if (!schema.isCommonName(key)) {
+                    addLabeledValue(column, key);
+                }
             });
             return parser.nextToken() == null;
         } catch (IOException e) {
@@ -105,31 +131,106 @@ final class JsonLinesParser extends LineParser {
         }
     }
 
-    private void parseMember(JsonParser parser, String line, String name, int column) throws IOException {
-        JsonToken kind = parser.currentToken();
-        String token = kind == JsonToken.VALUE_STRING ? readStringToken(parser, line, column) : parser.getText();
-        boolean isPlain = kind.isScalarValue() && kind != JsonToken.VALUE_NULL && (shapes[column] & HAS_ESCAPE) == 0;
-        boolean hasExactName = schema.getTable().getColumns(column).getName().equals(name);
-        tokenStarts[column] = appendText(hasExactName ? token : "?" + token);
-        tokenLengths[column] = dataSize - tokenStarts[column];
-        shapes[column] &= hasExactName ? -1 : NOT_STORABLE;
-        if (isPlain && hasExactName) {
-            int quoteLength = kind == JsonToken.VALUE_STRING ? 1 : 0;
-            setField(column, tokenStarts[column] + quoteLength, dataSize - quoteLength);
-            return;
+    /** @param parent the object's column, or -1 for the record */
+    private void parseObject(JsonParser parser, int parent, boolean isRepeated) throws IOException {
+        long serial = ++objectCount;
+        for (int child = parent + 1;
+                isRepeated && child < schema.getNestedEnd(parent);
+                child = schema.getNestedEnd(child)) {
+            repeatedTokens.computeIfAbsent(child, _ -> new StringBuilder()).append(JsonMembers.SEPARATOR);
         }
-        List<String> values = readScalars(parser, column);
-        boolean isNested = kind.isStructStart() && column != labelColumn;
-        if (!isNested || !schema.getColumn(column).isSensitive()) {
-            setField(column, appendText(String.join(";", values)), dataSize);
-        }
-        if (isNested) {
-            nestedValues.put(column, values);
+        while (parser.nextToken() == JsonToken.FIELD_NAME) {
+            String name = parser.currentName();
+            int column = findChild(parent, name);
+            // A damaged name must not turn the value of a public member into a labeled one.
+            if (column >= 0 ? objectSerials[column] == serial : parent < 0 && schema.findSimilarColumn(name) >= 0) {
+                throw new JsonParseException(parser, "A member's name is repeated or damaged");
+            }
+            parser.nextToken();
+            if (column < 0) {
+                if (parent >= 0) {
+                    mapKeysByColumn.put(parent, name);
+                }
+                readScalars(parser, parent).forEach(value -> addLabeledValue(parent, value));
+                continue;
+            }
+            objectSerials[column] = serial;
+            String prefix = memberNames[column].equals(name) ? "" : "?";
+            if (schema.isStructure(column)) {
+                setToken(column, prefix + parseStructure(parser, column, isRepeated), isRepeated);
+            } else {
+                parseValue(parser, column, prefix, isRepeated);
+            }
         }
     }
 
+    private int findChild(int parent, String name) {
+        Map<String, Integer> children = childrenByName.get(parent + 1);
+        Integer column = children.get(name);
+        return column != null ? column : children.getOrDefault(Policy.normalizeName(name), -1);
+    }
+
+    /** Parses a value whose members are columns, and returns its token. */
+    private String parseStructure(JsonParser parser, int column, boolean isRepeated) throws IOException {
+        if (parser.currentToken() == JsonToken.START_OBJECT) {
+            parseObject(parser, column, isRepeated);
+            return "{";
+        }
+        if (parser.currentToken() == JsonToken.START_ARRAY) {
+            int length = 0;
+            boolean hasOnlyObjects = true;
+            for (; parser.nextToken() != JsonToken.END_ARRAY; length++) {
+                hasOnlyObjects &= parseStructure(parser, column, true).equals("{");
+            }
+            return hasOnlyObjects ? "[" + length : "[";
+        }
+        readScalars(parser, column).forEach(value -> addLabeledValue(column, value));
+        return parser.currentToken() == JsonToken.VALUE_NULL ? "null" : "?";
+    }
+
+    private void parseValue(JsonParser parser, int column, String prefix, boolean isRepeated) throws IOException {
+        JsonToken kind = parser.currentToken();
+        String token = kind == JsonToken.VALUE_STRING ? readStringToken(parser, column) : parser.getText();
+        boolean isPlain = kind.isScalarValue() && kind != JsonToken.VALUE_NULL && (shapes[column] & HAS_ESCAPE) == 0;
+        if (isPlain && prefix.isEmpty() && !isRepeated) {
+            int quoteLength = kind == JsonToken.VALUE_STRING ? 1 : 0;
+            setToken(column, token, false);
+            setField(column, tokenStarts[column] + quoteLength, dataSize - quoteLength);
+            return;
+        }
+        shapes[column] &= isRepeated ? 0 : prefix.isEmpty() ? -1 : NOT_STORABLE;
+        int start = (int) parser.currentTokenLocation().getCharOffset();
+        List<String> values = readScalars(parser, column);
+        if (kind.isStructStart()) {
+            containerColumns.set(column);
+            if (!schema.getColumn(column).isSensitive()) {
+                token = line.substring(
+                        start, (int) parser.currentTokenLocation().getCharOffset() + 1);
+            }
+        }
+        setToken(column, prefix + token, isRepeated);
+        if (kind.isStructStart() || isRepeated) {
+            nestedValues.computeIfAbsent(column, _ -> new ArrayList<>()).addAll(values);
+        } else {
+            setText(column, values);
+        }
+    }
+
+    private void setToken(int column, String token, boolean isRepeated) {
+        if (isRepeated) {
+            Objects.requireNonNull(repeatedTokens.get(column)).append(token);
+        } else {
+            tokenStarts[column] = appendText(token);
+            tokenLengths[column] = dataSize - tokenStarts[column];
+        }
+    }
+
+    private void setText(int column, List<String> values) {
+        setField(column, appendText(String.join(";", values)), dataSize);
+    }
+
     /** Returns the current string as it is written, and sets the column's shape. */
-    private String readStringToken(JsonParser parser, String line, int column) throws IOException {
+    private String readStringToken(JsonParser parser, int column) throws IOException {
         int textLength = parser.getTextLength();
         int start = (int) parser.currentTokenLocation().getCharOffset();
         int end = start + 1;
@@ -145,26 +246,61 @@ final class JsonLinesParser extends LineParser {
         return line.substring(start, end + 1);
     }
 
-    private void addUnlistedValues(List<String> values) {
-        values.forEach(value -> addField(appendText(value), dataSize));
+    /** Adds a field beyond the columns. {@code column} encloses it, or is -1. */
+    private void addLabeledValue(int column, String value) {
+        parentColumnsByField.put(fieldCount, column);
+        addField(appendText(value), dataSize);
     }
 
-    /** Takes the values nested in a column, once the record's label has been parsed. */
-    private void addNestedValues(int column, List<String> values) {
-        if (!schema.getColumn(column).isSensitive()) {
-            if (labelColumn < 0
-                    || schema.listLabeledColumns(getFieldText(labelColumn))
-                            .noneMatch(index -> index == column || index < 0)) {
-                status = Status.MISQUOTED;
-                mapKeysByColumn.removeAll(column);
-                return;
+    /** Takes the values nested in the columns, once the record's label has been parsed. */
+    private void classifyNestedValues() {
+        if (nestedValues.remove(labelColumn) instanceof List<String> names) {
+            setText(labelColumn, names);
+        }
+        int[] labeledColumns = labelColumn < 0 || nestedValues.isEmpty()
+                ? new int[0]
+                : schema.listLabeledColumns(getFieldText(labelColumn)).toArray();
+        for (int column : List.copyOf(nestedValues.keySet())) {
+            List<String> values = listNestedValues(column);
+            if (!containerColumns.get(column) && values.size() <= 1) {
+                setText(column, values);
+                nestedValues.remove(column);
+                continue;
             }
-            shapes[column] = NOT_STORABLE;
+            boolean isSensitive = schema.getColumn(column).isSensitive();
+            if (!isSensitive) {
+                setText(column, values);
+            }
+            if (isSensitive || IntStream.of(labeledColumns).anyMatch(index -> index == column || index < 0)) {
+                values.forEach(value -> addLabeledValue(column, value));
+                containerColumns.clear(column);
+                continue;
+            }
+            if (containerColumns.get(column) && !classifiesMembers.get(column)) {
+                status = Status.MISQUOTED;
+            }
+            containerColumns.set(column);
+            unlabeledNames.putAll(column, mapKeysByColumn.removeAll(column));
         }
-        for (int index = 0; index < values.size(); index++) {
-            parentColumnsByField.put(fieldCount + index, column);
-        }
-        addUnlistedValues(values);
+    }
+
+    /** The names within the record's values that may leave. */
+    Collection<String> listUnlabeledNames() {
+        return unlabeledNames.values();
+    }
+
+    @Override
+    public @Nullable RecordParser parseEntries(int field) {
+        return containerColumns.get(field) && field != labelColumn
+                ? new TextFields(Stream.concat(listNestedValues(field).stream(), unlabeledNames.get(field).stream())
+                        .toList())
+                : null;
+    }
+
+    @Override
+    public int getFieldWeight(int index) {
+        boolean isNested = containerColumns.get(index) || repeatedTokens.containsKey(index);
+        return isNested ? tokenLengths[index] : getFieldLength(index);
     }
 
     @Override

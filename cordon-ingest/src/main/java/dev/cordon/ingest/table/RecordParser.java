@@ -144,6 +144,11 @@ public abstract sealed class RecordParser permits DelimitedParser, LineParser {
         return getFieldLength(index);
     }
 
+    /** About the bytes that a block stores for the column. */
+    public int getFieldWeight(int index) {
+        return getFieldLength(index);
+    }
+
     /** The column in whose array or object a field beyond the columns is nested, or -1. */
     public int findParentColumn(int field) {
         return -1;
@@ -154,7 +159,7 @@ public abstract sealed class RecordParser permits DelimitedParser, LineParser {
         return false;
     }
 
-    /** A record whose fields are the entries of a field below a list; null if there is no list, or the field is empty. */
+    /** A record whose fields are the entries of a field below a list, or the values and names nested in it; null if it has none. */
     public @Nullable RecordParser parseEntries(int field) {
         return null;
     }

@@ -2,6 +2,7 @@ package dev.cordon.ingest.table;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import dev.cordon.format.FieldBytes;
 import dev.cordon.format.RecordLayout;
@@ -15,10 +16,13 @@ import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.files.TableColumn;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,6 +43,11 @@ public final class Schema {
     /** The columns at and below each dotted path of {@link #recordType}. */
     private final ListMultimap<String, Integer> indexesByPath = ArrayListMultimap.create();
 
+    /** For each column, its name and those of the columns above it, outermost first and as the table spells them. */
+    private final List<List<String>> pathsByColumn = new ArrayList<>();
+
+    private final int[] nestedEnds;
+    private final Set<String> commonNames;
     private final Column[] columns;
     private final Map<String, Integer> indexByName = new HashMap<>();
     private final Map<String, Integer> indexBySimpleName = new HashMap<>();
@@ -72,6 +81,26 @@ public final class Schema {
         recordType = table.getRecordType().isEmpty() ? null : RecordType.parseJson(table.getRecordType());
         columns = new Column[table.getColumnsCount()];
         domains = new Domain[columns.length];
+        nestedEnds = new int[columns.length];
+        commonNames = new HashSet<>(table.getCommonNamesList());
+        List<Integer> ancestors = new ArrayList<>();
+        for (int index = 0; index < columns.length; index++) {
+            ancestors
+                    .subList(table.getColumns(index).getDepth(), ancestors.size())
+                    .clear();
+            ancestors.add(index);
+            for (int ancestor : ancestors) {
+                nestedEnds[ancestor] = index + 1;
+            }
+            pathsByColumn.add(
+                    recordType != null
+                            ? recordType.getColumns().get(index).paths()
+                            : List.copyOf(Lists.transform(
+                                    ancestors, each -> table.getColumns(each).getName())));
+            if (ancestors.size() > 1) {
+                commonNames.add(getMemberName(index));
+            }
+        }
         int namesHash = table.getColumnsList().stream()
                 .map(column -> Policy.normalizeName(column.getName()))
                 .sorted()
@@ -81,20 +110,14 @@ public final class Schema {
             TableColumn column = table.getColumns(index);
             String name = Policy.normalizeName(column.getName());
             indexByName.put(name, index);
-            List<String> paths = recordType == null
-                    ? List.of(name)
-                    : recordType.getColumns().get(index).paths().stream()
-                            .map(Policy::normalizeName)
-                            .toList();
+            List<String> paths = Lists.transform(pathsByColumn.get(index), Policy::normalizeName);
             for (String path : paths) {
                 indexesByPath.put(path, index);
             }
             // The class comes from the policy, which is what the catalog shows an auditor.
             columns[index] = new Column(
                     name,
-                    recordType == null
-                            ? policy.getColumnClass(name)
-                            : getTypedClass(policy, recordType.getColumns(), index),
+                    recordType == null ? getMemberClass(index) : getTypedClass(policy, recordType.getColumns(), index),
                     paths.stream().anyMatch(policy.matchWords()::contains),
                     paths.stream().anyMatch(policy.commonValues()::contains),
                     Hashing.farmHashFingerprint64()
@@ -122,11 +145,61 @@ public final class Schema {
         if (!column.isStructure()) {
             return policy.getNestedClass(column.paths());
         }
-        return typedColumns.subList(index, column.endIndex()).stream()
-                        .allMatch(below -> below.isStructure()
-                                || policy.getNestedClass(below.paths()) == ColumnClass.COLUMN_CLASS_SENSITIVE)
-                ? ColumnClass.COLUMN_CLASS_SENSITIVE
-                : ColumnClass.COLUMN_CLASS_PUBLIC;
+        return getStructureClass(typedColumns.subList(index, column.endIndex()).stream()
+                .anyMatch(below -> !below.isStructure()
+                        && policy.getNestedClass(below.paths()) != ColumnClass.COLUMN_CLASS_SENSITIVE));
+    }
+
+    static ColumnClass getStructureClass(boolean hasVisibleValue) {
+        return hasVisibleValue ? ColumnClass.COLUMN_CLASS_PUBLIC : ColumnClass.COLUMN_CLASS_SENSITIVE;
+    }
+
+    private ColumnClass getMemberClass(int index) {
+        return isStructure(index)
+                ? getStructureClass(IntStream.range(index, nestedEnds[index])
+                        .anyMatch(below ->
+                                !isStructure(below) && getMemberClass(below) != ColumnClass.COLUMN_CLASS_SENSITIVE))
+                : policy.getNestedClass(pathsByColumn.get(index));
+    }
+
+    /** The name of a column of JSON Lines within its parent. */
+    String getMemberName(int index) {
+        List<String> paths = pathsByColumn.get(index);
+        return paths.size() == 1
+                ? paths.getFirst()
+                : paths.getLast().substring(paths.get(paths.size() - 2).length() + 1);
+    }
+
+    /** The column's name in an original block. */
+    public String getStoredName(int index) {
+        List<String> paths = pathsByColumn.get(index);
+        return table.getColumns(index).getDepth() == 0
+                ? table.getColumns(index).getName()
+                : getStoredName(findColumn(paths.get(paths.size() - 2)))
+                        + RecordLayout.JsonMembers.SEPARATOR
+                        + getMemberName(index);
+    }
+
+    /** Whether the column's class applies to the values within an array or object of JSON Lines. */
+    boolean classifiesMembers(int index) {
+        String prefix = columns[index].name() + ".";
+        return policy.releasesMembers(pathsByColumn.get(index))
+                && policy.listNamedColumns().stream().noneMatch(name -> name.startsWith(prefix));
+    }
+
+    /** Whether the name of a nested member is known to be no data. */
+    public boolean isCommonName(String name) {
+        return commonNames.contains(name);
+    }
+
+    /** Returns a sensitive column with the member name {@code name} at any depth within {@code ancestor}, or -1. */
+    public int findSensitiveMember(int ancestor, String name) {
+        return IntStream.range(ancestor + 1, ancestor < 0 ? 0 : getNestedEnd(ancestor))
+                .filter(index -> columns[index].isSensitive()
+                        && !isStructure(index)
+                        && simplifyName(getMemberName(index)).equals(simplifyName(name)))
+                .findFirst()
+                .orElse(-1);
     }
 
     /** Null unless the table is a {@link dev.cordon.format.typed typed table}. */
@@ -136,7 +209,9 @@ public final class Schema {
 
     /** Whether the column holds the lengths of a list or the nulls of a struct, which are not values. */
     public boolean isStructure(int index) {
-        return recordType != null && recordType.getColumns().get(index).isStructure();
+        return recordType == null
+                ? nestedEnds[index] > index + 1
+                : recordType.getColumns().get(index).isStructure();
     }
 
     /** Whether a field of the column is a list of entries. */
@@ -156,7 +231,7 @@ public final class Schema {
     /** The index after the last column that is nested in the column. */
     public int getNestedEnd(int index) {
         return recordType == null
-                ? index + 1
+                ? nestedEnds[index]
                 : recordType.getColumns().get(index).endIndex();
     }
 
@@ -205,8 +280,8 @@ public final class Schema {
         if (!(domains[column] instanceof Domain domain) || isNullMarker(record, column)) {
             return false;
         }
-        List<String> values =
-                isRepeated(column) ? record.listNestedValues(column) : List.of(record.getFieldText(column));
+        List<String> nested = record.listNestedValues(column);
+        List<String> values = nested.isEmpty() ? List.of(record.getFieldText(column)) : nested;
         return values.stream().map(String::strip).anyMatch(value -> !value.isEmpty() && !domain.containsValue(value));
     }
 

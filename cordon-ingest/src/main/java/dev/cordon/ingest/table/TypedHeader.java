@@ -6,7 +6,6 @@ import com.google.common.collect.Streams;
 import dev.cordon.format.typed.RecordType;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.policy.Policy;
-import dev.cordon.protocol.files.ColumnClass;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -45,12 +44,7 @@ record TypedHeader(RecordType type, int end) {
                     column.paths().stream().map(Policy::normalizeName).toList();
             paths.forEach(missing::remove);
             for (int depth = 1; depth < paths.size(); depth++) {
-                if (policy.columns().getOrDefault(paths.get(depth), ColumnClass.COLUMN_CLASS_SENSITIVE)
-                                != ColumnClass.COLUMN_CLASS_SENSITIVE
-                        && policy.getNestedClass(paths.subList(0, depth + 1)) == ColumnClass.COLUMN_CLASS_SENSITIVE) {
-                    throw new InvalidInputException("the policy lets '" + paths.get(depth) + "' leave, but a field"
-                            + " above it is sensitive, which applies to all below; list its members instead");
-                }
+                policy.verifyNestedClass(paths.subList(0, depth + 1));
             }
         }
         if (!missing.isEmpty()) {
@@ -66,9 +60,7 @@ record TypedHeader(RecordType type, int end) {
                         policy.domains().keySet().stream())
                 .toList()) {
             if (!valuePaths.contains(name) && hasPath(name)) {
-                throw new InvalidInputException(
-                        "'" + name
-                                + "' has members, so it cannot be the subject or the label_column, or have a domain; name one member");
+                policy.verifyStructure(name);
             }
         }
     }

@@ -1,6 +1,7 @@
 package dev.cordon.runtime.map;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -16,15 +17,19 @@ import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.symbolic.BindingModels;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,7 +45,7 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
- * How Jackson or Gson creates an object of one of the job's classes from a flat JSON object.
+ * How Jackson or Gson creates an object of one of the job's classes from a JSON object.
  *
  * @param parameters those of the constructor that the library calls
  * @param fields those that it then sets
@@ -52,14 +57,51 @@ record ClassBinding(List<Property> parameters, List<Property> fields, boolean ig
             ".*/(JsonProperty;\\[(value)?]|SerializedName;\\[value]"
                     + "|JsonIgnoreProperties;\\[ignoreUnknown]|JsonCreator;\\[]|(JsonInclude|JsonPropertyOrder|JsonNaming);.*)");
 
-    /** {@code fieldName} is empty for a parameter. */
-    record Property(String name, String underscoredName, Type type, String fieldName) {}
+    private static final Pattern LIST_SIGNATURE = Pattern.compile("Ljava/util/List<(L[^<;]+;)>;");
 
-    /** Returns null unless each property is a plain field or a parameter, of one of {@link BindingModels#TYPES}. */
-    static @Nullable ClassBinding findBinding(JobCode code, ClassNode node, boolean isGson) {
+    /**
+     * @param valueType {@code type}, or that of its elements if it is a {@code List}
+     * @param fieldName empty for a parameter
+     */
+    record Property(String name, String underscoredName, Type type, Type valueType, String fieldName) {
+        boolean isList() {
+            return !type.equals(valueType);
+        }
+
+        boolean holdsObjects() {
+            return findTypeIndex(valueType) < 0;
+        }
+    }
+
+    /**
+     * Returns the bindings of the class {@code name} and of those within it, by internal name. It is empty unless each
+     * property is a plain field or a parameter: of one of {@link BindingModels#TYPES}, of such a class, or a list of either.
+     */
+    static Map<String, ClassBinding> findBindings(JobCode code, String name, boolean isGson) {
+        Map<String, ClassBinding> bindings = new HashMap<>();
+        Deque<String> pending = new ArrayDeque<>(List.of(name));
+        while (pending.poll() instanceof String next) {
+            if (bindings.containsKey(next)) {
+                continue;
+            }
+            if (code.findClassFile(next) == null
+                    || !(findBinding(code, Objects.requireNonNull(code.readClass(next)), isGson)
+                            instanceof ClassBinding binding)) {
+                return Map.of();
+            }
+            bindings.put(next, binding);
+            Stream.concat(binding.parameters.stream(), binding.fields.stream())
+                    .filter(Property::holdsObjects)
+                    .forEach(property -> pending.add(property.valueType().getInternalName()));
+        }
+        return bindings;
+    }
+
+    private static @Nullable ClassBinding findBinding(JobCode code, ClassNode node, boolean isGson) {
         if (!node.superName.matches("java/lang/(Object|Record)")
                 || (node.access & Opcodes.ACC_ABSTRACT) != 0
                 || node.outerClass != null
+                || (node.signature != null && node.signature.startsWith("<"))
                 || !node.interfaces.stream().allMatch(name -> name.matches("java/(io|lang)/.*|org/apache/hadoop/io/.*"))
                 || !listAnnotations(node).allMatch(annotation -> isKnown(code, annotation))) {
             return null;
@@ -80,7 +122,9 @@ record ClassBinding(List<Property> parameters, List<Property> fields, boolean ig
     private boolean isSupported(ClassNode node) {
         List<Property> all = Stream.concat(parameters.stream(), fields.stream()).toList();
         return !all.isEmpty()
-                && all.stream().allMatch(property -> findTypeIndex(property.type()) >= 0)
+                && all.stream()
+                        .allMatch(property ->
+                                !property.holdsObjects() || property.valueType().getSort() == Type.OBJECT)
                 && all.stream().map(Property::name).distinct().count() == all.size()
                 && all.stream().map(Property::underscoredName).distinct().count() == all.size()
                 && node.fields.stream()
@@ -140,11 +184,13 @@ record ClassBinding(List<Property> parameters, List<Property> fields, boolean ig
                     .filter(annotation -> annotation.desc.endsWith("/SerializedName;"))
                     .map(annotation -> (String) annotation.values.get(1))
                     .findFirst();
+            Matcher list = LIST_SIGNATURE.matcher(String.valueOf(field.signature));
             properties.add(new Property(
                     serializedName.orElse(field.name),
                     serializedName.orElse(
                             field.name.replaceAll("(?<=.)(?=[A-Z])", "_").toLowerCase(Locale.ROOT)),
                     Type.getType(field.desc),
+                    Type.getType(list.matches() ? list.group(1) : field.desc),
                     field.name));
         }
         return isRecord ? new ClassBinding(properties, List.of(), true) : new ClassBinding(List.of(), properties, true);
@@ -172,10 +218,13 @@ record ClassBinding(List<Property> parameters, List<Property> fields, boolean ig
                 if (!(underscoredNames.get(target) instanceof String underscoredName)) {
                     return null;
                 }
+                JavaType declared = property.getType();
                 Property bound = new Property(
                         property.getName(),
                         underscoredName,
-                        Type.getType(property.getType().getRawClass()),
+                        Type.getType(declared.getRawClass()),
+                        Type.getType((declared.hasRawClass(List.class) ? declared.getContentType() : declared)
+                                .getRawClass()),
                         findFieldName(node, target));
                 if (target instanceof Integer index) {
                     parameters.put(index, bound);

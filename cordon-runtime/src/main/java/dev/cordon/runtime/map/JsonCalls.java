@@ -6,18 +6,21 @@ import dev.cordon.bytecode.ClassFiles;
 import dev.cordon.bytecode.JobMethod;
 import dev.cordon.bytecode.MemberUse;
 import dev.cordon.runtime.symbolic.BindingModels;
-import dev.cordon.runtime.symbolic.GsonModels;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.objectweb.asm.Label;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.commons.GeneratorAdapter;
-import org.objectweb.asm.commons.Method;
+import org.objectweb.asm.commons.ClassRemapper;
+import org.objectweb.asm.commons.SimpleRemapper;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -27,6 +30,7 @@ import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.LineNumberNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
@@ -36,6 +40,11 @@ import org.objectweb.asm.tree.VarInsnNode;
 final class JsonCalls implements Opcodes {
     private static final String GSON = "com/google/gson/Gson";
     private static final String OBJECT_MAPPER = Type.getInternalName(ObjectMapper.class);
+    /** The descriptor of {@code readTree} for a range of bytes. */
+    static final String BYTE_READ = "([BII)Lcom/fasterxml/jackson/databind/JsonNode;";
+
+    private static final String OBJECT_READER = "com/fasterxml/jackson/databind/ObjectReader";
+    private static final String TEXT = "org/apache/hadoop/io/Text";
     private static final String TYPE_REFERENCE = "com/fasterxml/jackson/core/type/TypeReference";
     private static final Type MODELS = Type.getType(BindingModels.class);
     private static final Pattern READ = Pattern.compile(
@@ -64,6 +73,9 @@ final class JsonCalls implements Opcodes {
                     .filter(caller -> !caller.name.matches("com/(fasterxml|google/gson)/.*"))
                     .forEach(caller -> calls.replaceInClass(caller.name));
         }
+        if (!hasOwnMapper) {
+            calls.groupReaderClasses().forEach(calls::replaceReaders);
+        }
         return ClassFiles.writeClasses(calls.changedClasses);
     }
 
@@ -82,6 +94,9 @@ final class JsonCalls implements Opcodes {
                     } else if ((call.owner + "." + call.name + call.desc)
                             .startsWith(OBJECT_MAPPER + ".readValue(Ljava/lang/String;L" + TYPE_REFERENCE)) {
                         replaceMapRead(call);
+                    } else if ((call.owner + "." + call.name + call.desc)
+                            .startsWith(OBJECT_MAPPER + ".readTree" + BYTE_READ)) {
+                        replaceByteRead(method.instructions, call);
                     } else if (call.owner.equals(OBJECT_MAPPER) || call.owner.equals(GSON + "Builder")) {
                         replaceOption(name, method, call);
                     }
@@ -102,20 +117,117 @@ final class JsonCalls implements Opcodes {
             // A class object that reaches a library would make the job's class names leave.
             instructions.set(constant, new InsnNode(ACONST_NULL));
             replaceMapRead(call);
-        } else if (code.findClassFile(name) != null) {
-            String descriptor = "(L" + call.owner + ";" + call.desc.substring(1);
-            ClassNode node = editClass(name);
-            MethodNode binder =
-                    new MethodNode(ACC_PUBLIC | ACC_STATIC | ACC_SYNTHETIC, "cordon$bind", descriptor, null, null);
-            if (node.methods.stream()
-                    .noneMatch(method -> (method.name + method.desc).equals(binder.name + descriptor))) {
-                if (!(ClassBinding.findBinding(code, node, isGson) instanceof ClassBinding binding)) {
+        } else {
+            replaceByBinder(call, name);
+        }
+    }
+
+    /** Changes nothing unless the class {@code name} can be bound. */
+    private void replaceByBinder(MethodInsnNode call, String name) {
+        boolean isGson = call.owner.equals(GSON);
+        Map<String, ClassBinding> bindings = ClassBinding.findBindings(code, name, isGson);
+        if (bindings.isEmpty()) {
+            return;
+        }
+        Type library = Type.getObjectType(call.owner);
+        bindings.forEach(
+                (bound, binding) -> new BinderGenerator(editClass(bound), library, isGson).addObjectBinder(binding));
+        String descriptor = "(" + library + call.desc.substring(1);
+        new BinderGenerator(editClass(name), library, isGson).addRecordBinder(descriptor);
+        makeStatic(call, name, BinderGenerator.RECORD_BINDER, descriptor);
+    }
+
+    /** Replaces {@code readTree(text.getBytes(), 0, text.getLength())}. */
+    private static void replaceByteRead(InsnList instructions, MethodInsnNode call) {
+        if (getPrevious(call) instanceof MethodInsnNode length
+                && (length.owner + "." + length.name).equals(TEXT + ".getLength")
+                && getPrevious(length) instanceof VarInsnNode second
+                && getPrevious(second) instanceof InsnNode offset
+                && offset.getOpcode() == ICONST_0
+                && getPrevious(offset) instanceof MethodInsnNode bytes
+                && (bytes.owner + "." + bytes.name).equals(TEXT + ".getBytes")
+                && getPrevious(bytes) instanceof VarInsnNode first
+                && first.getOpcode() == ALOAD
+                && first.var == second.var) {
+            bytes.name = "toString";
+            bytes.desc = "()Ljava/lang/String;";
+            Stream.of(offset, second, length).forEach(instruction -> instructions.set(instruction, new InsnNode(NOP)));
+            makeStatic(
+                    call,
+                    MODELS.getInternalName(),
+                    call.name,
+                    "(L" + OBJECT_MAPPER + ";Ljava/lang/String;)" + Type.getReturnType(call.desc));
+        }
+    }
+
+    /**
+     * Puts an ObjectMapper in place of each ObjectReader of the classes {@code names}, if all are created for one constant
+     * class, only read strings, and are shared with no other class.
+     */
+    private void replaceReaders(Set<String> names) {
+        List<MethodInsnNode> creations = new ArrayList<>();
+        List<MethodInsnNode> reads = new ArrayList<>();
+        Map<LdcInsnNode, InsnList> constants = new HashMap<>();
+        for (MethodNode method :
+                names.stream().flatMap(name -> editClass(name).methods.stream()).toList()) {
+            for (AbstractInsnNode instruction : method.instructions) {
+                if ((instruction instanceof FieldInsnNode field
+                                && field.desc.contains(OBJECT_READER)
+                                && !names.contains(field.owner))
+                        || (instruction instanceof TypeInsnNode cast && cast.desc.contains(OBJECT_READER))) {
                     return;
                 }
-                generateBinder(node, binder, binding, isGson);
+                if (!(instruction instanceof MethodInsnNode call && (call.owner + call.desc).contains(OBJECT_READER))
+                        || names.contains(call.owner)) {
+                    continue;
+                }
+                String signature = call.owner + "." + call.name + call.desc;
+                if (signature.startsWith(OBJECT_MAPPER + ".readerFor(Ljava/lang/Class;)")
+                        && getPrevious(call) instanceof LdcInsnNode constant) {
+                    creations.add(call);
+                    constants.put(constant, method.instructions);
+                } else if (signature.startsWith(OBJECT_READER + ".readValue(Ljava/lang/String;)")) {
+                    reads.add(call);
+                } else {
+                    return;
+                }
             }
-            makeStatic(call, name, binder.name, descriptor);
         }
+        List<Object> types = constants.keySet().stream()
+                .map(constant -> constant.cst)
+                .distinct()
+                .toList();
+        if (types.size() != 1
+                || !(types.getFirst() instanceof Type type)
+                || ClassBinding.findBindings(code, type.getInternalName(), false)
+                        .isEmpty()) {
+            return;
+        }
+        constants.forEach((constant, instructions) -> instructions.set(constant, new InsnNode(ACONST_NULL)));
+        creations.forEach(call -> makeStatic(
+                call,
+                MODELS.getInternalName(),
+                "createReader",
+                "(L%s;Ljava/lang/Object;)L%1$s;".formatted(OBJECT_MAPPER)));
+        for (MethodInsnNode call : reads) {
+            call.owner = OBJECT_MAPPER;
+            replaceByBinder(call, type.getInternalName());
+        }
+        for (String name : names) {
+            ClassNode renamed = new ClassNode();
+            editClass(name).accept(new ClassRemapper(renamed, new SimpleRemapper(ASM9, OBJECT_READER, OBJECT_MAPPER)));
+            changedClasses.put(name, renamed);
+        }
+    }
+
+    /** Groups the job's classes that name ObjectReader by their top-level class. */
+    private Collection<Set<String>> groupReaderClasses() {
+        Map<String, Set<String>> groups = new TreeMap<>();
+        for (ClassNode node : code.getHierarchy().listClassesWith(OBJECT_READER)) {
+            groups.computeIfAbsent(node.name.replaceFirst("\\$.*", ""), _ -> new TreeSet<>())
+                    .add(node.name);
+        }
+        return groups.values();
     }
 
     private static void replaceMapRead(MethodInsnNode call) {
@@ -209,72 +321,5 @@ final class JsonCalls implements Opcodes {
         call.owner = owner;
         call.name = name;
         call.desc = descriptor;
-    }
-
-    /** The binder's parameters are those of the call that it replaces: the library's object, the line and the class. */
-    private static void generateBinder(ClassNode node, MethodNode binder, ClassBinding binding, boolean isGson) {
-        GeneratorAdapter code = new GeneratorAdapter(binder, binder.access, binder.name, binder.desc);
-        Type type = Type.getObjectType(node.name);
-        Label start = new Label();
-        Label handler = new Label();
-        code.visitTryCatchBlock(start, handler, handler, "java/lang/Exception");
-        code.mark(start);
-        code.loadArg(0);
-        if (isGson) {
-            code.invokeVirtual(Type.getObjectType(GSON), Method.getMethod("boolean usesUnderscores()"));
-        } else {
-            code.invokeStatic(MODELS, new Method("beginObject", "(L" + OBJECT_MAPPER + ";)Z"));
-        }
-        binder.visitVarInsn(ISTORE, 3);
-        code.newInstance(type);
-        code.dup();
-        for (ClassBinding.Property parameter : binding.parameters()) {
-            switch (parameter.type().getSort()) {
-                case Type.OBJECT -> code.visitInsn(ACONST_NULL);
-                case Type.BOOLEAN -> code.push(false);
-                default -> {
-                    code.push(0);
-                    code.cast(Type.INT_TYPE, parameter.type());
-                }
-            }
-            readMember(code, binder, parameter, !isGson);
-        }
-        code.invokeConstructor(type, new Method("<init>", binding.getConstructorDescriptor()));
-        for (ClassBinding.Property field : binding.fields()) {
-            code.dup();
-            code.dup();
-            code.getField(type, field.fieldName(), field.type());
-            readMember(code, binder, field, true);
-            code.putField(type, field.fieldName(), field.type());
-        }
-        if (!binding.ignoresOtherMembers()) {
-            code.loadArgs(0, 2);
-            code.invokeStatic(MODELS, new Method("rejectOtherMembers", "(L" + OBJECT_MAPPER + ";Ljava/lang/String;)V"));
-        }
-        code.returnValue();
-        // The library wraps an exception of the constructor in one of its own.
-        code.mark(handler);
-        if ((node.version & 0xFFFF) >= V1_6) {
-            binder.visitFrame(F_SAME1, 0, null, 1, new Object[] {"java/lang/Exception"});
-        }
-        code.invokeStatic(Type.getType(GsonModels.class), Method.getMethod("Error deferRow()"));
-        code.throwException();
-        binder.visitMaxs(2 * binding.parameters().size() + 10, 4);
-        node.methods.add(binder);
-    }
-
-    /** Replaces the value on the stack, which is the one for an absent member, by the member's. */
-    private static void readMember(
-            GeneratorAdapter code, MethodNode binder, ClassBinding.Property property, boolean nullIsZero) {
-        code.valueOf(property.type());
-        code.loadArg(1);
-        code.push(property.name());
-        code.push(property.underscoredName());
-        binder.visitVarInsn(ILOAD, 3);
-        code.push(ClassBinding.findTypeIndex(property.type()));
-        code.push(nullIsZero);
-        code.invokeStatic(
-                MODELS, Method.getMethod("Object readMember(Object, String, String, String, boolean, int, boolean)"));
-        code.unbox(property.type());
     }
 }

@@ -67,7 +67,8 @@ public final class LibraryStandIns {
         });
         if (names.isEmpty()
                 && code.findClassFile(COMMONS_CSV + "CSVParser") == null
-                && !code.containsString("readValue")) {
+                && !code.containsString("readValue")
+                && !code.containsString(JsonCalls.BYTE_READ)) {
             return code;
         }
         return REPLACED_CODES.get(code, _ -> removeCommonsCsv(code.replaceClasses(createClasses(code, names))));

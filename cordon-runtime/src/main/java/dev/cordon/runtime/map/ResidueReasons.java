@@ -1,8 +1,10 @@
 package dev.cordon.runtime.map;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cordon.format.BlockView;
 import dev.cordon.format.OriginalView;
+import dev.cordon.format.RecordLayout;
 import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.protocol.residue.Assumption;
 import dev.cordon.protocol.residue.Residue;
@@ -36,7 +38,8 @@ public final class ResidueReasons {
         } catch (IOException | IllegalArgumentException _) {
             return List.of();
         }
-        List<String> names = original.getColumnNames();
+        List<String> names = Lists.transform(
+                original.getColumnNames(), name -> name.replace(RecordLayout.JsonMembers.SEPARATOR, '.'));
         IntFunction<String> getName = index -> index < names.size() ? names.get(index) : Integer.toString(index + 1);
         if (broken.isPresent()) {
             sample.set(0, Math.min(FIRST_ROW_COUNT, sanitized.getRowCount()));

@@ -5,7 +5,6 @@ import dev.cordon.format.ColumnVector;
 import dev.cordon.format.FieldBytes;
 import dev.cordon.format.UnquotedVector;
 import dev.cordon.runtime.hadoop.OutputBuffer;
-import dev.cordon.runtime.symbolic.ParsedObject.MemberReader;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -63,6 +62,13 @@ public final class Column {
 
     private @Nullable Column unquotedColumn;
     private @Nullable Column unquoted;
+
+    /** How one parser represents the members of JSON. */
+    interface MemberReader {
+        /** Returns the current row's value: a placeholder, a {@link ParsedObject.NoValue} or an immutable function of the field. */
+        @Nullable
+        Object readMember(Column column);
+    }
 
     Column(RowScope scope, int index, boolean isUnquoted) {
         this.scope = scope;

@@ -8,35 +8,37 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingJsonFactory;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.JsonNodeType;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.databind.node.ValueNode;
+import com.google.common.collect.ForwardingMap;
 import dev.cordon.analysis.rewrite.Model;
 import dev.cordon.analysis.rewrite.Model.Use;
 import dev.cordon.runtime.symbolic.ParsedObject.NoValue;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Models of Jackson's trees. The tree of a line is an ordinary node whose members are a {@link ParsedObject}. */
+/** Models of Jackson's trees. An object whose members are columns is an ordinary node whose map reads them on demand. */
 public final class JacksonModels {
     private JacksonModels() {}
 
     @Model
-    @SuppressWarnings("unchecked")
     public static JsonNode readTree(ObjectMapper mapper, String text) throws JsonProcessingException {
         if (!(CurrentLine.find(text) instanceof CurrentLine line) || !line.scope().shape.isJson || !isPlain(mapper)) {
             return mapper.readTree(Guards.materialize(text));
         }
         line.scope().parsers.markResult();
-        Map<String, ?> members =
-                new ParsedObject(line, line.scope().parsers.getModel(mapper, TreeReader.class, TreeReader::new));
-        return new LineNode(mapper.getNodeFactory(), (Map<String, JsonNode>) members);
+        TreeReader reader = line.scope().parsers.getModel(mapper, TreeReader.class, TreeReader::new);
+        return new LineNode(new NodeMembers(
+                line, reader, line.scope().parsers.getRecord(), () -> reader.parseText(line.materialize())));
     }
 
     @Model(use = Use.EVERY_CALL)
@@ -79,12 +81,96 @@ public final class JacksonModels {
 
     @SuppressWarnings({"serial", "unchecked"})
     static final class LineNode extends ObjectNode {
-        LineNode(JsonNodeFactory factory, Map<String, JsonNode> members) {
-            super(factory, members);
+        private LineNode(NodeMembers members) {
+            super(members.reader.mapper.getNodeFactory(), members);
         }
     }
 
-    private static final class TreeReader implements ParsedObject.MemberReader {
+    /** A lookup reads one column, and anything else parses the line. */
+    private static final class NodeMembers extends ForwardingMap<String, JsonNode> {
+        private final CurrentLine line;
+        private final TreeReader reader;
+        private final JsonValue.ColumnObject object;
+        private final Supplier<JsonNode> parser;
+        /** Each lookup of an array or object gives the same node. */
+        private final Map<String, JsonNode> containers = new HashMap<>();
+
+        private @Nullable Map<String, JsonNode> real;
+
+        /** {@code parser} gives the object from the line. */
+        NodeMembers(CurrentLine line, TreeReader reader, JsonValue.ColumnObject object, Supplier<JsonNode> parser) {
+            this.line = line;
+            this.reader = reader;
+            this.object = object;
+            this.parser = parser;
+        }
+
+        @Override
+        protected Map<String, JsonNode> delegate() {
+            if (real == null) {
+                Map<String, JsonNode> members = new LinkedHashMap<>();
+                parser.get().forEachEntry(members::put);
+                members.putAll(containers);
+                real = members;
+            }
+            return real;
+        }
+
+        @Override
+        public @Nullable JsonNode get(@Nullable Object key) {
+            if (real != null) {
+                return real.get(key);
+            }
+            line.requireRow();
+            if (!(key instanceof String name && object.findColumn(name) instanceof Column column)) {
+                return delegate().get(key);
+            }
+            Object scalar = object.holdsOneValue(column) ? column.readMember(reader) : NoValue.UNKNOWN;
+            if (scalar != NoValue.UNKNOWN) {
+                return scalar instanceof JsonNode node ? node : null;
+            }
+            if (containers.get(name) instanceof JsonNode known) {
+                return known;
+            }
+            JsonNode node =
+                    createNode(object.readMember(name), () -> parser.get().path(name));
+            if (node.isContainerNode()) {
+                containers.put(name, node);
+            }
+            return node.isMissingNode() ? null : node;
+        }
+
+        private JsonNode createNode(JsonValue value, Supplier<JsonNode> valueParser) {
+            return switch (value) {
+                case JsonValue.Token(String text) -> reader.parseText(text);
+                case JsonValue.ColumnObject nested -> new LineNode(new NodeMembers(line, reader, nested, valueParser));
+                case JsonValue.JsonArray(List<JsonValue> elements) -> {
+                    ArrayNode array = reader.mapper.createArrayNode();
+                    for (JsonValue element : elements) {
+                        int index = array.size();
+                        array.add(createNode(element, () -> valueParser.get().get(index)));
+                    }
+                    yield array;
+                }
+                default -> valueParser.get();
+            };
+        }
+
+        @Override
+        public boolean containsKey(@Nullable Object name) {
+            return get(name) != null;
+        }
+
+        @Override
+        public boolean isEmpty() {
+            return (real != null
+                            || line.requireRow().parsers.listMembers(object.columnIndex()).keySet().stream()
+                                    .noneMatch(this::containsKey))
+                    && delegate().isEmpty();
+        }
+    }
+
+    private static final class TreeReader implements Column.MemberReader {
         private static final int MAX_CACHED_TOKENS = 4096;
 
         private final ObjectMapper mapper;
@@ -104,26 +190,23 @@ public final class JacksonModels {
             String token = column.getTerm().materialize();
             Object node = nodesByToken.get(token);
             if (node == null) {
-                node = JsonTokens.isLiteral(token)
-                        ? parseMembers(JsonTokens.formatObject(Map.of("value", token)))
-                                .getOrDefault("value", NoValue.ABSENT)
-                        : NoValue.UNKNOWN;
+                if (!JsonTokens.isLiteral(token)) {
+                    return NoValue.UNKNOWN;
+                }
+                node = parseText(token);
                 if (nodesByToken.size() < MAX_CACHED_TOKENS) {
                     nodesByToken.put(token, node);
                 }
             }
-            return Objects.requireNonNull(node);
+            return node;
         }
 
-        @Override
-        public Map<String, @Nullable Object> parseMembers(String line) {
-            Map<String, @Nullable Object> members = new LinkedHashMap<>();
+        JsonNode parseText(String text) {
             try {
-                mapper.readTree(line).forEachEntry(members::put);
+                return mapper.readTree(text);
             } catch (JsonProcessingException e) {
                 throw RowScope.abandonRun();
             }
-            return members;
         }
     }
 

@@ -1,7 +1,10 @@
 package dev.cordon.runtime.symbolic;
 
+import dev.cordon.format.OriginalView;
+import dev.cordon.format.RecordLayout.JsonMembers;
 import dev.cordon.runtime.hadoop.OutputBuffer;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +12,14 @@ import org.jspecify.annotations.Nullable;
 final class JsonTokens {
     private JsonTokens() {}
 
-    /** Returns the current row's string, or null for another token. A withheld member is assumed to be a string. */
+    /** Returns the current row's string, or null for another token. A withheld member is assumed to be a string, unless others nest values. */
     static @Nullable FieldTerm findString(Column column) {
+        if (column.getTerm().isWithheld()
+                && !column.getFacts().alwaysWithheld()
+                && !(column.isFalseForAllFields(TextTest.STARTS_WITH, "{")
+                        && column.isFalseForAllFields(TextTest.STARTS_WITH, "["))) {
+            throw column.getTerm().scope.deferRow(column);
+        }
         return column.getTerm().test(TextTest.IS_JSON_STRING, "", 0)
                 ? column.getUnquoted().getTerm()
                 : null;
@@ -18,30 +27,38 @@ final class JsonTokens {
 
     /** Whether a token that is no string is a number, a boolean or null, or is empty for an absent member. */
     static boolean isLiteral(String token) {
-        return token.isEmpty() || "{[?".indexOf(token.charAt(0)) < 0;
+        return token.isEmpty() || ("{[?" + JsonMembers.SEPARATOR).indexOf(token.charAt(0)) < 0;
     }
 
     static boolean isNumber(String token) {
         return !token.isEmpty() && (token.charAt(0) == '-' || Character.isDigit(token.charAt(0)));
     }
 
-    /** Returns the rows of an original block that have a member that is no column, or a nested object. */
+    /** Returns the rows of an original block that have a member at the top that is no column. */
     static BitSet findRowsWithOtherMembers(RowScope scope) {
         BitSet rows = new BitSet();
         OutputBuffer line = scope.lineBuffer;
+        List<String> names = ((OriginalView) scope.getView()).getColumnNames();
         for (int rowIndex = 0; rowIndex < scope.getView().getRowCount(); rowIndex++) {
             line.reset();
             scope.appendLine(rowIndex, 0, true, line);
             int memberCount = 0;
+            int depth = 0;
             boolean isInString = false;
             for (int offset = 0; offset < line.getLength(); offset++) {
                 byte character = line.getBytes()[offset];
                 isInString ^= character == '"';
-                memberCount += character == ':' && !isInString ? 1 : 0;
+                if (!isInString) {
+                    depth += character == '{' ? 1 : character == '}' ? -1 : 0;
+                    memberCount += character == ':' && depth == 1 ? 1 : 0;
+                }
                 offset += character == '\\' ? 1 : 0;
             }
             for (int index = 0; index < scope.shape.columnCount; index++) {
-                memberCount -= scope.getColumn(index).evaluate(rowIndex, TextTest.HAS_MINIMUM_LENGTH, "", 1) ? 1 : 0;
+                if (names.get(index).indexOf(JsonMembers.SEPARATOR) < 0
+                        && scope.getColumn(index).evaluate(rowIndex, TextTest.HAS_MINIMUM_LENGTH, "", 1)) {
+                    memberCount--;
+                }
             }
             rows.set(rowIndex, memberCount != 0);
         }

@@ -66,7 +66,7 @@ final class LineTerm extends Term {
             case HAS_MINIMUM_LENGTH, HAS_LENGTH -> bound < 2;
             case EQUALS, EQUALS_IGNORE_CASE, STARTS_WITH -> text.length() < 2 || !text.startsWith("{");
             case ENDS_WITH -> text.length() < 2 || !text.endsWith("}");
-            case CONTAINS, MATCHES -> false;
+            case CONTAINS, MATCHES, IS_JSON_OBJECT -> false;
             case IS_BLANK, HAS_OUTER_WHITESPACE, IS_JSON_STRING -> true;
         };
         return test.evaluate(dependsOnBraces ? "{}" : materialize(), text, bound);

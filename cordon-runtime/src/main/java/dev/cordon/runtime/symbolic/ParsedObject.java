@@ -13,11 +13,7 @@ final class ParsedObject extends ForwardingMap<String, @Nullable Object> impleme
     }
 
     /** How one parser represents members. */
-    interface MemberReader {
-        /** Returns the current row's value: a placeholder, a {@link NoValue} or an immutable function of the field. */
-        @Nullable
-        Object readMember(Column column);
-
+    interface MemberReader extends Column.MemberReader {
         /** Runs the real parser. */
         Map<String, @Nullable Object> parseMembers(String line);
     }

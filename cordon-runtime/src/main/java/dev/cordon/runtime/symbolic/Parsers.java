@@ -2,6 +2,7 @@ package dev.cordon.runtime.symbolic;
 
 import com.google.common.collect.Iterables;
 import dev.cordon.analysis.parser.ParserMethods;
+import dev.cordon.format.RecordLayout.JsonMembers;
 import dev.cordon.protocol.residue.ParserUse;
 import dev.cordon.protocol.residue.Residue;
 import dev.cordon.protocol.untrusted.ParserMethod;
@@ -10,6 +11,7 @@ import dev.cordon.runtime.symbolic.ParsedObject.NoValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,14 +29,15 @@ import org.jspecify.annotations.Nullable;
 public final class Parsers {
     private static final int MAX_CALLS = 64;
 
-    /** The members that the current binding to a class has read. */
-    final BitSet boundColumns = new BitSet();
+    /** The objects of the current binding to a class, each with the names of the members that have been read. */
+    final List<BindingModels.BoundObject> boundObjects = new ArrayList<>();
 
     boolean assumesNoOtherMembers;
 
     private final RowScope scope;
     private final List<Site> sites = new ArrayList<>();
-    private final Map<String, Column> members = new HashMap<>();
+    /** By the index of the parent's column, which is -1 for the record. */
+    private final Map<Integer, Map<String, Column>> members = new HashMap<>();
 
     private List<ParserMethod> methods = List.of();
     private @Nullable Object mapper;
@@ -59,7 +62,7 @@ public final class Parsers {
     /**
      * Prepares the run of {@code newMapper}.
      *
-     * @param memberIndexes the column of each JSON member whose name this pool knows
+     * @param memberIndexes the column of each JSON member whose name this pool knows, by its name in an original block
      * @param newBlobId names an original block; empty to keep no verdict beyond the view
      */
     public void bindMapper(
@@ -67,7 +70,14 @@ public final class Parsers {
         mapper = newMapper;
         methods = newMethods;
         blobId = newBlobId;
-        memberIndexes.forEach((name, index) -> members.put(name, scope.getColumn(index)));
+        memberIndexes.forEach((path, index) -> {
+            int parentEnd = path.lastIndexOf(JsonMembers.SEPARATOR);
+            Integer parent = parentEnd < 0 ? Integer.valueOf(-1) : memberIndexes.get(path.substring(0, parentEnd));
+            if (parent != null) {
+                members.computeIfAbsent(parent, _ -> new HashMap<>())
+                        .put(path.substring(parentEnd + 1), scope.getColumn(index));
+            }
+        });
     }
 
     public static boolean isLine(@Nullable Object argument) {
@@ -142,6 +152,7 @@ public final class Parsers {
     void clear() {
         sites.clear();
         members.clear();
+        boundObjects.clear();
         modeledParser = null;
         model = null;
         methods = List.of();
@@ -161,11 +172,19 @@ public final class Parsers {
 
     @Nullable
     Column findMember(@Nullable Object name) {
-        return members.get(name);
+        return listMembers().get(name);
     }
 
     Map<String, Column> listMembers() {
-        return members;
+        return listMembers(-1);
+    }
+
+    Map<String, Column> listMembers(int parentIndex) {
+        return members.getOrDefault(parentIndex, Collections.emptyMap());
+    }
+
+    JsonValue.ColumnObject getRecord() {
+        return new JsonValue.ColumnObject(this, -1, -1);
     }
 
     /** Returns the model of a library's {@code parser}, which is kept while the mapper uses equal parsers. */
@@ -232,7 +251,7 @@ public final class Parsers {
                                     key.build(),
                                     method,
                                     mapper.getClass().getClassLoader(),
-                                    Set.copyOf(members.keySet())),
+                                    Set.copyOf(listMembers().keySet())),
                             _ -> verification.get())
                     : ParserVerdicts.getMisreadRows(key.setBlobId(blobId).build(), verification);
         }

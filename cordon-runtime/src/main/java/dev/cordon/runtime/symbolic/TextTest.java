@@ -13,7 +13,9 @@ enum TextTest {
     HAS_LENGTH(true),
     IS_JSON_STRING(true),
     /** Only for {@link Conditions}. The text is a regular expression. */
-    MATCHES(false);
+    MATCHES(false),
+    /** For the field of a member whose own members are columns. */
+    IS_JSON_OBJECT(true);
 
     /** The answer for a record that is no header, and is well formed. */
     final boolean usualAnswer;
@@ -42,6 +44,7 @@ enum TextTest {
             case HAS_MINIMUM_LENGTH -> value.length() >= bound;
             case HAS_LENGTH -> value.length() == bound;
             case IS_JSON_STRING -> value.startsWith("\"");
+            case IS_JSON_OBJECT -> value.equals("{");
             case MATCHES -> throw new IllegalArgumentException("A match cannot be assumed");
         };
     }

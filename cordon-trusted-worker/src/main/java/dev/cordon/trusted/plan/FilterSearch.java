@@ -209,7 +209,9 @@ final class FilterSearch implements InputFlow.Schema {
                     .toArray();
             if (IntStream.of(indexes).anyMatch(listSensitiveColumns(table)::get)) {
                 markers.addAll(List.of(Origin.Marker.UNRESOLVED, Origin.Marker.SENSITIVE));
-            } else if (indexes.length == 0) {
+            } else if (indexes.length == 0
+                    || table.getColumnsList().stream().anyMatch(column -> column.getDepth() > 0)) {
+                // A member of a nested object may have the name of a column.
                 markers.add(Origin.Marker.UNRESOLVED);
             }
         }

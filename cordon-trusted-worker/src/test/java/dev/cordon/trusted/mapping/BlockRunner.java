@@ -2,6 +2,7 @@ package dev.cordon.trusted.mapping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.closure.ClassClosure;
@@ -13,6 +14,7 @@ import dev.cordon.api.RowInputFormat;
 import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.bytecode.JobMethod;
 import dev.cordon.format.BlockView;
+import dev.cordon.format.RecordLayout.JsonMembers;
 import dev.cordon.format.SanitizedBlock;
 import dev.cordon.ingest.block.EncodedBlock;
 import dev.cordon.ingest.block.OriginalBlock;
@@ -138,16 +140,20 @@ final class BlockRunner {
 
     /** Names each column by its entry in {@code aliases}, if it has one. */
     private static Map<String, String> bindColumns(MapperCase mapper, Map<String, String> aliases) {
-        List<String> names = List.of(TestTable.HEADER.split(","));
+        List<String> names =
+                mapper.has("nested") ? NestedTables.listColumnNames() : List.of(TestTable.HEADER.split(","));
         if (mapper.has("rows")) {
             return RowSettings.createSettings(
                     names.stream().collect(Collectors.toMap(name -> aliases.getOrDefault(name, name), names::indexOf)),
                     mapper.options().getOrDefault("encoding", "UTF-8"));
         }
         Table.Builder table = Table.newBuilder();
-        names.forEach(name -> table.addColumnsBuilder().setName(name));
+        names.forEach(name -> table.addColumnsBuilder()
+                .setName(name.replace(JsonMembers.SEPARATOR, '.'))
+                .setDepth(CharMatcher.is(JsonMembers.SEPARATOR).countIn(name)));
         return MemberSettings.createSettings(
                 names.stream()
+                        .map(name -> name.substring(name.lastIndexOf(JsonMembers.SEPARATOR) + 1))
                         .filter(name -> mapper.createSource().contains(name) && !aliases.containsKey(name))
                         .toList(),
                 aliases,

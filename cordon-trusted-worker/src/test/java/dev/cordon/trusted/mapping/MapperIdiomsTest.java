@@ -25,6 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 class MapperIdiomsTest {
     private static final List<TestTable> IRREGULAR_TABLES = new ArrayList<>();
     private static final List<TestTable> IRREGULAR_JSON_TABLES = new ArrayList<>();
+    private static final List<TestTable> IRREGULAR_NESTED_TABLES = new ArrayList<>();
+    private static TestTable nestedTable;
     private static TestTable regularTable;
     private static TestTable quotedTable;
     private static TestTable doubledQuotesTable;
@@ -40,6 +42,10 @@ class MapperIdiomsTest {
         doubledQuotesTable =
                 TestTable.create(directory, new Random(1), 600, EnumSet.of(Irregularity.QUOTED_DELIMITERS));
         jsonTable = TestTable.create(directory, new Random(1), 599, Set.of(), true);
+        nestedTable = NestedTables.create(directory, 1, 600, 0);
+        for (int seed = 0; seed < 8; seed++) {
+            IRREGULAR_NESTED_TABLES.add(NestedTables.create(directory, seed, 120, seed < 5 ? 2 : 15));
+        }
         for (Irregularity irregularity : Irregularity.values()) {
             Random random = new Random(irregularity.ordinal());
             IRREGULAR_TABLES.add(TestTable.create(directory, random, 80, EnumSet.of(irregularity)));
@@ -79,6 +85,11 @@ class MapperIdiomsTest {
     @TestFactory
     Stream<DynamicTest> parsersReadWithheldMembers() {
         return createTests("json.txt", 8, 25);
+    }
+
+    @TestFactory
+    Stream<DynamicTest> parsersReadNestedMembers() {
+        return createTests("nested.txt", 8, 25);
     }
 
     @TestFactory
@@ -131,13 +142,15 @@ class MapperIdiomsTest {
             return;
         }
         BlockRunner runner = new BlockRunner(code, mapper);
-        TestTable usualTable = mapper.has("json")
-                ? jsonTable
-                : mapper.has("quoted")
-                        ? quotedTable
-                        : mapper.has("doubled")
-                                ? doubledQuotesTable
-                                : mapper.has("optional") ? optionalTable : regularTable;
+        TestTable usualTable = mapper.has("nested")
+                ? nestedTable
+                : mapper.has("json")
+                        ? jsonTable
+                        : mapper.has("quoted")
+                                ? quotedTable
+                                : mapper.has("doubled")
+                                        ? doubledQuotesTable
+                                        : mapper.has("optional") ? optionalTable : regularTable;
         MapResult expected = runner.assertExact(usualTable, mapper.name());
         assertThat(expected.failure().isEmpty())
                 .as("%s succeeds: %s", mapper, expected.failure())
@@ -153,8 +166,10 @@ class MapperIdiomsTest {
                     .as("%s rows outside", mapper)
                     .isBetween(mapper.has("deferred") ? 0L : 540L, mapper.has("deferred") ? 0L : 600L);
         }
-        for (TestTable table :
-                release != 25 ? List.<TestTable>of() : mapper.has("json") ? IRREGULAR_JSON_TABLES : IRREGULAR_TABLES) {
+        List<TestTable> irregularTables = mapper.has("nested")
+                ? IRREGULAR_NESTED_TABLES
+                : mapper.has("json") ? IRREGULAR_JSON_TABLES : IRREGULAR_TABLES;
+        for (TestTable table : release == 25 ? irregularTables : List.<TestTable>of()) {
             new BlockRunner(code, mapper).assertExact(table, mapper.name());
         }
     }

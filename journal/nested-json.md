@@ -1,0 +1,31 @@
+# Nested JSON Lines
+
+The developer is a model. Ingest called valid FHIR malformed, or refused a policy with dotted paths, so the warehouse night's `observations` table and its seven runs
+stayed inside.
+
+## Where the nesting lives
+
+| Option | Verdict, on paper |
+|---|---|
+| A [typed table](typed-tables.md) | JSON has no schema: one path is an object in one record and an array in the next. A line mapper's offsets and deferred rows also need the file's own bytes. |
+| One column for each leaf of the first records | The column count would depend on the keys of withheld maps, and a job that iterates over a public object would need all of them in order. |
+| Each top-level member whole, withheld if any value below it is | `subject.reference` could not be late-bound, so no per-patient job would leave. |
+| **A column for each path of the policy, which holds the value as written** | The block format and the labeler are unchanged. The real Jackson parses a public value, so its nodes are exact by construction. |
+
+A member above a listed path is a structure column, under the rule of typed tables: it is withheld if all values below it are. Below an array a field has one entry for each
+object of its parent. The cost is that a mapper parses the whole of a public object to read one member of it.
+
+## Member names
+
+A name within a labeled object is a labeled key, and so an own value. FHIR has `reference` in the sensitive `subject` and in the public `performer`, so that rule would withhold
+every `performer`. Never comparing names in lower case was rejected, since two maps may both be keyed by a surname. A name is exempt only if the policy lists it, or if 8 subjects
+have it where the owner lets it leave.
+
+## The default class
+
+Letting `default: public` cover nested values was the first plan. An envelope such as `{"data": {...}}` would then have released a whole record, with its sensitive members.
+
+## Bound objects
+
+Of the four job classes that read the table, two bind nested classes, one of them through an `ObjectReader`, and one parses the line's bytes. All three forms are replaced for the untrusted
+pool only. `nested.txt` compares each form with the real libraries on records whose members are absent, renamed or of another type.
