@@ -26,12 +26,45 @@ class RepeatedFieldTest {
             + " columns: {ward: public, code: public, note: scan}, common_values: [own]}";
 
     private static final List<String> LABELED_TEXTS = List.of(
-            "1961-03-14", "3/4/61", "Ng", "Wu", "97", "0471", "2139.0", "12.50", "O+", "Ng;Wu", "Lee", "Mu%F1oz",
-            "2026-03-14T09:30:00Z", "Pain in leg (Salem)", "6175550123", "4711", "1961", "Eastwing", "asthma; gout");
+            "1961-03-14",
+            "3/4/61",
+            "Ng",
+            "Wu",
+            "97",
+            "0471",
+            "2139.0",
+            "12.50",
+            "O+",
+            "Ng;Wu",
+            "Lee",
+            "Mu%F1oz",
+            "2026-03-14T09:30:00Z",
+            "Pain in leg (Salem)",
+            "6175550123",
+            "4711",
+            "1961",
+            "Eastwing",
+            "asthma; gout");
 
     private static final List<String> OTHER_TEXTS = List.of(
-            "", "14.03.61", "03041961", "1961-03-04", "aged 97", "471", "02139", "12.500", "the Lees", "N%67", "Muñoz",
-            "2026-03-14 09:30", "in Salem", "44-617-555-0123", "scans/4711", "0004711", "Ng Wu Lee 97 471 1961", "gout");
+            "",
+            "14.03.61",
+            "03041961",
+            "1961-03-04",
+            "aged 97",
+            "471",
+            "02139",
+            "12.500",
+            "the Lees",
+            "N%67",
+            "Muñoz",
+            "2026-03-14 09:30",
+            "in Salem",
+            "44-617-555-0123",
+            "scans/4711",
+            "0004711",
+            "Ng Wu Lee 97 471 1961",
+            "gout");
 
     private static Records parseRows(String rows) throws IOException {
         byte[] file = ("id,labels,own,ward,code,note\n" + rows).getBytes(UTF_8);

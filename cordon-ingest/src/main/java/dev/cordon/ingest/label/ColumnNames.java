@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.cordon.ingest.policy.Policy;
+import dev.cordon.ingest.table.AsciiClasses;
 import dev.cordon.ingest.table.FieldKinds;
 import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.Records;
@@ -98,10 +99,10 @@ final class ColumnNames {
     private static int computeEnds(byte[] data, int start, int length) {
         int first = start;
         int last = start + length - 1;
-        while (first <= last && data[first] >= 0 && !Character.isLetterOrDigit(data[first])) {
+        while (first <= last && data[first] >= 0 && !AsciiClasses.isLetterOrDigit(data[first])) {
             first++;
         }
-        while (first < last && data[last] >= 0 && !Character.isLetterOrDigit(data[last])) {
+        while (first < last && data[last] >= 0 && !AsciiClasses.isLetterOrDigit(data[last])) {
             last--;
         }
         return first > last || data[first] < 0 || data[last] < 0 ? 0 : (data[first] | ' ') << 7 | data[last] | ' ';
@@ -157,7 +158,7 @@ final class ColumnNames {
     }
 
     /** A repeated header may start with its export's byte-order mark. */
-    private static String normalizeName(String field) {
+    static String normalizeName(String field) {
         return Policy.normalizeName(NAME_DECORATION.trimFrom(field));
     }
 }

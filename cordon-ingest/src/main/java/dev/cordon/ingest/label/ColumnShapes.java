@@ -2,6 +2,7 @@ package dev.cordon.ingest.label;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.cordon.ingest.table.AsciiClasses;
 import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.Schema;
 import java.util.HashSet;
@@ -69,9 +70,9 @@ final class ColumnShapes {
         boolean hasLetter = false;
         boolean hasSpace = false;
         for (int index = start; index < start + length; index++) {
-            int kind = data[index] < 0 || Character.isLetter(data[index])
+            int kind = data[index] < 0 || AsciiClasses.isLetter(data[index])
                     ? 'a'
-                    : Character.isDigit(data[index]) ? '9' : data[index];
+                    : AsciiClasses.isDigit(data[index]) ? '9' : data[index];
             hasDigit |= kind == '9';
             hasLetter |= kind == 'a';
             hasSpace |= kind == ' ';

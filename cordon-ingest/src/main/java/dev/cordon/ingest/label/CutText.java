@@ -2,6 +2,7 @@ package dev.cordon.ingest.label;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Booleans;
+import dev.cordon.ingest.table.AsciiClasses;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -77,10 +78,23 @@ final class CutText {
         hasEqualsSign = value.contains("=");
         IntStream.Builder starts = IntStream.builder();
         int end = 0;
-        for (Matcher word = WORD.matcher(value); word.find(); end = word.end()) {
-            separators.add(value.substring(end, word.start()));
-            words.add(word.group());
-            starts.add(word.start());
+        Matcher word = WORD.matcher(value);
+        for (int start = 0; start < value.length(); start = end) {
+            while (start < value.length() && value.charAt(start) == ' ') {
+                start++;
+            }
+            int wordEnd = findPlainWordEnd(start);
+            if (wordEnd == start) {
+                if (!word.find(start)) {
+                    break;
+                }
+                start = word.start();
+                wordEnd = word.end();
+            }
+            separators.add(start == end + 1 && value.charAt(end) == ' ' ? " " : value.substring(end, start));
+            words.add(value.substring(start, wordEnd));
+            starts.add(start);
+            end = wordEnd;
         }
         separators.add(value.substring(end));
         wordStarts = starts.build().toArray();
@@ -96,8 +110,20 @@ final class CutText {
         }
     }
 
+    /** Spares {@link #WORD} the ASCII letters and digits before a space, a comma or the end. Otherwise returns {@code start}. */
+    private int findPlainWordEnd(int start) {
+        int end = start;
+        while (end < value.length() && AsciiClasses.isLetterOrDigit(value.charAt(end))) {
+            end++;
+        }
+        return end == value.length() || value.charAt(end) == ' ' || value.charAt(end) == ',' ? end : start;
+    }
+
     private Gap classifyGap(int index) {
         String separator = getSeparator(index);
+        if (separator.equals(" ")) {
+            return Gap.SPACE;
+        }
         if (SPACE.matchesAllOf(separator)) {
             return separator.contains("  ") ? Gap.PUNCTUATION : Gap.SPACE;
         }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
+import dev.cordon.ingest.table.AsciiClasses;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.charset.Charset;
@@ -141,7 +142,7 @@ final class Escapes {
         if (text.contains("<") || text.contains("\\")) {
             decodings.add(replaceMatches(ENCLOSED, text, Escapes::decodeEnclosed));
         }
-        if (!CharMatcher.ascii().matchesAllOf(text)) {
+        if (hasAdjacentNonAscii(text)) {
             OTHER_CODE_PAGES.forEach(codePage -> decodings.add(codePage.restoreUtf8(text)));
         }
         if (text.contains("<") || text.contains("[")) {
@@ -187,7 +188,7 @@ final class Escapes {
      * value has them swapped, so that a lost letter matches an accented one, and different accented ones do not match.
      */
     static Optional<String> maskLetters(String text, boolean isValue) {
-        if (!text.contains("?") && CharMatcher.ascii().matchesAllOf(text)) {
+        if (!text.contains("?") && !mayHaveNonAsciiLetter(text)) {
             return Optional.empty();
         }
         // String.toLowerCase takes quadratic time in the number of letters that expand.
@@ -210,9 +211,12 @@ final class Escapes {
 
     /** Whether {@code text} has a notation or a damage that may hide a value, and that no decoding undoes. */
     static boolean isUndecodable(String text) {
-        return ((text.contains("?") || text.contains("\uFFFD") || text.contains("\\ansicpg"))
+        return ((text.contains("=?")
+                                || text.contains("\uFFFD")
+                                || text.contains("\\ansicpg")
+                                || (text.contains("?") && hasCharacterIn(text, '\u00C3', '\u00E1')))
                         && UNDECODABLE.matcher(text).find())
-                || (!CharMatcher.ascii().matchesAllOf(text)
+                || (hasCharacterIn(text, '\u00C3', '\u00F1')
                         && AMBIGUOUS_CASE.matcher(text).find())
                 || (text.contains("&")
                         && ENTITY.matcher(text)
@@ -294,7 +298,7 @@ final class Escapes {
     }
 
     private static String decodeMisdecoded(String text) {
-        if (CharMatcher.inRange('\u00C2', '\u00F4').matchesNoneOf(text)) {
+        if (!hasCharacterIn(text, '\u00C2', '\u00F4')) {
             return text;
         }
         return replaceMatches(MISDECODED, text, match -> {
@@ -309,7 +313,7 @@ final class Escapes {
 
     /** The number of bytes that follow the first tells the case that it had. */
     private static String decodeRecased(String text) {
-        if (CharMatcher.inRange('\u00C0', '\u00FE').matchesNoneOf(text)) {
+        if (!hasCharacterIn(text, '\u00C0', '\u00FE')) {
             return text;
         }
         return decodeMisdecoded(replaceMatches(RECASED, text, match -> {
@@ -353,7 +357,7 @@ final class Escapes {
         if (isValue && number.matches()) {
             return number.group(1);
         }
-        return text.contains(".") || text.contains("+")
+        return mayHaveFloatingPoint(text)
                 ? replaceMatches(
                         FLOATING_POINT,
                         text,
@@ -361,6 +365,47 @@ final class Escapes {
                                 .stripTrailingZeros()
                                 .toPlainString())
                 : text;
+    }
+
+    /** Returns false only if {@link #FLOATING_POINT} has no match. */
+    private static boolean mayHaveFloatingPoint(String text) {
+        for (int index = 0, digitCount = 0; index + 1 < text.length(); index++) {
+            char character = text.charAt(index);
+            if (digitCount > 0 && ((character | ' ') == 'e' || (digitCount >= 5 && text.startsWith(".0", index)))) {
+                return true;
+            }
+            digitCount = AsciiClasses.isDigit(character) ? digitCount + 1 : 0;
+        }
+        return false;
+    }
+
+    private static boolean hasCharacterIn(String text, char first, char last) {
+        for (int index = 0; index < text.length(); index++) {
+            if (text.charAt(index) >= first && text.charAt(index) <= last) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Misread UTF-8 has at least two characters for each one outside ASCII. */
+    private static boolean hasAdjacentNonAscii(String text) {
+        for (int index = 1; index < text.length(); index++) {
+            if (text.charAt(index) >= 0x80 && text.charAt(index - 1) >= 0x80) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns false only if each character outside ASCII is typographic punctuation. */
+    private static boolean mayHaveNonAsciiLetter(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            if (text.charAt(index) >= 0x80 && !Punctuation.isSeparator(text.charAt(index))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns false only if {@link #MIDNIGHT}, which is slow to reject a timestamp, does not match. */
@@ -387,8 +432,22 @@ final class Escapes {
 
     /** Removes accents and invisible characters, and maps compatibility forms, digits and dashes to ASCII. Keeps case. */
     static String foldUnicode(String text) {
-        String decomposed = Normalizer.normalize(text, Normalizer.Form.NFKD);
-        StringBuilder folded = new StringBuilder(decomposed.length());
+        StringBuilder folded = new StringBuilder(text.length());
+        for (int start = 0, end = 0; start < text.length(); start = end) {
+            boolean isAscii = text.charAt(start) < 0x80;
+            while (end < text.length() && (text.charAt(end) < 0x80) == isAscii) {
+                end++;
+            }
+            if (isAscii) {
+                folded.append(text, start, end);
+            } else {
+                appendFolded(Normalizer.normalize(text.substring(start, end), Normalizer.Form.NFKD), folded);
+            }
+        }
+        return folded.toString();
+    }
+
+    private static void appendFolded(String decomposed, StringBuilder folded) {
         for (int index = 0, codePoint; index < decomposed.length(); index += Character.charCount(codePoint)) {
             codePoint = decomposed.codePointAt(index);
             if (codePoint < 0x80) {
@@ -404,6 +463,5 @@ final class Escapes {
                 default -> folded.append(specialIndex < 0 ? Character.toString(codePoint) : ASCII_FORMS[specialIndex]);
             }
         }
-        return folded.toString();
     }
 }

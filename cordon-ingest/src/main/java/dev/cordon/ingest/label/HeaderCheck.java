@@ -275,7 +275,8 @@ final class HeaderCheck {
     }
 
     private static boolean hasId(RecordParser record) {
-        return ColumnNames.listFields(record).stream()
+        return IntStream.range(0, record.getFieldCount())
+                .mapToObj(field -> ColumnNames.normalizeName(record.getFieldText(field)))
                 .anyMatch(field -> FieldKinds.isNumeric(field) && !FieldKinds.isShortNumber(field));
     }
 

@@ -59,8 +59,10 @@ final class NormalizedText {
     private boolean splitsCamelCase;
     private boolean isFreeText;
     private boolean ascii;
+    private int numericForms;
     private boolean mayHaveEscapes;
     private @Nullable Spellings spellings;
+    private final SpellingsCache cache = new SpellingsCache();
 
     /** For a text that is searched. Its tokens also end at camel-case boundaries. */
     void setText(byte[] text, int offset, int count, Charset encoding) {
@@ -105,24 +107,8 @@ final class NormalizedText {
 
     /** Moves to the text's next spelling. Returns false when there is none. */
     boolean decodeEscapes() {
-        boolean mayHaveReadings = TypedValues.mayHaveSpellings(this, !splitsCamelCase)
-                || (!splitsCamelCase
-                        && (mayHaveEscapes
-                                || ((spellings == null || !spellings.isCut())
-                                        && Pieces.mayHavePieces(source, sourceOffset, sourceOffset + sourceLength))));
-        if (mayHaveEscapes || mayHaveReadings) {
-            if (spellings == null) {
-                spellings = new Spellings(getSpelling(), !splitsCamelCase);
-            }
-            if (mayHaveEscapes) {
-                spellings.addDecodings();
-            }
-            if (mayHaveReadings && splitsCamelCase) {
-                spellings.addTypedSpellings();
-            } else if (mayHaveReadings) {
-                spellings.addReadings(isFreeText);
-            }
-            mayHaveEscapes = false;
+        if (spellings == null || !spellings.hasEnded()) {
+            addSpellings();
         }
         String decoded = spellings == null ? null : spellings.pollSpelling();
         if (decoded == null) {
@@ -131,6 +117,31 @@ final class NormalizedText {
         byte[] encoded = decoded.getBytes(UTF_8);
         setSource(encoded, 0, encoded.length, UTF_8);
         return true;
+    }
+
+    private void addSpellings() {
+        boolean mayHaveReadings = TypedValues.mayHaveSpellings(this, !splitsCamelCase)
+                || (!splitsCamelCase
+                        && (mayHaveEscapes
+                                || ((spellings == null || !spellings.isCut())
+                                        && Pieces.mayHavePieces(source, sourceOffset, sourceOffset + sourceLength))));
+        if (!mayHaveEscapes && !mayHaveReadings) {
+            return;
+        }
+        if (spellings == null) {
+            spellings = cache.openSpellings(getSpelling(), !splitsCamelCase, isFreeText);
+        }
+        if (!spellings.hasEnded()) {
+            if (mayHaveEscapes) {
+                spellings.addDecodings();
+            }
+            if (mayHaveReadings && splitsCamelCase) {
+                spellings.addTexts(TypedValues.listSpellings(this));
+            } else if (mayHaveReadings) {
+                spellings.addReadings(isFreeText);
+            }
+        }
+        mayHaveEscapes = false;
     }
 
     /** Returns false only if the current spelling has no notation to undo. */
@@ -159,22 +170,12 @@ final class NormalizedText {
         return false;
     }
 
-    /** Returns false only if the current spelling has no slash, and no number of 1 or 2 digits before two equal separators. */
-    boolean mayHaveShortDate() {
-        int end = sourceOffset + sourceLength;
-        int digitCount = 0;
-        for (int index = sourceOffset; index < end; index++) {
-            byte character = source[index];
-            boolean isSeparator = (character == '-' || character == '.') && digitCount > 0 && digitCount <= 2;
-            if (character == '/'
-                    || (isSeparator
-                            && index + 3 < end
-                            && (source[index + 2] == character || source[index + 3] == character))) {
-                return true;
-            }
-            digitCount = character >= '0' && character <= '9' ? digitCount + 1 : 0;
+    /** Whether the current spelling may have one of the {@link NumericForms}. */
+    boolean mayHaveForm(int form) {
+        if (numericForms < 0) {
+            numericForms = NumericForms.findForms(source, sourceOffset, sourceOffset + sourceLength);
         }
-        return false;
+        return (numericForms & form) != 0;
     }
 
     /** The current piece as the value spells it. */
@@ -205,17 +206,26 @@ final class NormalizedText {
         sourceEncoding = encoding;
         spelling = null;
         firstPossibleWord = 0;
+        numericForms = -1;
         ascii = splitAscii(text, offset, offset + count);
         if (!ascii) {
-            String folded = NON_ASCII_SEPARATOR.replaceFrom(Escapes.foldUnicode(getSpelling()), ' ');
-            if (CharMatcher.ascii().matchesAllOf(folded)) {
-                splitAscii(folded.getBytes(UTF_8), 0, folded.length());
+            if (encoding.equals(UTF_8)
+                    && Punctuation.replaceWithSpaces(text, offset, offset + count) instanceof byte[] spaced) {
+                splitAscii(spaced, 0, spaced.length);
             } else {
-                splitUnicode(folded);
+                splitFolded(NON_ASCII_SEPARATOR.replaceFrom(Escapes.foldUnicode(getSpelling()), ' '));
             }
             mayHaveEscapes = true;
         }
         starts[tokenCount] = length;
+    }
+
+    private void splitFolded(String folded) {
+        if (CharMatcher.ascii().matchesAllOf(folded)) {
+            splitAscii(folded.getBytes(UTF_8), 0, folded.length());
+        } else {
+            splitUnicode(folded);
+        }
     }
 
     /**

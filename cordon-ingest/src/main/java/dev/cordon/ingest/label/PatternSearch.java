@@ -51,8 +51,11 @@ final class PatternSearch {
     boolean occursIn(String text, boolean ascii) {
         matcher.reset(new MeteredText(text));
         try {
-            if (!ascii || !filtered) {
+            if (!filtered) {
                 return matcher.find();
+            }
+            if (!ascii) {
+                return occursInUnicode(text);
             }
             byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
             for (int index = 0; index < bytes.length; index++) {
@@ -67,6 +70,18 @@ final class PatternSearch {
             // The search needed too much stack or time. The text may hold a match, so it is withheld.
             return true;
         }
+    }
+
+    /** {@link #canStart} does not cover a character outside ASCII, or the one after it. */
+    private boolean occursInUnicode(String text) {
+        for (int index = 0, previous = 0; index < text.length(); previous = text.charAt(index++)) {
+            char character = text.charAt(index);
+            if (((character | previous) >= canStart.length || canStart[character])
+                    && matcher.region(index, text.length()).lookingAt()) {
+                return true;
+            }
+        }
+        return matcher.region(text.length(), text.length()).lookingAt();
     }
 
     /** Limits a search to linear time: an ordinary pattern can be quadratic in a long token, or exponential. */

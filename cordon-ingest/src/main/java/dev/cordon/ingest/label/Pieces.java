@@ -9,6 +9,7 @@ import com.google.common.base.Splitter;
 import dev.cordon.ingest.label.CutText.Gap;
 import dev.cordon.ingest.label.CutText.Range;
 import dev.cordon.ingest.label.Reading.Origin;
+import dev.cordon.ingest.table.AsciiClasses;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -75,16 +76,17 @@ final class Pieces {
             int character = bytes[index];
             if (character == ' '
                     ? previous == ' '
-                    : !Character.isLetterOrDigit(character) && "._@-".indexOf(character) < 0) {
+                    : !AsciiClasses.isLetterOrDigit(character) && "._@-".indexOf(character) < 0) {
                 return true;
             }
-            if (previous == '-' && Character.isUpperCase(character) && !hasNameOrCode) {
+            if (previous == '-' && AsciiClasses.isUpperCase(character) && !hasNameOrCode) {
                 return true;
             }
-            hasNameOrCode |=
-                    Character.isDigit(character) || character == '@' || (hasSpace && Character.isUpperCase(character));
-            isOneName &= Character.isLetter(character)
-                    ? previous != ' ' || Character.isUpperCase(character)
+            hasNameOrCode |= AsciiClasses.isDigit(character)
+                    || character == '@'
+                    || (hasSpace && AsciiClasses.isUpperCase(character));
+            isOneName &= AsciiClasses.isLetter(character)
+                    ? previous != ' ' || AsciiClasses.isUpperCase(character)
                     : character == ' ';
             hasSpace |= character == ' ';
         }
@@ -131,6 +133,15 @@ final class Pieces {
                                 || (digitCount > 0
                                         && word.length() >= 3
                                         && word.codePoints().anyMatch(Character::isLetter))));
+    }
+
+    private static boolean hasUpperCase(String word) {
+        for (int index = 0; index < word.length(); index++) {
+            if (Character.isUpperCase(word.codePointAt(index))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean isName(String word) {
@@ -252,7 +263,7 @@ final class Pieces {
             end = first + 1;
             String word = words.getWord(first);
             if (!isName(word)) {
-                if (word.codePoints().anyMatch(Character::isUpperCase) && !isCode(word)) {
+                if (hasUpperCase(word) && !isCode(word)) {
                     Origin origin = words.isWithinProse(new Range(first, end)) ? Origin.PART : Origin.WORD;
                     SUBWORDS.splitToStream(word).filter(Pieces::isName).forEach(subword -> addText(subword, origin));
                 }

@@ -1,10 +1,9 @@
 package dev.cordon.ingest.label;
 
 import dev.cordon.ingest.label.Reading.Origin;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +32,14 @@ final class Spellings {
     }
 
     private final Set<Reading> knownReadings = new HashSet<>();
-    private final Queue<Spelling> pending = new ArrayDeque<>();
+
+    /** The original, and then the others in order. */
+    private final List<Spelling> spellings = new ArrayList<>();
+
     private final boolean isValue;
     private Spelling current;
+    private int nextIndex = 1;
+    private boolean hasEnded;
     private long remainingCount = MAX_COUNT - 1;
     private long totalLength;
     private boolean isIncomplete;
@@ -44,7 +48,21 @@ final class Spellings {
     Spellings(String original, boolean isValue) {
         this.isValue = isValue;
         current = new Spelling(new Reading(original, Origin.WHOLE), original, 0, Step.DECODING);
-        knownReadings.add(current.reading());
+        addSpelling(current);
+    }
+
+    /** Whether all spellings were produced, so that {@link #rewind} repeats them. */
+    boolean hasEnded() {
+        return hasEnded;
+    }
+
+    void rewind() {
+        current = spellings.getFirst();
+        nextIndex = 1;
+    }
+
+    int getCount() {
+        return spellings.size();
     }
 
     /** Adds the decodings of the current spelling. */
@@ -64,14 +82,11 @@ final class Spellings {
         addTexts(Escapes.listDecodings(reading.text(), isValue));
     }
 
-    /** Adds the current spelling of a searched text with its dates and decimals in their canonical form. */
-    void addTypedSpellings() {
-        if (!current.isMasked()) {
-            addTexts(TypedValues.listSpellings(current.reading().text()));
+    /** Adds other spellings of the current one. */
+    void addTexts(List<String> texts) {
+        if (current.isMasked()) {
+            return;
         }
-    }
-
-    private void addTexts(List<String> texts) {
         for (String text : texts) {
             Reading decoded = new Reading(text, current.reading().origin());
             if (knownReadings.contains(decoded)) {
@@ -103,7 +118,7 @@ final class Spellings {
     }
 
     private boolean addSpelling(Spelling spelling) {
-        return knownReadings.add(spelling.reading()) && pending.add(spelling);
+        return knownReadings.add(spelling.reading()) && spellings.add(spelling);
     }
 
     /** Whether the current spelling is a piece, or another spelling of a typed value. */
@@ -122,10 +137,11 @@ final class Spellings {
     /** Moves to the next spelling. Returns null when none remains. */
     @Nullable
     String pollSpelling() {
-        if (pending.isEmpty()) {
+        if (nextIndex == spellings.size()) {
+            hasEnded = true;
             return null;
         }
-        current = pending.remove();
+        current = spellings.get(nextIndex++);
         return current.reading().text();
     }
 

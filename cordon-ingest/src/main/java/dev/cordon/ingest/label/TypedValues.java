@@ -2,12 +2,14 @@ package dev.cordon.ingest.label;
 
 import com.google.common.collect.Lists;
 import dev.cordon.ingest.label.Reading.Origin;
+import dev.cordon.ingest.table.AsciiClasses;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -42,9 +44,10 @@ final class TypedValues {
     private static final Pattern DECIMAL =
             Pattern.compile("[-+]?(?<whole>\\d++(?:,\\d{3})*+)\\.(?<fraction>\\d{0,30}[1-9])0*+");
 
-    /** A decimal with zeros after its second place. A comma is a decimal separator if it cannot separate thousands. */
+    /** A decimal with zeros after its second place, but no fraction of a second. A comma is a decimal separator if it separates neither thousands nor a list. */
     private static final Pattern PADDED_DECIMAL =
-            Pattern.compile("(?<=\\d\\.|\\d{4},)(?=\\d{3})(?<fraction>\\d{0,30}[1-9])0++(?!\\d)");
+            Pattern.compile("(?<whole>(?<=\\d\\.)(?<!\\d:\\d\\d\\.)|(?<!\\d,?)\\d{4,}+,(?!\\d++,\\d))"
+                    + "(?=\\d{3})(?<fraction>\\d{0,30}[1-9])0++(?!\\d)");
 
     /** A month and a day in either order, and a year. With the year first, a date has the tokens of ISO 8601 already. */
     private static final Pattern COMPACT_DATE =
@@ -67,13 +70,11 @@ final class TypedValues {
                 return true;
             }
         }
-        boolean mayHaveFraction = !isValue && tokenCount > 1 && (text.hasCharacter('.') || text.hasCharacter(','));
-        boolean mayHaveShortDate = tokenCount > 2 && text.mayHaveShortDate();
         for (int token = 0; token < tokenCount; token++) {
             if (text.isNumber(token)
                     && (mayBeCompactDate(text, token)
-                            || (token > 0 && mayHaveFraction && mayBePaddedFraction(text, token))
-                            || (token > 1 && mayEndDate(text, token, mayHaveShortDate)))) {
+                            || (token > 0 && !isValue && mayBePaddedFraction(text, token))
+                            || (token > 1 && mayEndDate(text, token)))) {
                 return true;
             }
         }
@@ -92,10 +93,11 @@ final class TypedValues {
         return text.getLength(token, token + 1) > 2
                 && text.isNumber(token - 1)
                 && (text.getBigram(text.getTokenStart(token + 1) - 1) & 0xFF) == '0'
-                && !text.isZero(token);
+                && !text.isZero(token)
+                && text.mayHaveForm(NumericForms.PADDED_DECIMAL);
     }
 
-    private static boolean mayEndDate(NormalizedText text, int token, boolean mayHaveShortDate) {
+    private static boolean mayEndDate(NormalizedText text, int token) {
         int length = text.getLength(token, token + 1);
         int secondLength = text.getLength(token - 1, token);
         int firstLength = text.getLength(token - 2, token - 1);
@@ -110,8 +112,12 @@ final class TypedValues {
             return secondLength <= 2 && isMonth(text, token - 2);
         }
         return firstLength == 4
-                ? length <= 2 && (length + secondLength < 4 || hasUnusualTime(text, token + 1))
-                : firstLength <= 2 && (length == 4 || (length == 2 && mayHaveShortDate));
+                ? length <= 2
+                        && (length + secondLength < 4 || hasUnusualTime(text, token + 1))
+                        && text.mayHaveForm(NumericForms.LONG_DATE)
+                : firstLength <= 2
+                        && length > 1
+                        && text.mayHaveForm(length == 4 ? NumericForms.LONG_DATE : NumericForms.SHORT_DATE);
     }
 
     /** Whether the tokens from {@code token} may be a time with an hour of one digit, or with AM or PM. */
@@ -140,10 +146,16 @@ final class TypedValues {
     }
 
     /** Returns a searched {@code text} with its dates in ISO 8601, and with its decimals without trailing zeros. */
-    static List<String> listSpellings(String text) {
-        List<String> spellings = listIsoSpellings(text);
-        spellings.add(PADDED_DECIMAL.matcher(text).replaceAll("${fraction}"));
-        spellings.add(separateCompactDates(text));
+    static List<String> listSpellings(NormalizedText text) {
+        boolean mayHaveDate = IntStream.range(2, text.getTokenCount())
+                .anyMatch(token -> text.isNumber(token) && mayEndDate(text, token));
+        List<String> spellings = mayHaveDate ? listIsoSpellings(text.getSpelling()) : new ArrayList<>();
+        if (text.mayHaveForm(NumericForms.PADDED_DECIMAL)) {
+            spellings.add(PADDED_DECIMAL.matcher(text.getSpelling()).replaceAll("${whole}${fraction}"));
+        }
+        if (text.mayHaveForm(NumericForms.COMPACT_DATE)) {
+            spellings.add(separateCompactDates(text.getSpelling()));
+        }
         return spellings;
     }
 
@@ -153,7 +165,7 @@ final class TypedValues {
 
     /** Returns {@code text} with its dates in ISO 8601, for each order of month and day and each century that may be meant. */
     private static List<String> listIsoSpellings(String text) {
-        List<MatchResult> dates = DATE.matcher(text).results().toList();
+        List<MatchResult> dates = findDates(text);
         List<String> spellings = new ArrayList<>();
         boolean hasShortYear =
                 dates.stream().anyMatch(date -> date.group("third").length() < 4 && !isYearFirst(date));
@@ -168,6 +180,33 @@ final class TypedValues {
             spellings.add(spelling.append(text, end, text.length()).toString());
         }
         return spellings;
+    }
+
+    /** Tries {@link #DATE} only where a number or the name of a month starts. */
+    private static List<MatchResult> findDates(String text) {
+        List<MatchResult> dates = new ArrayList<>();
+        Matcher date = DATE.matcher(text).useTransparentBounds(true);
+        for (int index = 0; index < text.length(); index++) {
+            char previous = index == 0 ? ' ' : text.charAt(index - 1);
+            boolean mayStart = AsciiClasses.isDigit(text.charAt(index))
+                    ? !AsciiClasses.isDigit(previous)
+                    : !AsciiClasses.isLetter(previous) && startsMonth(text, index);
+            if (mayStart && date.region(index, text.length()).lookingAt()) {
+                dates.add(date.toMatchResult());
+                index = date.end() - 1;
+            }
+        }
+        return dates;
+    }
+
+    private static boolean startsMonth(String text, int index) {
+        for (String month : MONTHS) {
+            if ((text.charAt(index) | ' ') == month.charAt(0)
+                    && text.regionMatches(true, index, month, 0, month.length())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the match unchanged if it is no date. */

@@ -16,7 +16,9 @@ public final class FieldKinds {
     public static boolean isNumeric(byte[] data, int start, int length) {
         int balance = 0;
         for (int index = start; index < start + length && balance + start + length - index > 0; index++) {
-            balance += data[index] < 0 || Character.isLetter(data[index]) ? -1 : Character.isDigit(data[index]) ? 1 : 0;
+            balance += data[index] < 0 || AsciiClasses.isLetter(data[index])
+                    ? -1
+                    : AsciiClasses.isDigit(data[index]) ? 1 : 0;
         }
         return balance > 0;
     }
