@@ -15,6 +15,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [Block boundaries and pages](block-boundaries.md)
 - [Converted files](converted-files.md)
 - [Typed and nested records in blocks](typed-tables.md)
+- [Stand-ins for records](record-stand-ins.md)
 - [A Kerberos login that jobs do not share](kerberos-login.md)
 - [The nightly cycle](nightly-cycle.md)
 

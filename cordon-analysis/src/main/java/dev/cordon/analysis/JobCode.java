@@ -80,10 +80,14 @@ public final class JobCode {
                         classFile -> classFile.getBytecode().toByteArray()));
     }
 
-    /** Returns a copy with {@code replacements}, which are class files by internal name. */
+    /** Returns a copy with {@code replacements}, which are class files by internal name. A name that ends in a slash removes
+     * the packages below it. */
     public JobCode replaceClasses(Map<String, byte[]> replacements) {
         Map<String, byte[]> replaced = new HashMap<>(classFiles);
         replaced.putAll(replacements);
+        replacements.keySet().stream()
+                .filter(name -> name.endsWith("/"))
+                .forEach(prefix -> replaced.keySet().removeIf(name -> name.startsWith(prefix)));
         return new JobCode(replaced, jars, untestedPackages);
     }
 

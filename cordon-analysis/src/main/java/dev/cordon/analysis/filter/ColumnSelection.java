@@ -85,7 +85,9 @@ record ColumnSelection(InputFlow.Schema schema) {
 
     static boolean selectsColumn(String owner, String name, List<Set<Origin>> values) {
         return !selectInput(values.getFirst()).isEmpty()
-                && (owner.equals("dev/cordon/api/Row") || (owner.endsWith("/CSVRecord") && name.equals("get")));
+                && (owner.equals("dev/cordon/api/Row")
+                        || (owner.matches("dev/cordon/runtime/avro/\\w+Record") && name.startsWith("get"))
+                        || (owner.endsWith("/CSVRecord") && name.equals("get")));
     }
 
     /** Whether generated code reads a bean's property from the line. The operands at 2 and 3 spell its name. */

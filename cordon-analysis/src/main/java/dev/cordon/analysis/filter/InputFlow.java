@@ -63,6 +63,11 @@ public final class InputFlow implements Opcodes {
         /** Whether splitting a line at {@code regex} gives its fields. */
         boolean isDelimiter(String regex);
 
+        /** Whether the mapper's key may hold the record. */
+        default boolean mayHaveRecordInKey() {
+            return false;
+        }
+
         @Nullable
         String findSetting(String name);
     }
@@ -162,7 +167,9 @@ public final class InputFlow implements Opcodes {
         if (method.node().name.equals("map")
                 && !method.hasAccess(ACC_STATIC)
                 && Type.getArgumentCount(method.node().desc) >= 3) {
-            graph.addOrigins(new Slot(method, 2), Set.of(Marker.LINE, Marker.ROW_DEPENDENT));
+            for (int slot = columns.schema().mayHaveRecordInKey() ? 1 : 2; slot <= 2; slot++) {
+                graph.addOrigins(new Slot(method, slot), Set.of(Marker.LINE, Marker.ROW_DEPENDENT));
+            }
         }
         stringElementReads.addAll(StringArrays.findElementReads(method));
         boolean hasRun = Arrays.stream(method.node().instructions.toArray())
@@ -392,7 +399,8 @@ public final class InputFlow implements Opcodes {
     private Set<Origin> callLibrary(Operation operation, Handle method, List<Set<Origin>> values) {
         String owner = method.getOwner();
         String name = method.getName();
-        if (name.equals("getCurrentValue")) {
+        if (name.equals("getCurrentValue")
+                || (name.equals("getCurrentKey") && columns.schema().mayHaveRecordInKey())) {
             return Set.of(Marker.LINE, Marker.ROW_DEPENDENT);
         }
         if (CallKind.readsMessage(owner, name)) {

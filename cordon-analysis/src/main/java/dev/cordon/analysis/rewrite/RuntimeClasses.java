@@ -107,6 +107,13 @@ public final class RuntimeClasses {
         return variant;
     }
 
+    /** Returns a variant that also has the {@link Model} methods of {@code moreModelClasses}. */
+    public RuntimeClasses addModels(List<Class<?>> moreModelClasses) {
+        RuntimeClasses variant = new RuntimeClasses(this, confinesToLocals, containerGuards);
+        variant.addClasses(List.of(), moreModelClasses);
+        return variant;
+    }
+
     boolean allowsContainers() {
         return containerGuards != null;
     }

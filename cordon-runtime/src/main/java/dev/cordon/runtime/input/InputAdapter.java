@@ -5,18 +5,19 @@ import dev.cordon.runtime.symbolic.RowScope;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
 
 /**
  * Replaces the record reader of one input format. A mapper must not be able to tell its keys and values from the
- * reader's. Implementations are stateless, and {@link #find} lists them all.
+ * reader's. Implementations are stateless, and {@link #ALL} lists them.
  */
 public interface InputAdapter {
     InputAdapter LINES = new LineAdapter();
     InputAdapter ROWS = new RowAdapter();
+    List<InputAdapter> ALL = List.of(
+            LINES, ROWS, new AvroAdapter(AvroAdapter.CONTAINER_FORMAT), new AvroAdapter(AvroAdapter.PARQUET_FORMAT));
 
     /** Empty if the job's input format has no adapter, so that its own reader must read whole splits. */
     static Optional<InputAdapter> find(JobConf configuration) {
@@ -25,7 +26,7 @@ public interface InputAdapter {
                 usesNewApi ? MRJobConfig.INPUT_FORMAT_CLASS_ATTR : "mapred.input.format.class");
         return inputFormat == null
                 ? Optional.of(LINES)
-                : Stream.of(LINES, ROWS)
+                : ALL.stream()
                         .filter(adapter -> adapter.replaces(inputFormat, usesNewApi))
                         .findFirst();
     }

@@ -5,6 +5,11 @@ public interface RowRecord {
     /** Call after the scope has begun a row. */
     void beginRow();
 
+    /** Whether the reader's filter drops the row before the mapper. It may defer the row. */
+    default boolean isDropped() {
+        return false;
+    }
+
     Object getKey();
 
     Object getValue();

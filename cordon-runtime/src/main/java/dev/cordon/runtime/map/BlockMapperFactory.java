@@ -9,6 +9,7 @@ import dev.cordon.analysis.rewrite.SymbolicRewriter;
 import dev.cordon.runtime.hadoop.JobClassLoader;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.LoadedJob;
+import dev.cordon.runtime.input.RecordModels;
 import dev.cordon.runtime.symbolic.Containers;
 import dev.cordon.runtime.symbolic.Guards;
 import dev.cordon.runtime.symbolic.RowScope;
@@ -69,8 +70,8 @@ public final class BlockMapperFactory {
     }
 
     private MapperSource createSource(Cache<JobCode, RewrittenCode> cache, JobCode code, RuntimeClasses runtime) {
-        Supplier<RewrittenCode> rewritten =
-                Suppliers.memoize(() -> cache.get(code, _ -> new RewrittenCode(code, runtime)));
+        Supplier<RewrittenCode> rewritten = Suppliers.memoize(() ->
+                cache.get(code, _ -> new RewrittenCode(code, runtime.addModels(RecordModels.CLASSES))));
         return new MapperSource(
                 job,
                 () -> job.mapperTraits().getHasMutableStatics()

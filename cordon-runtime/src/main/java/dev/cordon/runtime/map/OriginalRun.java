@@ -50,6 +50,7 @@ final class OriginalRun implements RowRun<MapSummary> {
     private @Nullable LateResolver late;
     private int nextSplitIndex;
     private long recordCount;
+    private long droppedRowCount;
 
     /** Null for all rows. */
     private @Nullable BitSet selectedRows;
@@ -261,6 +262,10 @@ final class OriginalRun implements RowRun<MapSummary> {
         } else {
             scope.beginRow(rowIndex);
             record.beginRow();
+            if (record.isDropped()) {
+                droppedRowCount++;
+                return;
+            }
             recordCount++;
             try {
                 mapper.map(record.getKey(), record.getValue());
@@ -372,6 +377,10 @@ final class OriginalRun implements RowRun<MapSummary> {
     public MapSummary finish() throws Throwable {
         long untrustedRowCount = residue == null ? 0 : view.getRowCount() - deferredCount;
         long untrustedEmissionCount = residue == null ? 0 : residue.getEmissionCount();
+        long untrustedRecordCount = untrustedRowCount - (residue == null ? 0 : residue.getDroppedRowCount());
+        if (untrustedRecordCount < 0 || untrustedRecordCount > untrustedRowCount) {
+            throw new UnusableResultException("The number of dropped rows is invalid");
+        }
         long blockEnd = context.offsetInFile() + context.length();
         beginSplits(blockEnd);
         SplitRange last = context.splits().getLast();
@@ -381,7 +390,7 @@ final class OriginalRun implements RowRun<MapSummary> {
         Arrays.fill(splitStarts, nextSplitIndex, splitStarts.length, emitter.getNextPosition());
         mapper.setEmitter(null);
         mapper.drainCounters(totals);
-        totals.getCounter(TaskCounter.MAP_INPUT_RECORDS).increment(untrustedRowCount + recordCount);
+        totals.getCounter(TaskCounter.MAP_INPUT_RECORDS).increment(untrustedRecordCount + recordCount);
         totals.getCounter(TaskCounter.MAP_OUTPUT_RECORDS).increment(untrustedEmissionCount + output.getSize());
         if (scope.isAbandoned()) {
             throw RowScope.abandonRun();
@@ -389,7 +398,7 @@ final class OriginalRun implements RowRun<MapSummary> {
         if (residue != null && (emitter.hasOverflowed() || untrustedEmissionCount < 0)) {
             throw new UnusableResultException("A record has too many emissions for a block that is mapped in parts");
         }
-        return new MapSummary(untrustedRowCount, recordCount, deferredCount, totals, splitStarts);
+        return new MapSummary(untrustedRowCount, recordCount + droppedRowCount, deferredCount, totals, splitStarts);
     }
 
     private boolean isFirstRowAtFileStart() {

@@ -47,6 +47,7 @@ final class SanitizedRun implements RowRun<SanitizedRun.Result> {
     private @Nullable Emitter emitter;
     private int nextRowIndex;
     private int reloadCount;
+    private int droppedRowCount;
 
     record Result(ByteString residue, int deferredRowCount, boolean isLimitedBySensitiveColumn) {}
 
@@ -248,7 +249,11 @@ final class SanitizedRun implements RowRun<SanitizedRun.Result> {
         RowRecord current = Objects.requireNonNull(record);
         current.beginRow();
         try {
-            mapper.map(current.getKey(), current.getValue());
+            if (current.isDropped()) {
+                droppedRowCount++;
+            } else {
+                mapper.map(current.getKey(), current.getValue());
+            }
         } catch (Throwable e) {
             // Job code may have turned the deferral into any other exception.
             if (!scope.isDeferred()
@@ -267,6 +272,7 @@ final class SanitizedRun implements RowRun<SanitizedRun.Result> {
         if (residue.getDefersAllRows()) {
             return residue.build();
         }
+        residue.setDroppedRowCount(droppedRowCount);
         scope.getAssumptions().writeTo(residue);
         scope.getParsers().writeTo(residue);
         scope.getConditions().writeTo(residue);

@@ -251,8 +251,11 @@ public final class Guards {
                 : builder.toString();
     }
 
-    /** The term of a placeholder, or of a Text that holds one. */
+    /** The term of a placeholder, or of a Text or a {@link LazyText} that holds one. */
     static @Nullable Term findTerm(@Nullable Object object) {
+        if (object instanceof LazyText text) {
+            return text.findTerm();
+        }
         return object instanceof SymbolicText text ? text.findTerm() : Placeholders.findTerm(object);
     }
 

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** Models of the tests and transforms of strings. */
 public final class StringModels {
     /** The packages of the classes that take the place of library classes in rewritten code. */
-    private static final List<String> RUNTIME_PACKAGES =
-            List.of("dev.cordon.runtime.symbolic.", "dev.cordon.runtime.map.", "dev.cordon.text.");
+    private static final List<String> RUNTIME_PACKAGES = List.of(
+            "dev.cordon.runtime.symbolic.", "dev.cordon.runtime.map.", "dev.cordon.runtime.avro.", "dev.cordon.text.");
 
     private StringModels() {}
 
@@ -205,12 +205,20 @@ public final class StringModels {
         if (object instanceof String string) {
             return string;
         }
+        if (object instanceof LazyText text) {
+            return text.toSymbolicString();
+        }
         if (object instanceof StringBuilder builder && Containers.mayHoldPlaceholder(builder)) {
             return Guards.buildString(builder);
         }
         return object instanceof SymbolicText text
                 ? text.toSymbolicString()
                 : Objects.requireNonNull(Guards.materialize(object)).toString();
+    }
+
+    @Model(name = "toString")
+    public static String toStringOfSequence(CharSequence sequence) {
+        return toStringOfObject(sequence);
     }
 
     @Model(owners = "java/lang/String")

@@ -68,6 +68,10 @@ public final class JobInput {
         Map<String, List<SplitRange>> index = new HashMap<>();
         for (Split split : manifest.getSplits()) {
             FileEntry file = files.get(split.getFileIndex());
+            // Where nothing depends on its splits, the first one stands for the whole table.
+            if (FileBlocks.isConverted(file) && split.getStart() > 0) {
+                continue;
+            }
             long length = FileBlocks.isConverted(file) ? file.getConvertedLength() : split.getLength();
             index.computeIfAbsent(file.getPath(), _ -> new ArrayList<>(1))
                     .add(new SplitRange(split.getStart(), length, split.getTaskIndex()));

@@ -5,6 +5,7 @@ import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.runtime.SplitsRequiredException;
 import dev.cordon.runtime.map.Traps;
+import dev.cordon.runtime.record.ReadPlan;
 import dev.cordon.trusted.TaskException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -19,7 +20,9 @@ final class TrapWatch {
      */
     static <T> T callMapper(JobPlan plan, Callable<T> mapper) throws Exception {
         List<String> reasons = MapStrategy.of(plan).getBlockPlan().getTrapReasonsList();
-        if (reasons.isEmpty() && !plan.hasReplay()) {
+        boolean hasStandIns = MapStrategy.of(plan).getBlockPlan().getColumnSettingsMap().keySet().stream()
+                .anyMatch(name -> name.startsWith(ReadPlan.SETTING_PREFIX));
+        if (reasons.isEmpty() && !plan.hasReplay() && !hasStandIns) {
             return mapper.call();
         }
         Traps.takeReachedIndex();
@@ -37,7 +40,9 @@ final class TrapWatch {
                 throw new SplitsRequiredException(
                         plan.hasReplay()
                                 ? "the mapper threw " + e.getClass().getName() + " while its state was replayed apart"
-                                : "the mapper failed, and it has unproven code");
+                                : hasStandIns
+                                        ? "the mapper failed on stand-ins of its records"
+                                        : "the mapper failed, and it has unproven code");
             }
             throw e;
         }

@@ -25,6 +25,8 @@ import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.map.LibraryStandIns;
 import dev.cordon.runtime.map.Traps;
+import dev.cordon.trusted.plan.record.RecordInputs;
+import dev.cordon.trusted.plan.record.UnsupportedReadException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -80,14 +82,22 @@ public final class AnalyzingPlanner implements JobPlanner {
         JobWiring wiring = new JobWiring(configuration);
         List<MapperInputs> ownMapper = List.of(new MapperInputs(wiring, inputs));
         boolean hasDelegates = wiring.usesMultipleInputs();
-        List<MapperInputs> mappers = hasDelegates ? MapperInputs.listDelegates(spec, wiring, inputs) : ownMapper;
-        List<PlacementReason> reasons = Reasons.create(
-                        "MultipleInputs maps whole splits unless TextInputFormat reads each file for one mapper", "")
-                .stream()
-                .toList();
+        List<MapperInputs> mappers;
+        Optional<PlacementReason> refusal = Reasons.create(
+                "MultipleInputs maps whole splits unless TextInputFormat reads each file for one mapper", "");
+        try {
+            mappers = MapperInputs.planReads(
+                    code, hasDelegates ? MapperInputs.listDelegates(spec, wiring, inputs) : ownMapper);
+        } catch (UnsupportedReadException e) {
+            mappers = List.of();
+            refusal = Reasons.create("the job's own record reader reads whole splits, because " + e.getMessage(), "");
+        }
+        List<PlacementReason> reasons = refusal.stream().toList();
         Request request = new Request(
                 jobId, hasDelegates ? MapperInputs.removeTags(spec) : spec, inputs, hasDelegates, codeCheck);
-        TrappedCode traps = TrappedCode.insertTraps(code, variant -> analyzeMappers(variant, mappers));
+        RecordInputs records =
+                mappers.isEmpty() ? RecordInputs.NONE : mappers.getFirst().records();
+        TrappedCode traps = insertTraps(code, records, mappers);
         JobPlan plan = null;
         if (!mappers.isEmpty()) {
             plan = planMappers(request, code, traps, mappers, List.of());
@@ -105,9 +115,14 @@ public final class AnalyzingPlanner implements JobPlanner {
                     .setReuseObstacle(plan == null ? "" : plan.getReuseObstacle())
                     .build();
         }
-        return mappers.isEmpty() || spec.getPlacement() == Placement.PLACEMENT_TRUSTED
+        // A replayed mapper could keep a record, which real readers reuse.
+        return mappers.isEmpty() || !records.isEmpty() || spec.getPlacement() == Placement.PLACEMENT_TRUSTED
                 ? plan
                 : planReplay(request, code, traps, mappers, plan);
+    }
+
+    private TrappedCode insertTraps(JobCode code, RecordInputs records, List<MapperInputs> mappers) {
+        return TrappedCode.insertTraps(code, records.getStandIns(), variant -> analyzeMappers(variant, mappers));
     }
 
     /** {@code slicedMappers} is empty unless {@code mappers} are their prefixes. */
@@ -222,6 +237,7 @@ public final class AnalyzingPlanner implements JobPlanner {
         private final JobCode code;
         private final TrappedCode traps;
         private final JobCode mapperCode;
+        private final RecordInputs records;
         private final JobConf configuration;
         private final List<FileEntry> inputs;
         private final JobWiring wiring;
@@ -259,6 +275,7 @@ public final class AnalyzingPlanner implements JobPlanner {
             this.inputs = inputs;
             this.mappers = mappers;
             mapperCode = code.getVariant(traps.classes());
+            records = mappers.getFirst().records();
             wiring = mappers.getFirst().wiring();
             configuration = wiring.configuration();
             analyzer = getAnalyses(code).analyzer();
@@ -280,14 +297,16 @@ public final class AnalyzingPlanner implements JobPlanner {
         JobPlan complete(long jobId, CodeCheck codeCheck) throws IOException {
             MapperAnalysis mapper = MapperAnalysis.merge(analyses, delegates);
             // The job restarts without the traps when a row reaches one.
-            MapperAnalysis unmodified = MapperAnalysis.merge(analyzeMappers(code, mappers), List.of());
+            MapperAnalysis unmodified = MapperAnalysis.merge(analyzeUntrapped(), List.of());
             explanation.addAllReasons(mapper.reasons());
             ShuffleCode shuffleCode = new ShuffleCode(wiring, analyzer);
             Optional<PlacementReason> sharedState = feedsReducer ? shuffleCode.findState(unmodified) : Optional.empty();
             splits.setSortsInMapTask(!passesCheck(sharedState));
             boolean shufflesCopies =
                     !feedsReducer || (!splits.getSortsInMapTask() && passesCheck(shuffleCode.findPartitionObstacle()));
-            boolean hasPlainSplits = passesCheck(BlockSlicing.findRefusalReason(spec, wiring, inputs, mapper.traits()))
+            // The job's own reader needs its own classes.
+            boolean hasPlainSplits = !(wiring.readsRecords() && records.isEmpty())
+                    && passesCheck(BlockSlicing.findRefusalReason(spec, wiring, inputs, mapper.traits()))
                     && shufflesCopies;
             boolean mapsBlocks = hasPlainSplits && mapper.isMappableByBlock();
             Optional<PlacementReason> combinerObstacle =
@@ -315,15 +334,17 @@ public final class AnalyzingPlanner implements JobPlanner {
             if (!mapsBlocks) {
                 plan.setSplits(splits);
             }
+            boolean mapsRecords = mapsBlocks && !records.isEmpty();
             plan.setMapperTraits(mapper.traits().toBuilder().clearDelegates().addAllDelegates(delegates))
                     .setReducerDecomposed(combiner != null)
                     .setPartitionCount(plan.getHasOwnCommitter() ? 1 : partitionCount)
                     .setHasSideEffects(mappers.stream()
                             .anyMatch(selected -> new WiredClasses(code, selected.wiring(), analyzer)
-                                    .mayHaveSideEffects(unmodified.traits())))
+                                    .mayHaveSideEffects(unmodified.traits(), mapsRecords)))
                     .setHasUnstablePartitions(!new PartitionStability(wiring, analyzer).isStable(unmodified.traits()))
                     .setExplanation(explanation.setMapsUntrusted(plan.hasUntrustedCode()));
             boolean cachesSplits = hasPlainSplits
+                    && records.isEmpty()
                     && wiring.hasReducer()
                     && unmodified.traits().getDeterministic()
                     && !unmodified.traits().getIndependent();
@@ -338,6 +359,10 @@ public final class AnalyzingPlanner implements JobPlanner {
                         combiner);
             }
             return plan.build();
+        }
+
+        private List<MapperAnalysis> analyzeUntrapped() {
+            return analyzeMappers(code.getVariant(records.getStandIns()), mappers);
         }
 
         /** Returns why there is no combiner. */
@@ -364,7 +389,7 @@ public final class AnalyzingPlanner implements JobPlanner {
                     probe,
                     files,
                     explanation);
-            List<MapperAnalysis> unmodified = analyzeMappers(code, mappers);
+            List<MapperAnalysis> unmodified = analyzeUntrapped();
             for (int index = 0; index < mappers.size(); index++) {
                 offload.addFilters(
                         mappers.get(index),
@@ -418,6 +443,7 @@ public final class AnalyzingPlanner implements JobPlanner {
                         "sum whole numbers, such as cents in a long, or BigDecimal values"));
             }
             traps.describe(plan.getBlocksBuilder());
+            plan.getBlocksBuilder().putAllColumnSettings(records.createSettings());
             plan.getBlocksBuilder()
                     .putAllMapperIndexes(delegates.isEmpty() ? Map.of() : MapperInputs.indexPaths(mappers));
             return true;

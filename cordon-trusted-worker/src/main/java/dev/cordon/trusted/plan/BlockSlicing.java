@@ -43,7 +43,7 @@ final class BlockSlicing {
                         input.getPath() + " has no label policy, so it is wholly sensitive, as every job output is",
                         "ingest the file with a policy");
             }
-            if (!readsTable(wiring, input)) {
+            if (!wiring.readsRecords() && !readsTable(wiring, input)) {
                 return Reasons.create(
                         "a line reader gets other bytes from " + input.getPath() + " than its ingested table has",
                         "read it with RowInputFormat; end a file's name with .gz, .bz2 or .zst only if it was ingested so, and never with .deflate, .lz4 or .snappy");
@@ -54,19 +54,26 @@ final class BlockSlicing {
             }
         }
         if (inputs.isEmpty()
-                || !coversWholeFiles(spec.getSplitsList(), inputs)
+                || !coversWholeFiles(spec.getSplitsList(), inputs, wiring.readsRecords())
                 || (wiring.readsRows() && spec.getSplitsCount() != inputs.size())) {
             return Reasons.create("the job's splits do not cover each input file exactly once", "");
+        }
+        if (wiring.readsRecords()
+                && spec.getSplitsCount() != inputs.size()
+                && (traits.getHasSplitEffects() || !wiring.hasReducer())) {
+            return Reasons.create(
+                    "a file has several splits, and the job has no reducer, or emits or counts in setup or cleanup",
+                    "set mapreduce.input.fileinputformat.split.minsize above the largest file's length");
         }
         if (!wiring.hasReducer() && !wiring.writesLines()) {
             return Reasons.create(
                     "the job has no reducer, and writes through " + wiring.getOutputFormat(),
                     "write with TextOutputFormat, or add a reducer");
         }
-        if (wiring.readsRows() && traits.getFirstRecordFlagsCount() > 0) {
+        if (!wiring.readsLines() && traits.getFirstRecordFlagsCount() > 0) {
             return Reasons.create(
                     "a flag of the mapper makes a split's first row special",
-                    "remove the flag, since RowInputFormat skips the header");
+                    "remove the flag, since the input format gives no header");
         }
         return wiring.readsRows() ? RowInputs.findRefusalReason(wiring.configuration(), inputs) : Optional.empty();
     }
@@ -85,14 +92,17 @@ final class BlockSlicing {
                 : LineCodecs.readsTable(input);
     }
 
-    private static boolean coversWholeFiles(List<Split> splits, List<FileEntry> inputs) {
+    /** The readers of typed formats give each record to exactly one of a file's splits, in order. */
+    private static boolean coversWholeFiles(List<Split> splits, List<FileEntry> inputs, boolean readsRecords) {
         long[] coveredBytes = new long[inputs.size()];
         for (Split split : splits) {
             int fileIndex = split.getFileIndex();
-            if (fileIndex < 0 || !split.getClassName().isEmpty() || split.getStart() != coveredBytes[fileIndex]) {
+            boolean isPlain = split.getClassName().isEmpty()
+                    || (readsRecords && split.getClassName().equals("org.apache.parquet.hadoop.ParquetInputSplit"));
+            if (fileIndex < 0 || !isPlain || split.getStart() != coveredBytes[fileIndex]) {
                 return false;
             }
-            if (split.getStart() > 0 && FileBlocks.isConverted(inputs.get(fileIndex))) {
+            if (split.getStart() > 0 && !readsRecords && FileBlocks.isConverted(inputs.get(fileIndex))) {
                 return false;
             }
             coveredBytes[fileIndex] += split.getLength();

@@ -20,6 +20,7 @@ import dev.cordon.protocol.untrusted.ClassFile;
 import dev.cordon.protocol.untrusted.DelegateMapper;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.runtime.map.LibraryStandIns;
+import dev.cordon.runtime.record.ReadPlan;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -186,6 +187,10 @@ final class CacheKeys {
             String trimmed = prefix.trim();
             configuration.getPropsWithPrefix(trimmed).keySet().forEach(suffix -> names.add(trimmed + suffix));
         }
+        configuration
+                .getPropsWithPrefix(ReadPlan.SETTING_PREFIX)
+                .keySet()
+                .forEach(suffix -> names.add(ReadPlan.SETTING_PREFIX + suffix));
         dateNames.forEach(names::remove);
         for (String name : names) {
             String value = configuration.get(name);

@@ -184,6 +184,13 @@ final class CodeCheck {
                     true,
                     ""));
         }
+        for (String constant : stage.columns().records().listConstants()) {
+            matches.add(new LabeledConstant(
+                    findWords(dictionary, stage.filters(), constant, true),
+                    PlacementReason.getDefaultInstance(),
+                    true,
+                    ""));
+        }
         UntrustedCode.Builder code = UntrustedCode.newBuilder();
         Map<String, String> settings = selectSettings(stage, redactor, dictionary, code, matches);
         matches.removeIf(match -> match.words().isEmpty());

@@ -2,6 +2,7 @@ package dev.cordon.trusted.plan;
 
 import dev.cordon.protocol.files.Table;
 import dev.cordon.runtime.map.MemberSettings;
+import dev.cordon.trusted.plan.record.RecordInputs;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,11 +14,14 @@ import java.util.stream.Stream;
  *
  * @param rowTables those that {@code RowInputFormat} reads
  * @param jsonTables those of all the job's mappers of JSON Lines, which share the settings that name members
+ * @param records those of all the job's mappers of typed input formats
  */
-record ColumnBinding(List<Table> rowTables, List<Table> jsonTables) {
+record ColumnBinding(List<Table> rowTables, List<Table> jsonTables, RecordInputs records) {
     Set<String> listNames() {
-        return Stream.concat(rowTables.stream(), jsonTables.stream())
-                .flatMap(table -> RowInputs.listNames(table).stream())
+        return Stream.concat(
+                        records.listNames().stream(),
+                        Stream.concat(rowTables.stream(), jsonTables.stream())
+                                .flatMap(table -> RowInputs.listNames(table).stream()))
                 .collect(Collectors.toSet());
     }
 
@@ -29,8 +33,11 @@ record ColumnBinding(List<Table> rowTables, List<Table> jsonTables) {
 
     /** The result names a column only by a part of {@code sentTexts}, or by its entry in {@code aliases}. */
     Map<String, String> createSettings(Set<String> sentTexts, Map<String, String> aliases) {
-        return rowTables.isEmpty()
-                ? MemberSettings.createSettings(sentTexts, aliases, jsonTables)
-                : RowInputs.bindColumns(sentTexts, aliases, rowTables);
+        Map<String, String> settings = records.createSanitizedSettings(sentTexts, aliases);
+        settings.putAll(
+                rowTables.isEmpty()
+                        ? MemberSettings.createSettings(sentTexts, aliases, jsonTables)
+                        : RowInputs.bindColumns(sentTexts, aliases, rowTables));
+        return settings;
     }
 }

@@ -22,6 +22,7 @@ import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.map.Coverage;
 import dev.cordon.runtime.symbolic.Assumptions;
 import dev.cordon.runtime.symbolic.DeferralTrace;
+import dev.cordon.trusted.plan.record.RecordInputs;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -76,6 +77,9 @@ final class FilterSearch implements InputFlow.Schema {
 
     private final JobConf configuration;
     private final List<Table> tables;
+
+    /** Null unless the mapper reads a typed input format. */
+    private final @Nullable RecordInputs records;
     /** The settings that a setup which computes names has read. */
     private final Set<String> computedNames = new HashSet<>();
 
@@ -97,6 +101,7 @@ final class FilterSearch implements InputFlow.Schema {
         this.mapper = mapper;
         configuration = inputs.wiring().configuration();
         tables = inputs.listTables();
+        records = inputs.wiring().readsRecords() ? inputs.records() : null;
         tables.stream()
                 .flatMap(table -> table.getColumnsList().stream())
                 .forEach(column -> columnWords.addAll(listWords(column.getName())));
@@ -202,6 +207,13 @@ final class FilterSearch implements InputFlow.Schema {
 
     @Override
     public Set<Origin.Marker> classifyColumn(String selector) {
+        if (records != null) {
+            return records.selectsSensitiveColumn(selector)
+                    .map(isSensitive -> isSensitive
+                            ? Set.of(Origin.Marker.UNRESOLVED, Origin.Marker.SENSITIVE)
+                            : Set.<Origin.Marker>of())
+                    .orElse(Set.of(Origin.Marker.UNRESOLVED));
+        }
         Set<Origin.Marker> markers = EnumSet.noneOf(Origin.Marker.class);
         for (Table table : tables) {
             int[] indexes = IntStream.range(0, table.getColumnsCount())
@@ -221,13 +233,19 @@ final class FilterSearch implements InputFlow.Schema {
     @Override
     public boolean isDelimiter(String regex) {
         // A lookahead may test the next field.
-        return !maySpellValue(regex)
+        return records == null
+                && !maySpellValue(regex)
                 && tables.stream()
                         .map(Table::getDelimiter)
                         .allMatch(delimiter -> !delimiter.isEmpty()
                                 && regex.replace("\\t", "\t")
                                         .matches("(?s)(\\\\s\\*)?\\\\?" + Pattern.quote(delimiter)
                                                 + "(\\\\s\\*|\\(\\?=.*)?"));
+    }
+
+    @Override
+    public boolean mayHaveRecordInKey() {
+        return records != null;
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.cordon.trusted.plan;
 import dev.cordon.analysis.mapper.MapperAnalyzer;
 import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.input.InputAdapter;
+import dev.cordon.runtime.input.TypedAdapter;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,6 +68,11 @@ record JobWiring(JobConf configuration) {
 
     boolean readsRows() {
         return InputAdapter.find(configuration).equals(Optional.of(InputAdapter.ROWS));
+    }
+
+    /** Whether the input format is one of typed tables, whose mappers of blocks get stand-ins. */
+    boolean readsRecords() {
+        return InputAdapter.find(configuration).orElse(null) instanceof TypedAdapter;
     }
 
     /** Whether each split names its own mapper. */

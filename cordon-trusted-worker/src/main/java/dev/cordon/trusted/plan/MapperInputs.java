@@ -1,12 +1,16 @@
 package dev.cordon.trusted.plan;
 
 import com.google.common.collect.Iterables;
+import dev.cordon.analysis.JobCode;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.files.TableColumn;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.Split;
+import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.storage.FileBlocks;
+import dev.cordon.trusted.plan.record.RecordInputs;
+import dev.cordon.trusted.plan.record.UnsupportedReadException;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -14,9 +18,42 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.apache.hadoop.mapred.JobConf;
 
 /** One mapper of a job, wired as if it were the only one, and the files that it reads. */
-record MapperInputs(JobWiring wiring, List<FileEntry> files) {
+record MapperInputs(JobWiring wiring, List<FileEntry> files, RecordInputs records) {
+    MapperInputs(JobWiring wiring, List<FileEntry> files) {
+        this(wiring, files, RecordInputs.NONE);
+    }
+
+    /** Returns {@code mappers} with the plans by which they read typed tables. They all share one {@link RecordInputs}. */
+    static List<MapperInputs> planReads(JobCode code, List<MapperInputs> mappers) throws UnsupportedReadException {
+        if (mappers.stream().noneMatch(mapper -> mapper.wiring.readsRecords())) {
+            return mappers;
+        }
+        RecordInputs records = RecordInputs.planReads(
+                code,
+                mappers.getFirst().wiring.configuration(),
+                mappers.stream().map(MapperInputs::describeReader).toList());
+        return mappers.stream().map(mapper -> mapper.addRecords(records)).toList();
+    }
+
+    private RecordInputs.Reader describeReader() {
+        return new RecordInputs.Reader(
+                wiring.getInputFormat(),
+                wiring.hasReducer()
+                        ? List.of(wiring.getMapper(), wiring.getKeyClass(), wiring.getValueClass())
+                        : List.of(wiring.getMapper()),
+                files.stream().map(FileEntry::getTable).distinct().toList());
+    }
+
+    private MapperInputs addRecords(RecordInputs planned) {
+        JobConf configuration = JobConfigurations.copy(
+                wiring.configuration(), wiring.configuration().getClassLoader());
+        planned.createSettings().forEach(configuration::set);
+        return new MapperInputs(new JobWiring(configuration), files, planned);
+    }
+
     /** Returns the mappers of a MultipleInputs job, or none unless TextInputFormat reads all its files. */
     static List<MapperInputs> listDelegates(JobSpec spec, JobWiring wiring, List<FileEntry> inputs) throws IOException {
         Map<String, Set<Integer>> fileIndexesByMapper = new TreeMap<>();

@@ -155,7 +155,8 @@ final class OffloadPlanner {
         Map<String, String> cacheSettings = new HashMap<>();
         Map<String, PlacementReason> operands = new HashMap<>();
         boolean isUnfiltered =
-                passesCheck(FilterCheck.findFilter(analysis, configuration, selected.listTables(), operands));
+                passesCheck(FilterCheck.findFilter(analysis, configuration, selected.listTables(), operands))
+                        && passesCheck(findReaderFilter(selected));
         LoadedJob job = new LoadedJob(code, configuration, analysis.traits());
         if (!analysis.setupInputs().equals(MapperAnalysis.SetupInputs.NONE)) {
             sentTexts.clear();
@@ -191,7 +192,8 @@ final class OffloadPlanner {
         cacheSettings.forEach(configuration::set);
         cacheSettings.forEach((name, value) ->
                 settings.put(hasDelegates ? SetupFiles.qualifyCacheSetting(name, index) : name, value));
-        ColumnBinding columns = new ColumnBinding(wiring.readsRows() ? selected.listTables() : List.of(), jsonTables);
+        ColumnBinding columns = new ColumnBinding(
+                wiring.readsRows() ? selected.listTables() : List.of(), jsonTables, selected.records());
         columns.createSettings(columns.listNames(), Map.of()).forEach(configuration::set);
         job = new LoadedJob(code, configuration, analysis.traits());
         if (analysis.traits().getReadsFiles()) {
@@ -215,8 +217,7 @@ final class OffloadPlanner {
                 && isUnfiltered
                 && spec.getPlacement() != Placement.PLACEMENT_TRUSTED
                 && passesCheck(findUnenforcedRead(wiring, analysis))
-                && passesCheck(check.findRefusalReason(
-                        analysis, wiring.getMapStageSettings().keySet()))) {
+                && passesCheck(check.findRefusalReason(analysis, listWiringSettings(selected)))) {
             candidates.add(new Candidate(
                     index,
                     selected,
@@ -232,6 +233,25 @@ final class OffloadPlanner {
                             Set.of()),
                     firstRows));
         }
+    }
+
+    private Set<String> listWiringSettings(MapperInputs selected) {
+        Set<String> names =
+                new TreeSet<>(selected.wiring().getMapStageSettings().keySet());
+        spec.getWithheldSettingsList().stream()
+                .filter(selected.records()::readsSetting)
+                .forEach(names::add);
+        return names;
+    }
+
+    /** All mappers of a job get the same plans of typed tables, so a filter in one keeps all inside. */
+    private static Optional<PlacementReason> findReaderFilter(MapperInputs selected) {
+        return selected.records()
+                .findSensitiveFilter()
+                .flatMap(column -> Reasons.create(
+                        "the filter predicate tests the sensitive column " + column
+                                + ", and such a filter and its operands stay inside",
+                        "emit the column in the key, and filter in the reducer"));
     }
 
     /** Only the mapper's configuration defers a read that the plan does not list; an output class gets the runtime's. */

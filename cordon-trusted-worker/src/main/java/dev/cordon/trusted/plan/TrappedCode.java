@@ -35,9 +35,10 @@ record TrappedCode(
     /** An analysis that gave up may find more once the first traps have shortened the code. */
     private static final int MAX_ROUND_COUNT = 3;
 
-    /** {@code analyze} gives the analyses of the job's mappers in a variant of {@code code}. */
-    static TrappedCode insertTraps(JobCode code, Function<JobCode, List<MapperAnalysis>> analyze) {
-        Map<String, ClassFile> classes = new TreeMap<>();
+    /** {@code analyze} gives the analyses of the job's mappers in a variant of {@code code}. The result includes {@code standIns}. */
+    static TrappedCode insertTraps(
+            JobCode code, List<ClassFile> standIns, Function<JobCode, List<MapperAnalysis>> analyze) {
+        Map<String, ClassFile> classes = new TreeMap<>(Maps.uniqueIndex(standIns, ClassFile::getInternalName));
         List<PlacementReason> reasons = new ArrayList<>();
         List<PlacementReason> deferralReasons = new ArrayList<>();
         boolean trapsInitializer = false;
@@ -70,7 +71,7 @@ record TrappedCode(
             trapsInitializer |= targets.stream().anyMatch(TrapRewriter.Target::isInInitializer);
             putClasses(classes, TrapRewriter.rewriteClasses(variant, targets, reasons));
         }
-        return NONE;
+        return new TrappedCode(standIns, List.of(), List.of(), false);
     }
 
     /** {@code replacements} are class files by internal name, which were rewritten from this code. */

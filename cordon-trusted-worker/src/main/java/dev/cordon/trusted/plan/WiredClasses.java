@@ -45,13 +45,15 @@ record WiredClasses(JobCode code, JobWiring wiring, MapperAnalyzer analyzer) {
         return Optional.empty();
     }
 
-    boolean mayHaveSideEffects(MapperTraits traits) {
+    /** With {@code replacesReader}, the input format only computes the splits. */
+    boolean mayHaveSideEffects(MapperTraits traits, boolean replacesReader) {
         Stream<String> reduceClasses =
                 wiring.hasReducer() ? Stream.of(wiring.getReducer(), wiring.getPartitioner()) : Stream.empty();
         Stream<String> mapperClass = traits.getDeterministic() ? Stream.empty() : Stream.of(wiring.getMapper());
         return !new Committers(code, wiring).isPlain()
                 || Stream.of(
-                                Stream.of(wiring.getInputFormat(), wiring.getOutputFormat()),
+                                replacesReader ? Stream.<String>empty() : Stream.of(wiring.getInputFormat()),
+                                Stream.of(wiring.getOutputFormat()),
                                 wiring.listOptionalClasses().stream(),
                                 reduceClasses,
                                 mapperClass)

@@ -1,0 +1,32 @@
+# Stand-ins for the records of typed input formats
+
+On the warehouse night, no job that read Avro or Parquet through the formats' own input formats was offloaded, combined or reused, although its
+table was already stored in columns. The developer is a model.
+
+## What the mapper runs against
+
+| Option | Verdict, on paper |
+|---|---|
+| Analyze and send the job's Avro | Its reflection, caches and static state are unprovable, and an earlier try cost a 58 s analysis timeout. Every generated class holds its whole schema as a constant, which would leave. |
+| Stand-ins under the library's names, analyzed and sent as those of Gson are | The analysis must then see who creates each record, list and string, and every job would send and compile its own copy. |
+| Real records in the trusted pool, rebuilt from the columns | It needs a second encoder for each format, driven by reflection on the job's library, and would decode every column. |
+| **Rename the job's references to runtime classes, in both pools** | The stand-ins are library code with a few lines in the table of methods. Removing Avro from the variant makes every other use an unproven call, which traps already handle. |
+
+The price is that no real record exists in a mapper of blocks. Whatever a stand-in cannot answer restarts the job by split, and the comparison of a job's first
+block checks the rewrite, but not the stand-ins. Their exactness rests on tests of listed versions, identified by a hash of the reader's classes.
+
+Generated records are erased to one class, and their getters become static methods that read a field by a numbered key. The analysis would otherwise ignore a call on
+a job's class whose instances only library code creates. `instanceof` on a generated class is therefore unproven, and overloads that erasure would merge are refused.
+
+## What the real readers do
+
+Reading their sources corrected three guesses:
+
+- `AvroKeyInputFormat` defaults to the reflect model, which gives `String`, not `Utf8`, and converts a logical type only in a generated class's own field outside unions.
+- `AvroParquetInputFormat` defaults to its old converter: strings and enums are `String`, and conversions come from the root class's model, only below generated classes.
+- A container's reader clears and refills one `HashMap`, whose capacity, and so its order, depends on every earlier record of the split. No block can reproduce that.
+
+## Several splits
+
+Recording the offsets of row groups and sync markers was planned. But both readers give each record to exactly one split, in file order, so an independent mapper with a
+reducer and no effects in `setup` or `cleanup` has the same output under any splits. Those jobs map blocks without offsets; the others keep their own reader.
