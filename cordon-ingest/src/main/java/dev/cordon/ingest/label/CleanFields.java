@@ -1,25 +1,33 @@
 package dev.cordon.ingest.label;
 
 import dev.cordon.ingest.table.RecordParser;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A direct-mapped cache of short fields in which a search found nothing. Most columns repeat a few values, and each is
+ * A direct-mapped cache of short fields in which a search found no match. Most columns repeat a few values, and each is
  * then searched once in a batch. Fields are compared byte for byte.
  */
 final class CleanFields {
     private static final int KEY_WORDS = 4;
     private static final int SLOT_BITS = 12;
 
-    /** The key, then the tag, then the payload. */
+    /** The key, then the tag, then the signature. */
     private static final int SLOT_WORDS = KEY_WORDS + 2;
 
     private final long[] slots = new long[SLOT_WORDS << SLOT_BITS];
+    private final @Nullable Condition[] conditions = new Condition[1 << SLOT_BITS];
     private final long[] key = new long[KEY_WORDS];
 
     /** One more than twice the length, plus one in a public column; 0 for a field that is too long. */
     private long tag;
 
-    private int slot;
+    private int slotIndex;
+
+    /**
+     * A search that met entries may end otherwise in another column, or for a subject that has one of {@code ownKeys}.
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Condition(int columnIndex, long[] ownKeys) {}
 
     /** Selects the field for the other methods, and returns whether it is cached. */
     boolean selectField(RecordParser record, int field, boolean isPublic) {
@@ -36,7 +44,8 @@ final class CleanFields {
             key[word] = NormalizedText.readWord(record.getFieldData(), start + word * Long.BYTES, start + length);
             hash = (Long.rotateLeft(hash, 29) ^ key[word]) * 0x9E3779B97F4A7C15L;
         }
-        slot = SLOT_WORDS * (int) (hash >>> (Long.SIZE - SLOT_BITS));
+        slotIndex = (int) (hash >>> (Long.SIZE - SLOT_BITS));
+        int slot = SLOT_WORDS * slotIndex;
         long difference = slots[slot + KEY_WORDS] ^ tag;
         for (int word = 0; word < wordCount; word++) {
             difference |= slots[slot + word] ^ key[word];
@@ -46,19 +55,25 @@ final class CleanFields {
 
     /** The cached field's {@link OwnValues#computeSignature}. */
     long getSignature() {
-        return slots[slot + KEY_WORDS + 1];
+        return slots[SLOT_WORDS * slotIndex + KEY_WORDS + 1];
+    }
+
+    /** Null if the cached field is clean in every column of its class, and for every subject. */
+    @Nullable
+    Condition getCondition() {
+        return conditions[slotIndex];
     }
 
     boolean isCacheable() {
         return tag != 0;
     }
 
-    /** Caches the selected field, with the combined {@code signature} of its spellings. */
-    void addField(long signature) {
-        if (isCacheable()) {
-            System.arraycopy(key, 0, slots, slot, KEY_WORDS);
-            slots[slot + KEY_WORDS] = tag;
-            slots[slot + KEY_WORDS + 1] = signature;
-        }
+    /** Caches the selected field, which {@link #isCacheable}, with the combined {@code signature} of its spellings. */
+    void addField(long signature, @Nullable Condition condition) {
+        int slot = SLOT_WORDS * slotIndex;
+        System.arraycopy(key, 0, slots, slot, KEY_WORDS);
+        slots[slot + KEY_WORDS] = tag;
+        slots[slot + KEY_WORDS + 1] = signature;
+        conditions[slotIndex] = condition;
     }
 }

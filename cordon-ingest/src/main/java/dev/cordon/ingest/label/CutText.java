@@ -80,7 +80,7 @@ final class CutText {
         int end = 0;
         Matcher word = WORD.matcher(value);
         for (int start = 0; start < value.length(); start = end) {
-            while (start < value.length() && value.charAt(start) == ' ') {
+            while (start < value.length() && " ,;|/".indexOf(value.charAt(start)) >= 0) {
                 start++;
             }
             int wordEnd = findPlainWordEnd(start);
@@ -110,13 +110,16 @@ final class CutText {
         }
     }
 
-    /** Spares {@link #WORD} the ASCII letters and digits before a space, a comma or the end. Otherwise returns {@code start}. */
+    /** Returns the end of a word of ASCII letters and digits, or {@code start} if only {@link #WORD} can tell. */
     private int findPlainWordEnd(int start) {
         int end = start;
         while (end < value.length() && AsciiClasses.isLetterOrDigit(value.charAt(end))) {
             end++;
         }
-        return end == value.length() || value.charAt(end) == ' ' || value.charAt(end) == ',' ? end : start;
+        boolean endsWord = end == value.length()
+                || " ,;|".indexOf(value.charAt(end)) >= 0
+                || (value.charAt(end) == '/' && end > start && AsciiClasses.isLetter(value.charAt(end - 1)));
+        return endsWord ? end : start;
     }
 
     private Gap classifyGap(int index) {

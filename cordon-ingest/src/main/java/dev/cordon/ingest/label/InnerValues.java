@@ -25,6 +25,9 @@ final class InnerValues {
 
     /** Returns the collections within {@code value} and, if it has prose, the items between its list separators. */
     static Set<String> listParts(String value, boolean hasProse) {
+        if (!hasProse && OPENING_BRACKETS.chars().allMatch(bracket -> value.indexOf(bracket) < 0)) {
+            return Set.of();
+        }
         Set<String> parts = new LinkedHashSet<>();
         for (String item : LIST_ITEMS.split(value)) {
             // A line break separates the sentences and headings of a note.

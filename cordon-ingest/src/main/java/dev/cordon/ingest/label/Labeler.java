@@ -28,6 +28,7 @@ public final class Labeler {
 
     private static final int HASHED_FIELD_BYTES = 32;
     private static final int MAX_REPORTED_MATCHES = 200;
+    private static final long[] NO_KEYS = {};
 
     private final Schema schema;
     private final ValueMatcher matcher;
@@ -219,7 +220,10 @@ public final class Labeler {
 
     private @Nullable WithholdingReason findReason(RecordParser fields, int index, int columnIndex) {
         Schema.Column column = schema.getColumn(columnIndex);
-        if (!cleanFields.selectField(fields, index, column.isPublic())) {
+        if (!cleanFields.selectField(fields, index, column.isPublic())
+                || (cleanFields.getCondition() instanceof CleanFields.Condition condition
+                        && (condition.columnIndex() != columnIndex
+                                || matcher.mayHaveOwnValue(subject, condition.ownKeys())))) {
             return searchField(fields, index, columnIndex);
         }
         if (!ownValues.mayOccurIn(cleanFields.getSignature(), column.isPublic())) {
@@ -242,6 +246,7 @@ public final class Labeler {
         text.setText(fields, index);
         long signature = 0;
         boolean hasFoundEntry = false;
+        long[] ownKeys = NO_KEYS;
         do {
             if (ownValues.occursIn(text, column.isPublic())) {
                 return WithholdingReason.OWN_RECORD;
@@ -256,14 +261,17 @@ public final class Labeler {
             if (!column.isPublic() && !patterns.isEmpty() && matchesPattern(fields, index)) {
                 return WithholdingReason.PATTERN;
             }
-            hasFoundEntry |= matcher.hasFoundEntry();
-            signature |= cleanFields.isCacheable() ? OwnValues.computeSignature(text) : 0;
+            if (cleanFields.isCacheable()) {
+                hasFoundEntry |= matcher.hasFoundEntry();
+                ownKeys = matcher.hasFoundEntry() ? matcher.appendOwnKeys(ownKeys) : ownKeys;
+                signature |= OwnValues.computeSignature(text);
+            }
         } while (text.decodeEscapes());
         if (text.isUndecodable()) {
             return WithholdingReason.UNDECODABLE;
         }
-        if (!hasFoundEntry) {
-            cleanFields.addField(signature);
+        if (cleanFields.isCacheable()) {
+            cleanFields.addField(signature, hasFoundEntry ? new CleanFields.Condition(columnIndex, ownKeys) : null);
         }
         return null;
     }
@@ -274,9 +282,17 @@ public final class Labeler {
 
     private boolean matchesPattern(RecordParser fields, int index) {
         String spelling = text.isDecoded() ? text.getSpelling() : fields.getFieldText(index);
-        return patterns.stream()
-                .anyMatch(pattern -> pattern.occursIn(spelling, text.isAscii())
-                        || (!text.isAscii() && pattern.occursIn(Escapes.foldUnicode(spelling), false)));
+        return matchesPattern(spelling, text.isAscii())
+                || (!text.isAscii() && matchesPattern(Escapes.foldUnicode(spelling), false));
+    }
+
+    private boolean matchesPattern(String spelling, boolean isAscii) {
+        for (PatternSearch pattern : patterns) {
+            if (pattern.occursIn(spelling, isAscii)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private long hashField(long previous, int index) {

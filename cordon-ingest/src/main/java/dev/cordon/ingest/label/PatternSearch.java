@@ -74,10 +74,11 @@ final class PatternSearch {
 
     /** {@link #canStart} does not cover a character outside ASCII, or the one after it. */
     private boolean occursInUnicode(String text) {
-        for (int index = 0, previous = 0; index < text.length(); previous = text.charAt(index++)) {
-            char character = text.charAt(index);
+        char[] characters = text.toCharArray();
+        for (int index = 0, previous = 0; index < characters.length; previous = characters[index++]) {
+            char character = characters[index];
             if (((character | previous) >= canStart.length || canStart[character])
-                    && matcher.region(index, text.length()).lookingAt()) {
+                    && matcher.region(index, characters.length).lookingAt()) {
                 return true;
             }
         }

@@ -6,6 +6,7 @@ import dev.cordon.ingest.table.AsciiClasses;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,6 +21,8 @@ import java.util.stream.Stream;
 final class TypedValues {
     private static final List<String> MONTHS =
             List.of("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec");
+
+    private static final Set<String> MONTH_PREFIXES = Set.copyOf(MONTHS);
 
     private static final String MONTH =
             "(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?"
@@ -200,13 +203,9 @@ final class TypedValues {
     }
 
     private static boolean startsMonth(String text, int index) {
-        for (String month : MONTHS) {
-            if ((text.charAt(index) | ' ') == month.charAt(0)
-                    && text.regionMatches(true, index, month, 0, month.length())) {
-                return true;
-            }
-        }
-        return false;
+        return index + 3 <= text.length()
+                && "jfmasond".indexOf(text.charAt(index) | ' ') >= 0
+                && MONTH_PREFIXES.contains(text.substring(index, index + 3).toLowerCase(Locale.ROOT));
     }
 
     /** Returns the match unchanged if it is no date. */

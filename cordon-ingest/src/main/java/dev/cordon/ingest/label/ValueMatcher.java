@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -60,6 +61,8 @@ final class ValueMatcher {
     private long columnKey;
     private @Nullable WithholdingReason reason;
     private boolean hasFoundEntry;
+    private long[] ownKeys = new long[16];
+    private int ownKeyCount;
     private int matchFirstToken;
     private int matchEndToken;
     private int matchSuffixLength;
@@ -150,6 +153,7 @@ final class ValueMatcher {
         columnKey = fieldColumnKey;
         reason = null;
         hasFoundEntry = false;
+        ownKeyCount = 0;
         values.clear();
         markers.clear();
         for (int token = 0; token < text.getTokenCount(); token++) {
@@ -187,6 +191,26 @@ final class ValueMatcher {
     /** Whether the last search met an entry. If not, its result is the same for every subject and column. */
     boolean hasFoundEntry() {
         return hasFoundEntry;
+    }
+
+    /** Returns {@code keys} with those of the own values that the last search met, of whichever subject. */
+    long[] appendOwnKeys(long[] keys) {
+        long[] result = Arrays.copyOf(keys, keys.length + ownKeyCount);
+        System.arraycopy(ownKeys, 0, result, keys.length, ownKeyCount);
+        return result;
+    }
+
+    /** Returns false only if none of {@code keys} is an own value of {@code fieldSubject}. */
+    boolean mayHaveOwnValue(Subject fieldSubject, long[] keys) {
+        subject = fieldSubject;
+        // Every own value counts in a scan field.
+        scope = Scope.SCAN;
+        for (long key : keys) {
+            if (belongsToSubject(key)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The words of the last match, without a plural's suffix, since an allowed word is the dictionary's value. */
@@ -354,12 +378,25 @@ final class ValueMatcher {
 
     /** In a public field without a word, a short number is an amount or a part of a date, unless it is the subject. */
     private boolean isSubjectValue(long key, int flags, boolean isAmount) {
-        long subjectKey = subject.key();
-        if ((flags & Entries.OWN_VALUE) == 0 || subjectKey == Subject.NO_KEY) {
+        if ((flags & Entries.OWN_VALUE) == 0) {
             return false;
         }
+        if (ownKeyCount == ownKeys.length) {
+            ownKeys = Arrays.copyOf(ownKeys, 2 * ownKeyCount);
+        }
+        ownKeys[ownKeyCount++] = key;
+        return (subject.key() == Subject.ANY_KEY
+                        || scope != Scope.PUBLIC
+                        || !isAmount
+                        || key == subject.idKey()
+                        || text.hasWord())
+                && belongsToSubject(key);
+    }
+
+    private boolean belongsToSubject(long key) {
+        long subjectKey = subject.key();
         return subjectKey == Subject.ANY_KEY
-                || ((scope != Scope.PUBLIC || !isAmount || key == subject.idKey() || text.hasWord())
+                || (subjectKey != Subject.NO_KEY
                         && (hasSubjectEntry(key, subjectKey)
                                 || (subject.idKey() != subjectKey && hasSubjectEntry(key, subject.idKey()))
                                 || (subject.undecodedKey() != subjectKey
