@@ -144,6 +144,14 @@
       <id>aot-caches</id>
       <build>
         <plugins>
+          <!-- The longest classes start first, by the times in .surefire-durations. Each run rewrites that file. -->
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <runOrder>balanced</runOrder>
+              <runOrderStatisticsFileChecksum>durations</runOrderStatisticsFileChecksum>
+            </configuration>
+          </plugin>
           <plugin>
             <groupId>org.codehaus.mojo</groupId>
             <artifactId>exec-maven-plugin</artifactId>
