@@ -175,14 +175,16 @@ final class JobTable {
 
     /** The jobs of the same run and driver as {@code spec}, latest first. */
     private List<StoredJob> listDriverJobs(JobSpec spec) {
+        String driverName = getDriverName(spec);
         return jobs.descendingMap().values().stream()
                 .filter(job -> job.getSpec().getRunId().equals(spec.getRunId())
-                        && getDriverName(job.getSpec()).equals(getDriverName(spec)))
+                        && getDriverName(job.getSpec()).equals(driverName))
                 .toList();
     }
 
     private static String getDriverName(JobSpec spec) {
-        return spec.getStageName().replaceFirst("/[^/]*$", "");
+        int index = spec.getStageName().lastIndexOf('/');
+        return index < 0 ? spec.getStageName() : spec.getStageName().substring(0, index);
     }
 
     private static boolean hasClient(StoredJob job, String clientId) {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeadershipCheck {
     private static final long UNCONFIRMED = -1;
+    private static final long SLOW_ANSWER_MILLIS = 20;
 
     private final String selfId;
     private final PeerProber prober;
@@ -28,6 +30,8 @@ final class LeadershipCheck {
     private CompletableFuture<Long> lastRound = CompletableFuture.completedFuture(UNCONFIRMED);
     /** A round that has sent no probe yet. */
     private @Nullable CompletableFuture<Long> queuedRound;
+
+    private volatile Set<String> lastConfirmingIds = Set.of();
 
     private record Answer(String memberId, boolean confirms) {}
 
@@ -50,7 +54,7 @@ final class LeadershipCheck {
         return queuedRound;
     }
 
-    /** Ends at the first majority, so a silent member delays no read. */
+    /** Asks the members that confirmed the last round, and the others only if those refuse or are slow. Ends at the first majority. */
     private long runRound() {
         synchronized (this) {
             queuedRound = null;
@@ -60,24 +64,46 @@ final class LeadershipCheck {
         Set<String> pendingIds = new HashSet<>(own.getVoterIdsList());
         pendingIds.addAll(own.getPreviousVoterIdsList());
         pendingIds.remove(selfId);
+        Set<String> unaskedIds = new HashSet<>(pendingIds);
         BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
-        for (String id : pendingIds) {
-            var unused = CompletableFuture.supplyAsync(() -> confirmsTerm(id, term), Thread::startVirtualThread)
-                    .whenComplete((confirms, failure) -> answers.add(new Answer(id, failure == null && confirms)));
-        }
+        sendProbes(lastConfirmingIds, unaskedIds, term, answers);
         Set<String> confirmingIds = new HashSet<>(List.of(selfId));
         while (!isMajority(confirmingIds, own.getVoterIdsList())
                 || !isMajority(confirmingIds, own.getPreviousVoterIdsList())) {
             if (pendingIds.isEmpty()) {
                 return UNCONFIRMED;
             }
-            Answer answer = Uninterruptibles.takeUninterruptibly(answers);
+            Answer answer = unaskedIds.containsAll(pendingIds) ? null : pollAnswer(answers);
+            if (answer == null) {
+                sendProbes(Set.copyOf(unaskedIds), unaskedIds, term, answers);
+                answer = Uninterruptibles.takeUninterruptibly(answers);
+            }
             pendingIds.remove(answer.memberId());
             if (answer.confirms()) {
                 confirmingIds.add(answer.memberId());
             }
         }
+        lastConfirmingIds = confirmingIds;
         return term;
+    }
+
+    /** Probes those of {@code memberIds} that are in {@code unaskedIds}, and removes them from it. */
+    private void sendProbes(Set<String> memberIds, Set<String> unaskedIds, long term, BlockingQueue<Answer> answers) {
+        for (String id : memberIds) {
+            if (unaskedIds.remove(id)) {
+                var unused = CompletableFuture.supplyAsync(() -> confirmsTerm(id, term), Thread::startVirtualThread)
+                        .whenComplete((confirms, failure) -> answers.add(new Answer(id, failure == null && confirms)));
+            }
+        }
+    }
+
+    private static @Nullable Answer pollAnswer(BlockingQueue<Answer> answers) {
+        try {
+            return answers.poll(SLOW_ANSWER_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return null;
+        }
     }
 
     /** A member without a floor may have forgotten a vote in a later term. */

@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -91,6 +92,7 @@ public final class RaftMember {
     private final LeadershipCheck leadership;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private boolean mayHaveRecoveryIdFile = true;
     private boolean areElectionsPaused;
     private int unstoredTermPollCount;
     private int stalledLeaderPollCount;
@@ -162,21 +164,23 @@ public final class RaftMember {
             }
         });
         schedule(POLL_PERIOD_MILLIS, this::checkDisk);
-        schedule(POLL_PERIOD_MILLIS, this::checkCatalog);
+        scheduleUntil(POLL_PERIOD_MILLIS, this::checkCatalog);
         schedule(PROBE_PERIOD_MILLIS, this::recordRecoveries);
-        schedule(PROBE_PERIOD_MILLIS, this::refreshFloor);
+        scheduleUntil(PROBE_PERIOD_MILLIS, this::refreshFloor);
         schedule(PROBE_PERIOD_MILLIS, guard::resolveFences);
         schedule(SNAPSHOT_PERIOD_MILLIS, this::takeDueSnapshot);
         connectionMonitors.forEach(monitor -> schedule(CONNECTION_CHECK_PERIOD_MILLIS, monitor::checkPeer));
     }
 
-    private void refreshFloor() {
+    /** Returns whether this member has caught up, which is final. */
+    private boolean refreshFloor() {
         try {
             guard.refreshFloor(this::getRaftState);
         } catch (IllegalStateException e) {
             // This member's term as the leader has just ended. Another action notices a closed server.
             LOGGER.debug("The Raft state is unavailable: {}", e.toString());
         }
+        return guard.isCaughtUp();
     }
 
     /** Ratis sends heartbeats without its disk, and appends to preallocated space, so it notices neither a stall nor a full disk. */
@@ -213,6 +217,7 @@ public final class RaftMember {
     private synchronized void beginRecovery() {
         LOGGER.warn("A majority of the voters have lost their logs, so the catalog begins a new incarnation");
         try {
+            mayHaveRecoveryIdFile = true;
             directory.createRecoveryId();
             history.addRecoveryIds(directory.findRecoveryId().stream().toList());
         } catch (IOException e) {
@@ -221,8 +226,9 @@ public final class RaftMember {
     }
 
     private synchronized void deleteRecordedRecoveryId() {
-        if (history.listPendingRecoveryIds().isEmpty()) {
+        if (mayHaveRecoveryIdFile && history.listPendingRecoveryIds().isEmpty()) {
             directory.deleteRecoveryId();
+            mayHaveRecoveryIdFile = false;
         }
     }
 
@@ -297,10 +303,21 @@ public final class RaftMember {
 
     /** An exception from {@code action} is a failure of this coordinator. */
     void schedule(long periodMillis, Runnable action) {
-        executor.scheduleWithFixedDelay(
+        scheduleUntil(periodMillis, () -> {
+            action.run();
+            return false;
+        });
+    }
+
+    /** As {@link #schedule}, until {@code action} returns true. */
+    private void scheduleUntil(long periodMillis, BooleanSupplier action) {
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        Future<?> repetition = executor.scheduleWithFixedDelay(
                 () -> {
                     try {
-                        action.run();
+                        if (action.getAsBoolean()) {
+                            end.complete(null);
+                        }
                     } catch (RuntimeException | Error e) {
                         LOGGER.error("The coordinator cannot continue", e);
                         onFailure.run();
@@ -310,6 +327,7 @@ public final class RaftMember {
                 0,
                 periodMillis,
                 MILLISECONDS);
+        var unused = end.thenRun(() -> repetition.cancel(false));
     }
 
     public void stop() {
