@@ -83,6 +83,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [Rebalancing between groups](group-rebalancing.md)
 - [Suspending jobs while the spill disks are full](spill-admission.md)
 - [The projected finish](projected-finish.md)
+- [Forecasting a night on another pool](pool-forecast.md)
 - [Stalls, and the silent loss of packets](silent-loss.md)
 
 ## Storage and recovery
@@ -105,6 +106,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [The figures of the first release](first-release-figures.md)
 - [Cost of the fixes](cost-of-fixes.md)
 - [Fixed costs](fixed-costs.md)
+- [What the coordinators spend in a night](coordinator-traffic.md)
 - [The cost of a row in the trusted pool](trusted-row-cost.md)
 - [Cold workers](cold-workers.md)
 - [Compilation on single-core workers](worker-compilation.md)
