@@ -8,8 +8,10 @@ import dev.cordon.protocol.verdict.ParserVerdict;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of original blocks, which are immutable, that each parser misreads. All jobs of the process share them. */
 public final class ParserVerdicts {
@@ -27,7 +29,25 @@ public final class ParserVerdicts {
             .executor(Runnable::run)
             .build();
 
+    /** One for each worker of this process. */
+    private static final List<Store> STORES = new CopyOnWriteArrayList<>();
+
+    /** Keeps verdicts beyond the process. A value is the result of {@link BitSet#toByteArray}. */
+    public interface Store {
+        byte @Nullable [] findMisreadRows(ParserCallKey key);
+
+        void putMisreadRows(ParserCallKey key, byte[] rows);
+    }
+
     private ParserVerdicts() {}
+
+    public static void addStore(Store store) {
+        STORES.add(store);
+    }
+
+    public static void removeStore(Store store) {
+        STORES.remove(store);
+    }
 
     /** Adds what another worker has computed. */
     public static void addVerdict(ParserVerdict verdict) {
@@ -43,8 +63,14 @@ public final class ParserVerdicts {
     static BitSet getMisreadRows(ParserCallKey key, Supplier<BitSet> verification) {
         BitSet rows = VERDICTS.getIfPresent(key);
         if (rows == null) {
+            rows = loadMisreadRows(key);
+        }
+        if (rows == null) {
             rows = verification.get();
             VERDICTS.put(key, rows);
+            for (Store store : STORES) {
+                store.putMisreadRows(key, rows.toByteArray());
+            }
             ParserVerdict verdict = ParserVerdict.newBuilder()
                     .setKey(key)
                     .setMisreadRows(ByteString.copyFrom(rows.toByteArray()))
@@ -58,5 +84,16 @@ public final class ParserVerdicts {
                                     .toList());
         }
         return rows;
+    }
+
+    private static @Nullable BitSet loadMisreadRows(ParserCallKey key) {
+        for (Store store : STORES) {
+            if (store.findMisreadRows(key) instanceof byte[] bytes) {
+                BitSet rows = BitSet.valueOf(bytes);
+                VERDICTS.put(key, rows);
+                return rows;
+            }
+        }
+        return null;
     }
 }

@@ -5,6 +5,7 @@ import dev.cordon.protocol.verdict.AddVerdictResponse;
 import dev.cordon.protocol.verdict.ParserVerdict;
 import dev.cordon.protocol.verdict.VerdictServiceGrpc;
 import dev.cordon.runtime.symbolic.ParserVerdicts;
+import dev.cordon.trusted.cache.Platform;
 import dev.cordon.trusted.job.TaskServices;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
@@ -13,9 +14,18 @@ import java.time.Duration;
 public final class VerdictEndpoint extends VerdictServiceGrpc.VerdictServiceImplBase {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+    private final ParserVerdicts.Store store;
+
+    public VerdictEndpoint(ParserVerdicts.Store store) {
+        this.store = store;
+    }
+
     @Override
     public void addVerdict(ParserVerdict verdict, StreamObserver<AddVerdictResponse> response) {
         ParserVerdicts.addVerdict(verdict);
+        if (verdict.getPlatformDigest().equals(Platform.getDigest())) {
+            store.putMisreadRows(verdict.getKey(), verdict.getMisreadRows().toByteArray());
+        }
         response.onNext(AddVerdictResponse.getDefaultInstance());
         response.onCompleted();
     }
@@ -28,7 +38,9 @@ public final class VerdictEndpoint extends VerdictServiceGrpc.VerdictServiceImpl
                     var _ = VerdictServiceGrpc.newFutureStub(
                                     services.transport().getChannel(workerId))
                             .withDeadlineAfter(TIMEOUT)
-                            .addVerdict(verdict);
+                            .addVerdict(verdict.toBuilder()
+                                    .setPlatformDigest(Platform.getDigest())
+                                    .build());
                 }
             }
         }

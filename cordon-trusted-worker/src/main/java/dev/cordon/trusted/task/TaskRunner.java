@@ -13,6 +13,8 @@ import dev.cordon.protocol.transport.NodeProcess;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.runtime.hadoop.HeapGuard;
 import dev.cordon.trusted.WorkerContext;
+import dev.cordon.trusted.cache.StoredParserVerdicts;
+import dev.cordon.trusted.cache.VerdictStore;
 import dev.cordon.trusted.input.ClusterFiles;
 import dev.cordon.trusted.job.StoredClusterFiles;
 import dev.cordon.trusted.job.TaskServices;
@@ -47,6 +49,8 @@ public final class TaskRunner implements AutoCloseable {
     private final JobProcesses processes;
     private final Thread sessionThread;
     private final MismatchLog mismatches;
+    private final VerdictStore verdicts;
+    private final StoredParserVerdicts parserVerdicts;
     private final Map<Long, Planning.KeptPlan> plansByJobId = new ConcurrentHashMap<>();
     private final long incarnation = ThreadLocalRandom.current().nextLong();
     private BooleanSupplier isDiskStalled = () -> false;
@@ -57,6 +61,8 @@ public final class TaskRunner implements AutoCloseable {
         NodeConfig config = transport.getConfig();
         Path scratch = config.directory().toAbsolutePath().resolve("tasks");
         mismatches = new MismatchLog(config.directory().resolve("mismatches"));
+        verdicts = new VerdictStore(config.directory().resolve("cache/verdicts"));
+        parserVerdicts = StoredParserVerdicts.open(verdicts);
         processes = new JobProcesses(config, scratch);
         host = new JobHost(transport, files, scratch, new TaskQueue(config.threadCount(), null), processes);
         services = host.services;
@@ -82,6 +88,7 @@ public final class TaskRunner implements AutoCloseable {
         processes.stopReleasedJobs(host.jobs);
         services.logs().deleteLogs(isPurged);
         services.cache().eraseResults(state);
+        verdicts.eraseForPurge(state);
     }
 
     private void eraseAllJobs() throws IOException {
@@ -91,12 +98,13 @@ public final class TaskRunner implements AutoCloseable {
         processes.stopReleasedJobs(host.jobs);
         services.logs().deleteLogs(_ -> true);
         services.cache().eraseHistory();
+        verdicts.eraseAll();
     }
 
     List<GuardedService> getServices() {
         return List.of(
                 GuardedService.allow(host.mapOutput, Role.TRUSTED_WORKER),
-                GuardedService.allow(new VerdictEndpoint(), Role.TRUSTED_WORKER),
+                GuardedService.allow(new VerdictEndpoint(parserVerdicts), Role.TRUSTED_WORKER),
                 GuardedService.allow(services.logs(), Role.ADMINISTRATOR, Role.ANALYST));
     }
 
@@ -114,6 +122,7 @@ public final class TaskRunner implements AutoCloseable {
     public void close() {
         sessionThread.interrupt();
         host.close();
+        parserVerdicts.close();
         processes.stopAll();
     }
 
