@@ -47,7 +47,7 @@ public final class Arithmetic implements Opcodes {
             return false;
         }
         long magnitude = value instanceof Integer || value instanceof Long ? Math.abs(((Number) value).longValue()) : 0;
-        return value.toString().matches("10*(\\.0(E\\d+)?)?")
+        return Patterns.matches(value.toString(), "10*(\\.0(E\\d+)?)?")
                 || Long.bitCount(magnitude) == 1
                 || (magnitude > 0 && Long.bitCount(magnitude + 1) == 1);
     }

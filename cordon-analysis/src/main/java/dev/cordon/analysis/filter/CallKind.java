@@ -51,7 +51,7 @@ enum CallKind {
 
     /** Whether a call without a model of its flow may copy one of its operands into another. */
     static boolean mayMutateOperands(String owner, String name) {
-        return name.matches("toArray|getChars|<init>")
+        return Patterns.matches(name, "toArray|getChars|<init>")
                 || !(READ_ONLY_OWNERS.matcher(owner).matches()
                         || READ_ONLY_NAMES.matcher(name).matches());
     }
@@ -59,41 +59,43 @@ enum CallKind {
     /** Whether the call gives the element of its receiver that its first argument names, or one at a fixed position. */
     static boolean selectsElement(String name, int argumentCount) {
         return argumentCount == 0
-                ? name.matches("getFirst|getLast")
-                : name.matches("(get|opt)(?!Bytes|Chars).*|path|at|required|elementAt|findText");
+                ? Patterns.matches(name, "getFirst|getLast")
+                : Patterns.matches(name, "(get|opt)(?!Bytes|Chars).*|path|at|required|elementAt|findText");
     }
 
     /** Whether the call puts several values into one container. */
     static boolean collectsElements(String owner, String name, int operandCount) {
-        return name.matches("collect|toList|toArray")
+        return Patterns.matches(name, "collect|toList|toArray")
                 || (operandCount > 1
-                        && owner.matches("java/util/.*|com/google/common/collect/.*")
+                        && Patterns.matches(owner, "java/util/.*|com/google/common/collect/.*")
                         && STORE_NAMES.matcher(name).matches());
     }
 
     /** Whether the call gives the message, the cause or the input of an exception, which may quote any field. */
     static boolean readsMessage(String owner, String name) {
         return isThrowable(owner)
-                && name.matches("get((Localized)?Message|Cause|Suppressed|ParsedString|Input|Pattern)|toString");
+                && Patterns.matches(
+                        name, "get((Localized)?Message|Cause|Suppressed|ParsedString|Input|Pattern)|toString");
     }
 
     static boolean isThrowable(String owner) {
-        return owner.matches(".*(Exception|Error|Throwable)");
+        return owner.endsWith("Exception") || owner.endsWith("Error") || owner.endsWith("Throwable");
     }
 
     /** Whether the call creates an object that writes to its first argument. */
     static boolean wrapsOutput(String owner, String name) {
-        return name.equals("<init>") && owner.matches(".*(Writer|OutputStream|Printer|/Formatter)");
+        return name.equals("<init>") && Patterns.matches(owner, ".*(Writer|OutputStream|Printer|/Formatter)");
     }
 
     /** Whether the result may call the lambdas among the operands later, as that of {@code andThen} does. */
     static boolean returnsFunction(Handle method) {
-        return method.getDesc().matches(".*\\)Ljava/util/(function/\\w+|Comparator|stream/Collector);");
+        return Patterns.matches(method.getDesc(), ".*\\)Ljava/util/(function/\\w+|Comparator|stream/Collector);");
     }
 
     static boolean returnsObject(Handle method) {
         Type type = Type.getReturnType(method.getDesc());
         return type.getSort() >= Type.ARRAY
-                && !type.getInternalName().matches("java/(lang/(String|Integer|Long|Double)|math/.*|time/.*)");
+                && !Patterns.matches(
+                        type.getInternalName(), "java/(lang/(String|Integer|Long|Double)|math/.*|time/.*)");
     }
 }

@@ -14,11 +14,15 @@ final class CallTargets implements Opcodes {
     private final ClassHierarchy hierarchy;
     private final Map<String, List<JobMethod>> methodsBySignature = new HashMap<>();
     private final Map<String, List<JobMethod>> callbacksByType = new HashMap<>();
+    private final Map<Call, List<JobMethod>> targetsByCall = new HashMap<>();
+
+    private record Call(String owner, String name, String descriptor, boolean isVirtual) {}
 
     CallTargets(ClassHierarchy hierarchy) {
         this.hierarchy = hierarchy;
     }
 
+    /** Add all methods before the first query. */
     void addMethod(JobMethod method) {
         methodsBySignature
                 .computeIfAbsent(method.node().name + method.node().desc, _ -> new ArrayList<>())
@@ -48,6 +52,11 @@ final class CallTargets implements Opcodes {
     }
 
     List<JobMethod> listTargets(String owner, String name, String descriptor, boolean isVirtual) {
+        return targetsByCall.computeIfAbsent(
+                new Call(owner, name, descriptor, isVirtual), _ -> resolveCall(owner, name, descriptor, isVirtual));
+    }
+
+    private List<JobMethod> resolveCall(String owner, String name, String descriptor, boolean isVirtual) {
         JobMethod resolved = hierarchy.findAnalyzedMethod(owner, name, descriptor);
         return methodsBySignature.getOrDefault(name + descriptor, List.of()).stream()
                 .filter(method -> (resolved != null && method.owner().equals(resolved.owner()))

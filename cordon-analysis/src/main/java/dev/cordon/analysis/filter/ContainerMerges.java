@@ -64,7 +64,7 @@ final class ContainerMerges implements Opcodes {
                                 : List.of();
                 if (source instanceof MethodInsnNode call
                         && !operands.isEmpty()
-                        && call.name.matches("copyOf|clone|asList|toArray")) {
+                        && Patterns.matches(call.name, "copyOf|clone|asList|toArray")) {
                     addSources(method, operands.getFirst());
                 } else if (graph.hasRecordLayout(value)) {
                     roots.add(Marker.LINE);

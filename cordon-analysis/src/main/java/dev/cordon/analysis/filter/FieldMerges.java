@@ -47,7 +47,7 @@ final class FieldMerges implements Opcodes {
             // The index of an appended field depends on which other calls have run.
             return store.instruction() instanceof MethodInsnNode call
                     && call.owner.startsWith("java/util/")
-                    && call.name.matches("(add|offer).*|push")
+                    && Patterns.matches(call.name, "(add|offer).*|push")
                     && store.operands().size() == 2
                     && Origins.hasInput(getOperand(store, 1))
                     && (!getOperand(store, 1).contains(Marker.MULTI_COLUMN)
@@ -93,7 +93,7 @@ final class FieldMerges implements Opcodes {
         return operation.instruction().getOpcode() == AASTORE
                 || (operation.instruction() instanceof MethodInsnNode call
                         && call.owner.startsWith("java/util/")
-                        && call.name.matches("set|add|put|putIfAbsent|replace|setProperty")
+                        && Patterns.matches(call.name, "set|add|put|putIfAbsent|replace|setProperty")
                         && operation.operands().size() == 3);
     }
 

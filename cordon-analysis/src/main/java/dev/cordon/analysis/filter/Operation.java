@@ -69,7 +69,7 @@ record Operation(JobMethod method, AbstractInsnNode instruction, List<Set<Abstra
         return switch (instruction) {
             case MethodInsnNode _ -> false;
             // Such a field may hold the index or the name of a column.
-            case FieldInsnNode field -> field.desc.matches("[BSI]|Ljava/lang/(String|Integer);");
+            case FieldInsnNode field -> Patterns.matches(field.desc, "[BSI]|Ljava/lang/(String|Integer);");
             case InvokeDynamicInsnNode dynamic -> !dynamic.bsm.getOwner().equals(LAMBDA_FACTORY);
             default -> instruction.getOpcode() != Opcodes.ANEWARRAY;
         };

@@ -52,7 +52,7 @@ final class Origins {
     static boolean mayBeIdentifier(Origin origin) {
         return switch (unwrap(origin)) {
             case Origin.Constant(Number number) -> Math.abs(number.doubleValue()) >= 128;
-            case Origin.Constant(String text) -> !text.matches("-?\\d{0,2}(\\.\\d+)?");
+            case Origin.Constant(String text) -> !Patterns.matches(text, "-?\\d{0,2}(\\.\\d+)?");
             case Origin.Setting _ -> true;
             default -> false;
         };
@@ -77,8 +77,8 @@ final class Origins {
     /** Returns the settings that {@code method} of a configuration reads under {@code names}. */
     static Set<Origin> listSettings(Handle method, Set<Origin> names) {
         Set<Origin> result = new HashSet<>();
-        boolean isNumber = method.getName().matches("get(Ints?|Long|Float|Double)");
-        boolean readsFamily = method.getName().matches("getPropsWithPrefix|getValByRegex");
+        boolean isNumber = Patterns.matches(method.getName(), "get(Ints?|Long|Float|Double)");
+        boolean readsFamily = Patterns.matches(method.getName(), "getPropsWithPrefix|getValByRegex");
         for (Origin origin : names) {
             String name = unwrap(origin) instanceof Origin.Constant(String text) ? text : null;
             if (readsFamily) {
@@ -161,7 +161,7 @@ final class Origins {
     static boolean isDeserialized(Set<Origin> object) {
         return object.stream()
                 .anyMatch(origin -> unwrap(origin) instanceof Origin.Allocation(MethodInsnNode call)
-                        && call.name.matches("readValues?|fromJson|convertValue|treeToValue"));
+                        && Patterns.matches(call.name, "readValues?|fromJson|convertValue|treeToValue"));
     }
 
     static boolean isLambda(Origin origin) {
