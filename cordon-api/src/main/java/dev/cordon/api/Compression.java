@@ -10,13 +10,17 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CommonConfigurationKeysPublic;
 import org.apache.hadoop.io.compress.CompressionCodec;
 import org.apache.hadoop.io.compress.GzipCodec;
+import org.apache.hadoop.io.compress.Lz4Codec;
+import org.apache.hadoop.io.compress.SnappyCodec;
 import org.apache.hadoop.util.ReflectionUtils;
 
 /** The compressions that ingest and {@link RowInputFormat} read. As in Hadoop, a file's name selects one. */
 public enum Compression {
     GZIP(".gz"),
     BZIP2(".bz2"),
-    ZSTD(".zst");
+    ZSTD(".zst"),
+    SNAPPY(".snappy"),
+    LZ4(".lz4");
 
     private static final int BUFFER_BYTES = 1 << 16;
 
@@ -42,6 +46,8 @@ public enum Compression {
             case GZIP -> openCodec(new GzipCodec(), compressed);
             case BZIP2 -> openBzip2(new BufferedInputStream(compressed, BUFFER_BYTES));
             case ZSTD -> openCodec(new ZstdCodec(), compressed);
+            case SNAPPY -> new BlockCodecStream(configureCodec(new SnappyCodec()), compressed);
+            case LZ4 -> new BlockCodecStream(configureCodec(new Lz4Codec()), compressed);
         };
     }
 
@@ -54,9 +60,13 @@ public enum Compression {
     }
 
     private static InputStream openCodec(CompressionCodec codec, InputStream compressed) throws IOException {
+        return configureCodec(codec).createInputStream(compressed, codec.createDecompressor());
+    }
+
+    private static CompressionCodec configureCodec(CompressionCodec codec) {
         Configuration configuration = new Configuration(false);
         configuration.setInt(CommonConfigurationKeysPublic.IO_FILE_BUFFER_SIZE_KEY, BUFFER_BYTES);
         ReflectionUtils.setConf(codec, configuration);
-        return codec.createInputStream(compressed, codec.createDecompressor());
+        return codec;
     }
 }

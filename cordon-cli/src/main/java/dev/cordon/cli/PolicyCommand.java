@@ -7,6 +7,7 @@ import dev.cordon.api.Compression;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.policy.PolicyParser;
+import dev.cordon.ingest.table.BinaryFormats;
 import dev.cordon.ingest.table.DomainProposal;
 import dev.cordon.ingest.table.JsonColumns;
 import dev.cordon.ingest.table.Schema;
@@ -14,6 +15,8 @@ import dev.cordon.loader.Source;
 import dev.cordon.loader.SourceList;
 import dev.cordon.protocol.files.Table;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +44,10 @@ final class PolicyCommand {
 
     @Command(name = "init", description = "Prints a policy for a sample file, with every column sensitive.")
     int printPolicy(
-            @Option(names = "--format", paramLabel = "FORMAT", description = "Default: from the file's extension.")
+            @Option(
+                            names = "--format",
+                            paramLabel = "FORMAT",
+                            description = "Default: from the file's first bytes or its extension.")
                     Policy.@Nullable Format format,
             @Option(names = "--encoding", paramLabel = "NAME", description = "Default: UTF-8.") @Nullable
                     String encoding,
@@ -58,7 +64,7 @@ final class PolicyCommand {
             throws IOException {
         String name = String.valueOf(file.getFileName());
         StringBuilder policy = new StringBuilder("format: "
-                + (format == null ? guessFormat(name) : format).name().toLowerCase(Locale.ROOT) + "\n");
+                + (format == null ? guessFormat(file) : format).name().toLowerCase(Locale.ROOT) + "\n");
         if (encoding != null) {
             policy.append("encoding: ").append(TextNode.valueOf(encoding)).append('\n');
         }
@@ -120,7 +126,9 @@ final class PolicyCommand {
     }
 
     private static Source openSource(Path file, String policy) throws IOException {
-        SourceList sources = new SourceList(PolicyParser.parse(policy), "/");
+        SourceList sources = new SourceList(
+                PolicyParser.parse(policy + (policy.startsWith("format: sequencefile") ? "ignore_keys: true" : "")),
+                "/");
         sources.addFile(file, file.toString(), String.valueOf(file.getFileName()));
         return sources.getSources().getFirst();
     }
@@ -161,8 +169,17 @@ final class PolicyCommand {
         return name.matches("[A-Za-z_][\\w.]*") ? name : TextNode.valueOf(name).toString();
     }
 
-    private static Policy.Format guessFormat(String fileName) {
-        String name = Compression.removeSuffix(fileName.toLowerCase(Locale.ROOT));
+    private static Policy.Format guessFormat(Path file) throws IOException {
+        if (Files.isRegularFile(file)) {
+            try (InputStream input = Files.newInputStream(file)) {
+                if (BinaryFormats.findFormat(input.readNBytes(BinaryFormats.HEAD_BYTES))
+                        instanceof Policy.Format binary) {
+                    return binary;
+                }
+            }
+        }
+        String name =
+                Compression.removeSuffix(String.valueOf(file.getFileName()).toLowerCase(Locale.ROOT));
         return switch (name.substring(name.lastIndexOf('.') + 1)) {
             case "tsv" -> Policy.Format.TSV;
             case "jsonl", "ndjson" -> Policy.Format.JSONL;

@@ -9,6 +9,7 @@ import dev.cordon.api.Compression;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.loader.typed.FileInput;
+import dev.cordon.loader.typed.SequenceValueStream;
 import dev.cordon.loader.typed.TypedTableStream;
 import dev.cordon.protocol.files.Conversion;
 import dev.cordon.protocol.load.SourceLocation;
@@ -26,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
@@ -176,6 +178,17 @@ public final class SourceList {
             Source.Opener opener,
             CallableRaisingIOE<FileInput> seekableOpener,
             Source.@Nullable Remote remote) {
+        if (policy.format() == Policy.Format.SEQUENCEFILE) {
+            return new Source(
+                    name,
+                    path,
+                    size * TYPICAL_COMPRESSION_RATIO,
+                    policy,
+                    policy.encoding(),
+                    () -> SequenceValueStream.open(seekableOpener.apply(), policy),
+                    new Source.Original(Conversion.CONVERSION_SEQUENCE_VALUES, opener),
+                    remote);
+        }
         Optional<Compression> compression = Compression.findByFileName(path.toLowerCase(Locale.ROOT));
         boolean isTyped = policy.format().isTyped();
         Conversion conversion = isTyped || !isStoredUnchanged(policy.encoding())
@@ -238,8 +251,9 @@ public final class SourceList {
     }
 
     private static InvalidInputException createDamageError(Compression compression, IOException cause) {
-        return new InvalidInputException("the file is truncated or is not valid "
-                + compression.name().toLowerCase(Locale.ROOT) + ": " + cause.getMessage());
+        return new InvalidInputException(
+                "the file is truncated or is not valid " + compression.name().toLowerCase(Locale.ROOT) + ": "
+                        + Objects.requireNonNullElse(cause.getMessage(), "it ends early"));
     }
 
     /** Hadoop reads lines only in these encodings. */

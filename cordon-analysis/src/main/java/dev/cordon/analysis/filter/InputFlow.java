@@ -60,6 +60,9 @@ public final class InputFlow implements Opcodes {
         /** Returns the markers of the column with the index or name {@code selector}: none if it is sensitive in no table. */
         Set<Marker> classifyColumn(String selector);
 
+        /** Whether the mapper's key is the first field, so that its value has the other columns at other indexes. */
+        boolean hasFieldKey();
+
         /** Whether splitting a line at {@code regex} gives its fields. */
         boolean isDelimiter(String regex);
 
@@ -169,6 +172,9 @@ public final class InputFlow implements Opcodes {
                 && Type.getArgumentCount(method.node().desc) >= 3) {
             for (int slot = columns.schema().mayHaveRecordInKey() ? 1 : 2; slot <= 2; slot++) {
                 graph.addOrigins(new Slot(method, slot), Set.of(Marker.LINE, Marker.ROW_DEPENDENT));
+            }
+            if (columns.schema().hasFieldKey()) {
+                graph.addOrigins(new Slot(method, 1), columns.selectColumn(Set.of(new Constant(0))));
             }
         }
         stringElementReads.addAll(StringArrays.findElementReads(method));

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasHeader when false, the file's columns are {@code columns}, in order
  * @param titleRowCount the physical lines above the header, or null to search for it
  * @param hasSingleHeader whether a later line with other column names is a record, and not a second header
+ * @param ignoresKeys whether the keys of a SequenceFile are declared to hold no sensitive value
  * @param nullMarkers the spellings, with any quotes, of a delimited field that has no value
  * @param domains by column; that of a sensitive column has no effect
  * @param subject the column whose equal values, in any dataset, mark the records of one person
@@ -38,6 +39,7 @@ public record Policy(
         boolean hasHeader,
         @Nullable Integer titleRowCount,
         boolean hasSingleHeader,
+        boolean ignoresKeys,
         List<String> nullMarkers,
         @Nullable String labelColumn,
         ColumnClass defaultClass,
@@ -60,6 +62,7 @@ public record Policy(
         PARQUET,
         ORC,
         AVRO,
+        SEQUENCEFILE,
         TEXT;
 
         /** Whether a file's table is a {@link dev.cordon.format.typed typed table}. */

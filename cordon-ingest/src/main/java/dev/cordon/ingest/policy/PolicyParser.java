@@ -14,6 +14,7 @@ import dev.cordon.protocol.files.ColumnClass;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,6 +50,7 @@ public final class PolicyParser {
             "title_rows",
             "single_header",
             "null_markers",
+            "ignore_keys",
             "block_megabytes");
 
     /** Those of Hive, PostgreSQL and MySQL; of Sqoop; of SQL clients; and the empty string of SQL Server's bcp. */
@@ -116,12 +118,19 @@ public final class PolicyParser {
         requireValid(!root.has("subject") || !subject.isEmpty(), "subject is empty; name a column or omit the key");
         JsonNode header = root.path("header");
         requireValid(header.isMissingNode() || header.isBoolean(), "header must be true or false");
-        boolean delimited = format == Format.CSV || format == Format.TSV;
+        boolean delimited = format == Format.CSV || format == Format.TSV || format == Format.SEQUENCEFILE;
         requireValid(
                 delimited
                         || Stream.of("header", "delimiter", "title_rows", "single_header", "null_markers")
                                 .noneMatch(root::has),
-                "header and delimiter apply only to the formats csv and tsv, as do title_rows, single_header and null_markers");
+                "header and delimiter apply only to the formats csv and tsv, and to sequencefile, as do title_rows, single_header and null_markers");
+        JsonNode ignoreKeys = root.path("ignore_keys");
+        requireValid(
+                ignoreKeys.isMissingNode() || (ignoreKeys.isBoolean() && format == Format.SEQUENCEFILE),
+                "ignore_keys must be true or false, and applies only to the format sequencefile");
+        requireValid(
+                format != Format.SEQUENCEFILE || parseEncoding().equals(StandardCharsets.UTF_8),
+                "the Text values of a SequenceFile are UTF-8; omit the key encoding");
         JsonNode singleHeader = root.path("single_header");
         requireValid(singleHeader.isMissingNode() || singleHeader.isBoolean(), "single_header must be true or false");
         requireValid(
@@ -142,6 +151,7 @@ public final class PolicyParser {
                 header.asBoolean(true),
                 format.isTyped() ? Integer.valueOf(0) : parseTitleRowCount(header.asBoolean(true)),
                 format.isTyped() || singleHeader.asBoolean(false),
+                ignoreKeys.asBoolean(false),
                 root.has("null_markers") ? getTexts("null_markers") : delimited ? DEFAULT_NULL_MARKERS : List.of(),
                 labelColumn.isEmpty() ? null : labelColumn,
                 parseClass("default", getText("default", "sensitive")),
@@ -179,7 +189,7 @@ public final class PolicyParser {
         try {
             return Format.valueOf(getText("format", "").toUpperCase(Locale.ROOT));
         } catch (IllegalArgumentException e) {
-            throw new InvalidInputException("format must be csv, tsv, jsonl, parquet, orc, avro or text");
+            throw new InvalidInputException("format must be csv, tsv, jsonl, parquet, orc, avro, sequencefile or text");
         }
     }
 

@@ -51,6 +51,10 @@ final class HeaderReader {
         if (policy.format().isTyped() && TypedHeader.find(head) instanceof TypedHeader typed) {
             return bindTypedHeader(typed);
         }
+        if (BinaryFormats.findFormat(head) instanceof Format actual) {
+            throw new InvalidInputException("the file starts like the format "
+                    + actual.name().toLowerCase(Locale.ROOT) + "; correct the policy's key 'format'");
+        }
         if (head.length >= 2 && Set.of(0xFFFE, 0xFEFF).contains((head[0] & 0xFF) << 8 | (head[1] & 0xFF))) {
             throw new InvalidInputException("the file is UTF-16; add 'encoding: utf-16' to the policy");
         }
@@ -59,7 +63,7 @@ final class HeaderReader {
                         .lookingAt()
                 || isZlibStream()) {
             throw new InvalidInputException(
-                    "the file is compressed; end its name with .gz, .bz2 or .zst to match, or decompress it");
+                    "the file is compressed; end its name with .gz, .bz2, .zst, .snappy or .lz4 to match, or decompress it");
         }
         // Matching finds nothing in such bytes, and without columns to find nothing else would refuse them.
         if (!policy.format().isTyped()
@@ -75,7 +79,7 @@ final class HeaderReader {
         }
         FileHead delimited = new FileHead(head, start, encoding);
         return switch (policy.format()) {
-            case CSV, TSV, PARQUET, ORC, AVRO ->
+            case CSV, TSV, SEQUENCEFILE, PARQUET, ORC, AVRO ->
                 policy.hasHeader()
                         ? bindHeaderLine(new HeaderSearch(policy, delimited))
                         : bindColumns(
@@ -183,7 +187,8 @@ final class HeaderReader {
             throw new InvalidInputException(
                     "the file has " + names.size() + " columns, and the limit is " + BlockLimits.MAX_COLUMNS);
         }
-        Format storedFormat = policy.format().isTyped() ? Format.CSV : policy.format();
+        Format storedFormat =
+                policy.format().isTyped() || policy.format() == Format.SEQUENCEFILE ? Format.CSV : policy.format();
         Table.Builder table = Table.newBuilder()
                 .setFormat(storedFormat.name().toLowerCase(Locale.ROOT))
                 .setDelimiter(delimiter)

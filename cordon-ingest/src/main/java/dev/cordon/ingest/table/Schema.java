@@ -374,7 +374,7 @@ public final class Schema {
             return new TypedRowParser(bytes, start, end, this::isRepeated);
         }
         return switch (policy.format()) {
-            case CSV, TSV, PARQUET, ORC, AVRO ->
+            case CSV, TSV, SEQUENCEFILE, PARQUET, ORC, AVRO ->
                 new DelimitedParser(bytes, start, end, encoding, getDelimiter(), columns.length);
             case JSONL -> new JsonLinesParser(bytes, start, end, this);
             case TEXT -> new LineParser(bytes, start, end, encoding);

@@ -16,14 +16,20 @@ import org.apache.hadoop.mapreduce.TaskAttemptContext;
 public interface InputAdapter {
     InputAdapter LINES = new LineAdapter();
     InputAdapter ROWS = new RowAdapter();
+    InputAdapter SEQUENCE_VALUES = new SequenceAdapter();
+    InputAdapter KEY_VALUES = new KeyValueAdapter();
     List<InputAdapter> ALL = List.of(
-            LINES, ROWS, new AvroAdapter(AvroAdapter.CONTAINER_FORMAT), new AvroAdapter(AvroAdapter.PARQUET_FORMAT));
+            LINES,
+            ROWS,
+            SEQUENCE_VALUES,
+            KEY_VALUES,
+            new AvroAdapter(AvroAdapter.CONTAINER_FORMAT),
+            new AvroAdapter(AvroAdapter.PARQUET_FORMAT));
 
     /** Empty if the job's input format has no adapter, so that its own reader must read whole splits. */
     static Optional<InputAdapter> find(JobConf configuration) {
         boolean usesNewApi = configuration.getUseNewMapper();
-        String inputFormat = configuration.getTrimmed(
-                usesNewApi ? MRJobConfig.INPUT_FORMAT_CLASS_ATTR : "mapred.input.format.class");
+        String inputFormat = configuration.getTrimmed(getFormatSetting(configuration));
         return inputFormat == null
                 ? Optional.of(LINES)
                 : ALL.stream()
@@ -31,7 +37,12 @@ public interface InputAdapter {
                         .findFirst();
     }
 
-    /** The adapter of a job that is mapped by column. Under {@code MultipleInputs}, that requires lines. */
+    /** The name of the setting with the job's input format. */
+    static String getFormatSetting(JobConf configuration) {
+        return configuration.getUseNewMapper() ? MRJobConfig.INPUT_FORMAT_CLASS_ATTR : "mapred.input.format.class";
+    }
+
+    /** The adapter of a job that is mapped by column. Under {@code MultipleInputs}, a split that is mapped so has lines. */
     static InputAdapter select(JobConf configuration) {
         return find(configuration).orElse(LINES);
     }

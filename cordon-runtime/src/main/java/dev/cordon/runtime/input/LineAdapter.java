@@ -13,9 +13,10 @@ import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
+import org.apache.hadoop.mapreduce.lib.input.CombineTextInputFormat;
 import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
 
-/** {@code TextInputFormat}, of either API. */
+/** {@code TextInputFormat} and {@code CombineTextInputFormat}, of either API. */
 public final class LineAdapter implements InputAdapter {
     LineAdapter() {}
 
@@ -45,10 +46,17 @@ public final class LineAdapter implements InputAdapter {
         return new LineReader(key, line);
     }
 
+    /** Whether a split of {@code inputFormat} may hold ranges of several files. */
+    public static boolean combinesFiles(String inputFormat) {
+        return inputFormat.equals(CombineTextInputFormat.class.getName())
+                || inputFormat.equals(org.apache.hadoop.mapred.lib.CombineTextInputFormat.class.getName());
+    }
+
     @Override
     public boolean replaces(String inputFormat, boolean usesNewApi) {
         return inputFormat.equals(TextInputFormat.class.getName())
-                || inputFormat.equals(org.apache.hadoop.mapred.TextInputFormat.class.getName());
+                || inputFormat.equals(org.apache.hadoop.mapred.TextInputFormat.class.getName())
+                || combinesFiles(inputFormat);
     }
 
     @Override

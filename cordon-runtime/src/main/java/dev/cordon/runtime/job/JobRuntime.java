@@ -11,6 +11,7 @@ import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.hadoop.MapperPool;
+import dev.cordon.runtime.input.InputAdapter;
 import dev.cordon.runtime.map.BlockMapper;
 import dev.cordon.runtime.map.BlockMapperFactory;
 import dev.cordon.runtime.map.SetupFiles;
@@ -70,6 +71,9 @@ public final class JobRuntime {
                 configuration.set(
                         configuration.getUseNewMapper() ? MRJobConfig.MAP_CLASS_ATTR : "mapred.mapper.class",
                         delegate.getClassName());
+                if (!delegate.getInputFormat().isEmpty()) {
+                    configuration.set(InputAdapter.getFormatSetting(configuration), delegate.getInputFormat());
+                }
                 configuration.setInt(Assumptions.LABEL_COLUMN_SETTING, delegate.getLabelColumnIndex());
                 SetupFiles.selectCacheFiles(configuration, index);
                 traits = delegate.getTraits();

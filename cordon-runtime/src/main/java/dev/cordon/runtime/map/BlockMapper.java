@@ -99,7 +99,12 @@ public interface BlockMapper {
         }
     }
 
-    record SplitRange(long start, long length, int taskIndex) {}
+    /** What one split reads of one file. A combined split has a range in each of its files, and these say which begin and end it. */
+    record SplitRange(long start, long length, int taskIndex, boolean beginsSplit, boolean endsSplit) {
+        public SplitRange(long start, long length, int taskIndex) {
+            this(start, length, taskIndex, true, true);
+        }
+    }
 
     /**
      * Totals for a whole block, over both pools.

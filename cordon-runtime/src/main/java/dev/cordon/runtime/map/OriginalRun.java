@@ -341,7 +341,9 @@ final class OriginalRun implements RowRun<MapSummary> {
                 runCleanup();
             }
             splitStarts[nextSplitIndex] = emitter.getNextPosition();
-            runSetup();
+            if (context.splits().get(nextSplitIndex).beginsSplit()) {
+                runSetup();
+            }
             awaitsFirstRecord = mapper.findFlags() != null;
         }
     }
@@ -384,7 +386,7 @@ final class OriginalRun implements RowRun<MapSummary> {
         long blockEnd = context.offsetInFile() + context.length();
         beginSplits(blockEnd);
         SplitRange last = context.splits().getLast();
-        if (last.start() + last.length() == blockEnd) {
+        if (last.endsSplit() && last.start() + last.length() == blockEnd) {
             runCleanup();
         }
         Arrays.fill(splitStarts, nextSplitIndex, splitStarts.length, emitter.getNextPosition());

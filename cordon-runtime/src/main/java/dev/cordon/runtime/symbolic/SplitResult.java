@@ -37,6 +37,7 @@ final class SplitResult extends Placeholders.Slot {
     /** Applies to each piece: the case conversion of the whole line, or a parser's trimming. */
     private @Nullable Transform pieceTransform;
 
+    private int firstColumnIndex;
     private int nextColumnIndex;
     /** The array is at least this long. */
     private int provenLength;
@@ -60,7 +61,7 @@ final class SplitResult extends Placeholders.Slot {
                 : null;
     }
 
-    /** Splits the current line if {@code term} is that line and the separator follows its columns. */
+    /** Splits the current line if {@code term} is that line, or its end, and the separator follows its columns. */
     static @Nullable SplitResult trySplit(@Nullable Term term, String separator, boolean merging, int limit) {
         if (term instanceof ConcatTerm copy) {
             return trySplit(copy.findOnlyTerm(), separator, merging, limit);
@@ -73,14 +74,20 @@ final class SplitResult extends Placeholders.Slot {
             }
             return result;
         }
-        if (!(term instanceof LineTerm line) || line.firstColumnIndex != 0) {
+        if (!(term instanceof LineTerm line)) {
             return null;
         }
         Splitter splitter = line.scope.getSplitter(separator, merging);
-        SplitResult result =
-                splitter.mode == Mode.UNRELATED ? null : line.scope.getPool().allocateSplitResult();
+        // A single field may be empty, and then is one piece.
+        boolean followsColumns = line.firstColumnIndex == 0
+                ? splitter.mode != Mode.UNRELATED
+                : splitter.mode == Mode.PLAIN && line.firstColumnIndex < line.scope.shape.columnCount - 1;
+        SplitResult result = followsColumns ? line.scope.getPool().allocateSplitResult() : null;
         if (result != null) {
             result.reset(splitter, merging && limit == 0 ? -1 : limit);
+            if (line.firstColumnIndex > 0) {
+                result.skipColumns(line.firstColumnIndex);
+            }
         }
         return result;
     }
@@ -140,7 +147,7 @@ final class SplitResult extends Placeholders.Slot {
     }
 
     private String getPiece(int index) {
-        if (index < splitter.alignedColumnCount && (limit <= 0 || index < limit - 1)) {
+        if (firstColumnIndex == 0 && index < splitter.alignedColumnCount && (limit <= 0 || index < limit - 1)) {
             return getColumn(index).getValue(generation);
         }
         findPiece(index);
@@ -178,13 +185,13 @@ final class SplitResult extends Placeholders.Slot {
         }
         if (limit != 0) {
             return limit < 0 && splitter.alignedColumnCount == scope.shape.columnCount
-                    ? index < scope.shape.columnCount
+                    ? index < scope.shape.columnCount - firstColumnIndex
                     : findPiece(index);
         }
         // Trailing empty pieces are dropped. A visible field settles that without an assumption.
-        for (int column = scope.shape.lastFilledColumnIndex; column >= index; column--) {
+        for (int column = scope.shape.lastFilledColumnIndex; column - firstColumnIndex >= index; column--) {
             if (isSurelyFilled(column)) {
-                provenLength = column + 1;
+                provenLength = column - firstColumnIndex + 1;
                 return true;
             }
         }
@@ -243,6 +250,7 @@ final class SplitResult extends Placeholders.Slot {
         }
         limit = newLimit;
         pieceTransform = null;
+        firstColumnIndex = 0;
         if (nextColumnIndex > 0 || hasReplacements) {
             nextColumnIndex = 0;
             hasReplacements = false;
@@ -268,6 +276,13 @@ final class SplitResult extends Placeholders.Slot {
         for (; directColumnCount < directLength; directColumnCount++) {
             directColumns[directColumnCount] = getColumn(directColumnCount);
         }
+    }
+
+    private void skipColumns(int count) {
+        firstColumnIndex = count;
+        nextColumnIndex = count;
+        provenLength = 0;
+        directLength = 0;
     }
 
     private boolean isSurelyFilled(int columnIndex) {
@@ -342,7 +357,8 @@ final class SplitResult extends Placeholders.Slot {
     }
 
     private void splitWholeLine() {
-        List<?> all = splitter.splitString(scope.getPool().line.materialize(), limit);
+        List<?> all = splitter.splitString(
+                scope.getPool().getRemainder(firstColumnIndex).materialize(), limit);
         pieces.clear();
         addRealPieces(all);
         nextColumnIndex = scope.shape.columnCount;

@@ -34,6 +34,16 @@ public final class SymbolicText extends Text {
         pending = scope.getPool().rawLine.placeholder;
     }
 
+    /** Makes this a field of the scope's current row. */
+    public void setField(RowScope scope, int columnIndex) {
+        pending = scope.getField(columnIndex).placeholder;
+    }
+
+    /** Makes this the fields of the scope's current row from {@code firstColumnIndex} on. */
+    public void setRemainder(RowScope scope, int firstColumnIndex) {
+        pending = scope.getPool().getRemainder(firstColumnIndex).placeholder;
+    }
+
     /** The string or placeholder that was set and not yet encoded. */
     public @Nullable String getPending() {
         return pending;

@@ -15,6 +15,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.io.LongWritable;
+import org.apache.hadoop.io.SequenceFile;
+import org.apache.hadoop.io.Text;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
@@ -70,6 +75,23 @@ class StatefulMapperTest {
             new Case("Identity 1", false, "compares values with == .StateJobs.Identity.process, line [0-9]+"),
             new Case("LineNumber 1", false, "needs the line .StateJobs.LineNumber.map, line [0-9]+"));
 
+    /** The arguments are those of {@code FormatJobs}. */
+    private static final List<Case> FORMAT_CASES = List.of(
+            new Case("combined Plain 2", true, ""),
+            new Case("combined Effects 1", true, ""),
+            new Case("combined Effects 0", true, ""),
+            new Case("combined Totals 1", true, "replays what depends on it"),
+            new Case("sequence Plain 2", true, ""),
+            new Case("sequence Keyed 1", false, "keys of a SequenceFile"),
+            new Case("sequence Effects 1", false, "has several splits"),
+            new Case("sequence Totals 1", false, ""),
+            new Case("keyed Keyed 1", true, ""),
+            new Case("keyed KeyFilter 1", false, "operands stay inside"),
+            new Case("lazy Silent 0", true, ""),
+            new Case("mixed Effects 2", true, ""),
+            new Case("mixed Totals 1", true, "replays what depends on it"),
+            new Case("mixed OldApi 1", true, ""));
+
     @TempDir
     static Path directory;
 
@@ -99,17 +121,52 @@ class StatefulMapperTest {
 
     @TestFactory
     Stream<DynamicTest> compiledForJava8() throws IOException {
-        return compareJobs(8);
+        return compareJobs("StateJobs", 8, CASES, input, "/in");
     }
 
     @TestFactory
     Stream<DynamicTest> compiledForJava25() throws IOException {
-        return compareJobs(25);
+        return compareJobs("StateJobs", 25, CASES, input, "/in");
     }
 
-    private static Stream<DynamicTest> compareJobs(int release) throws IOException {
+    @TestFactory
+    Stream<DynamicTest> otherInputFormats() throws IOException {
+        Path formats = directory.resolve("formats");
+        Path csv = Files.createDirectories(formats.resolve("csv"));
+        Random random = new Random(2);
+        for (int rowCount : List.of(300, 400, 4000, 500)) {
+            Files.write(
+                    csv.resolve(rowCount + ".csv"),
+                    Stream.generate(() -> createWholeRow(random))
+                            .limit(rowCount)
+                            .toList());
+        }
+        Path sequence = Files.createDirectory(formats.resolve("sequence"));
+        try (FSDataOutputStream output = new FSDataOutputStream(Files.newOutputStream(sequence.resolve("part")), null);
+                SequenceFile.Writer writer = SequenceFile.createWriter(
+                        new Configuration(),
+                        SequenceFile.Writer.stream(output),
+                        SequenceFile.Writer.keyClass(LongWritable.class),
+                        SequenceFile.Writer.valueClass(Text.class),
+                        SequenceFile.Writer.compression(SequenceFile.CompressionType.NONE))) {
+            for (int index = 0; index < 2 * ROWS_PER_FILE; index++) {
+                writer.append(new LongWritable(index), new Text(createWholeRow(random)));
+            }
+        }
+        String columns = "header: false\ncolumns: {name: sensitive, category: public, amount: public, price: public,"
+                + " day: public, words: public}\n";
+        Path policy = Files.writeString(directory.resolve("formats.yaml"), columns + "format: csv");
+        cordon.run("ingest", "--wait", "--policy", policy, csv, "/formats/csv").assertSuccess();
+        Files.writeString(policy, columns + "format: sequencefile\nignore_keys: true");
+        cordon.run("ingest", "--wait", "--policy", policy, sequence, "/formats/sequence")
+                .assertSuccess();
+        return compareJobs("FormatJobs", 17, FORMAT_CASES, formats, "/formats");
+    }
+
+    private static Stream<DynamicTest> compareJobs(
+            String className, int release, List<Case> cases, Path localInput, String clusterInput) throws IOException {
         Path classes = Files.createDirectory(directory.resolve("classes" + release));
-        Path source = Path.of("src/test/resources/state/StateJobs.java");
+        Path source = Path.of("src/test/resources/state/" + className + ".java");
         String classPath = System.getProperty("java.class.path");
         TestJars.runTool(
                 "javac",
@@ -117,12 +174,12 @@ class StatefulMapperTest {
         Path jar = TestJars.writeJar(directory.resolve("state" + release + ".jar"), CounterFile.class);
         TestJars.runTool("jar", List.of("uf", jar, "-C", classes, "."));
         Comparison jobs = new Comparison();
-        CASES.forEach(each -> jobs.add(each.getName() + release, jar, "StateJobs", each.arguments + " IN OUT"));
-        Stream<DynamicTest> outputs = jobs.run(cordon, input, "/in");
+        cases.forEach(each -> jobs.add(each.getName() + release, jar, className, each.arguments + " IN OUT"));
+        Stream<DynamicTest> outputs = jobs.run(cordon, localInput, clusterInput);
         JsonNode reports = cordon.run("job", "list", "--json").parseJson();
         return Stream.concat(
                 outputs,
-                CASES.stream()
+                cases.stream()
                         .map(each -> DynamicTest.dynamicTest(
                                 "placement of " + each.getName(),
                                 () -> assertThat(reports)
@@ -142,6 +199,11 @@ class StatefulMapperTest {
         } else {
             assertThat(rowCount).as(reasons).isZero();
         }
+    }
+
+    private static String createWholeRow(Random random) {
+        String row = createRow(random);
+        return row.split(",", -1).length > 2 ? row : createWholeRow(random);
     }
 
     private static String createRow(Random random) {

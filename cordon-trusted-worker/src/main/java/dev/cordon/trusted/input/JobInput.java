@@ -11,6 +11,9 @@ import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.Split;
 import dev.cordon.runtime.map.BlockMapper.SplitRange;
 import dev.cordon.storage.FileBlocks;
+import dev.cordon.trusted.plan.FileRanges;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -66,15 +69,26 @@ public final class JobInput {
 
     private Map<String, List<SplitRange>> indexSplits() {
         Map<String, List<SplitRange>> index = new HashMap<>();
-        for (Split split : manifest.getSplits()) {
-            FileEntry file = files.get(split.getFileIndex());
-            // Where nothing depends on its splits, the first one stands for the whole table.
-            if (FileBlocks.isConverted(file) && split.getStart() > 0) {
-                continue;
-            }
-            long length = FileBlocks.isConverted(file) ? file.getConvertedLength() : split.getLength();
+        List<Split> ranges;
+        try {
+            ranges = new ArrayList<>(new FileRanges(files).listRanges(manifest.getSplits()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        // Where nothing depends on its splits, the first one stands for the whole table.
+        ranges.removeIf(range -> range.getStart() > 0 && FileBlocks.isConverted(files.get(range.getFileIndex())));
+        for (int position = 0; position < ranges.size(); position++) {
+            Split range = ranges.get(position);
+            FileEntry file = files.get(range.getFileIndex());
+            int taskIndex = range.getTaskIndex();
             index.computeIfAbsent(file.getPath(), _ -> new ArrayList<>(1))
-                    .add(new SplitRange(split.getStart(), length, split.getTaskIndex()));
+                    .add(new SplitRange(
+                            range.getStart(),
+                            FileBlocks.isConverted(file) ? file.getConvertedLength() : range.getLength(),
+                            taskIndex,
+                            position == 0 || ranges.get(position - 1).getTaskIndex() != taskIndex,
+                            position == ranges.size() - 1
+                                    || ranges.get(position + 1).getTaskIndex() != taskIndex));
         }
         return index;
     }

@@ -8,6 +8,7 @@ import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.hadoop.OutputBuffer;
+import dev.cordon.runtime.input.InputAdapter;
 import dev.cordon.runtime.map.BlockMapper.BlockContext;
 import dev.cordon.runtime.map.BlockMapper.MapSummary;
 import dev.cordon.runtime.replay.ReplayFrame;
@@ -16,6 +17,7 @@ import dev.cordon.runtime.shuffle.Shuffle;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import org.apache.hadoop.io.NullWritable;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapred.JobConf;
@@ -80,10 +82,11 @@ public final class ReplayStage {
     /** Returns the unmodified job, with the mapper from which {@code prefix} was sliced. */
     public LoadedJob selectOwnMapper(LoadedJob prefix) {
         JobConf shared = ownJob.configuration();
-        return new LoadedJob(
-                ownJob.code(),
-                selectMapper(JobConfigurations.copy(shared, shared.getClassLoader()), prefix),
-                ownJob.mapperTraits());
+        JobConf own = selectMapper(JobConfigurations.copy(shared, shared.getClassLoader()), prefix);
+        String formatSetting = InputAdapter.getFormatSetting(own);
+        Optional.ofNullable(prefix.configuration().get(formatSetting))
+                .ifPresent(format -> own.set(formatSetting, format));
+        return new LoadedJob(ownJob.code(), own, ownJob.mapperTraits());
     }
 
     public ReplayFrame createFrame() {

@@ -89,7 +89,8 @@ final class CachedSlice {
                         location.startsWithFirstRecord(),
                         // Task numbers change when files are added, and are applied only after the cache.
                         location.splits().stream()
-                                .map(split -> List.of(split.start(), split.length()))
+                                .map(split ->
+                                        List.of(split.start(), split.length(), split.beginsSplit(), split.endsSplit()))
                                 .toList(),
                         RowLayout.listSettings(configuration, new Path(location.path()))));
     }

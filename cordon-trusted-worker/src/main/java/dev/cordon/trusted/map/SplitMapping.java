@@ -26,6 +26,7 @@ import dev.cordon.trusted.job.SplitRunner;
 import dev.cordon.trusted.job.Task;
 import dev.cordon.trusted.job.TaskServices;
 import dev.cordon.trusted.job.WorkerJob;
+import dev.cordon.trusted.plan.TaggedSplits;
 import dev.cordon.trusted.reduce.FetchedPartition;
 import dev.cordon.trusted.reduce.MapOutputEndpoint;
 import dev.cordon.trusted.store.CounterValues;
@@ -34,6 +35,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import org.apache.hadoop.mapreduce.TaskCounter;
+import org.apache.hadoop.mapreduce.lib.input.CombineFileSplit;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
 import org.jspecify.annotations.Nullable;
 
@@ -183,7 +185,10 @@ public final class SplitMapping extends Task {
         JobResources job = attempt.getResources();
         ReplayStage replay = Objects.requireNonNull(job.findReplay());
         Split split = getSplit(job);
-        String path = job.getSpec().getInputFiles(split.getFileIndex()).getPath();
+        // The files of a combined split have one mapper.
+        String path = TaggedSplits.readTag(split).combined() instanceof CombineFileSplit combined
+                ? combined.getPath(0).toUri().getPath()
+                : job.getSpec().getInputFiles(split.getFileIndex()).getPath();
         try (Shuffle.ReduceInput input = replay.getTraceShuffle()
                 .openPartition(split.getTaskIndex(), traces.listMapOutputs(), services.spillSpace())) {
             return createRunner(attempt)

@@ -10,6 +10,7 @@ import dev.cordon.runtime.hadoop.MapperContext;
 import dev.cordon.runtime.hadoop.TaskCounters;
 import dev.cordon.runtime.input.FragmentReader;
 import dev.cordon.runtime.input.InputAdapter;
+import dev.cordon.runtime.input.KeyedLineAdapter;
 import dev.cordon.runtime.map.BlockMapper;
 import dev.cordon.runtime.map.BlockMapper.BlockContext;
 import dev.cordon.runtime.map.BlockMapper.MapSummary;
@@ -46,6 +47,8 @@ final class VerifyingMapper extends MapperContext {
     private final EmissionCodec values;
     private final LongWritable lineOffset = new LongWritable();
     private final Text line = new Text();
+    private final InputAdapter input;
+    private Object lineKey;
 
     /** Null for a mapper of lines. */
     private @Nullable FragmentReader rowReader;
@@ -72,6 +75,7 @@ final class VerifyingMapper extends MapperContext {
         this.traits = traits;
         this.configuration = configuration;
         this.counters = counters;
+        input = InputAdapter.select(configuration);
         keys = EmissionCodec.forKeys(configuration);
         values = EmissionCodec.forValues(configuration);
     }
@@ -100,7 +104,7 @@ final class VerifyingMapper extends MapperContext {
         output = blockOutput;
         output.clear();
         Thread.currentThread().setContextClassLoader(configuration.getClassLoader());
-        if (InputAdapter.select(configuration) instanceof InputAdapter input && !input.readsLines()) {
+        if (!input.readsLines()) {
             rowReader = input.createReader(this, location.path(), columnNames);
             rowReader.openFragment(bytes, bytes.length, location.offsetInFile());
         }
@@ -121,7 +125,7 @@ final class VerifyingMapper extends MapperContext {
     public boolean nextKeyValue() throws IOException {
         if (isInSetup) {
             isInSetup = false;
-            if (split.start() < location.offsetInFile()) {
+            if (split.start() < location.offsetInFile() || !split.beginsSplit()) {
                 discardSinceMark();
                 new MapperFlags(mapper, traits).setFirstRecord(location.startsWithFirstRecord());
             }
@@ -149,7 +153,7 @@ final class VerifyingMapper extends MapperContext {
 
     @Override
     public Object getCurrentKey() {
-        return rowReader == null ? lineOffset : rowReader.getKey();
+        return rowReader == null ? lineKey : rowReader.getKey();
     }
 
     @Override
@@ -184,11 +188,11 @@ final class VerifyingMapper extends MapperContext {
                     ReflectionUtils.newInstance(configuration.getMapperClass(), configuration)) {
                 mapper = oldMapper;
                 while (nextKeyValue()) {
-                    oldMapper.map(lineOffset, line, this, getReporter());
+                    oldMapper.map(getCurrentKey(), getCurrentValue(), this, getReporter());
                 }
             }
         }
-        if (!endsFile && split.start() + split.length() >= getBlockEnd()) {
+        if (!split.endsSplit() || (!endsFile && split.start() + split.length() >= getBlockEnd())) {
             discardSinceMark();
         }
     }
@@ -216,6 +220,7 @@ final class VerifyingMapper extends MapperContext {
             start = ByteOrderMark.LENGTH;
         }
         line.set(bytes, start, end - start);
+        lineKey = input instanceof KeyedLineAdapter keyed ? keyed.extractKey(line, configuration) : lineOffset;
         recordCount += nextLineStart > start ? 1 : 0;
         return nextLineStart > start;
     }

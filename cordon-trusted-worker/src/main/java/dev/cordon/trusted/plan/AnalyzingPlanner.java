@@ -84,7 +84,8 @@ public final class AnalyzingPlanner implements JobPlanner {
         boolean hasDelegates = wiring.usesMultipleInputs();
         List<MapperInputs> mappers;
         Optional<PlacementReason> refusal = Reasons.create(
-                "MultipleInputs maps whole splits unless TextInputFormat reads each file for one mapper", "");
+                "MultipleInputs maps whole splits unless each file has one mapper, and an input format that is mapped by block",
+                "");
         try {
             mappers = MapperInputs.planReads(
                     code, hasDelegates ? MapperInputs.listDelegates(spec, wiring, inputs) : ownMapper);
@@ -93,8 +94,7 @@ public final class AnalyzingPlanner implements JobPlanner {
             refusal = Reasons.create("the job's own record reader reads whole splits, because " + e.getMessage(), "");
         }
         List<PlacementReason> reasons = refusal.stream().toList();
-        Request request = new Request(
-                jobId, hasDelegates ? MapperInputs.removeTags(spec) : spec, inputs, hasDelegates, codeCheck);
+        Request request = new Request(jobId, spec, inputs, hasDelegates, codeCheck);
         RecordInputs records =
                 mappers.isEmpty() ? RecordInputs.NONE : mappers.getFirst().records();
         TrappedCode traps = insertTraps(code, records, mappers);
@@ -160,6 +160,7 @@ public final class AnalyzingPlanner implements JobPlanner {
         JobWiring wiring = mappers.getFirst().wiring();
         if (bySplit.getSplits().getSortsInMapTask()
                 || !traps.deferralReasons().isEmpty()
+                || !LineFormats.allowsReplay(request.spec(), request.inputs(), mappers)
                 || !request.inputs().stream().allMatch(FileEntry::hasTable)) {
             return bySplit;
         }
@@ -288,6 +289,7 @@ public final class AnalyzingPlanner implements JobPlanner {
             for (int index = 0; hasDelegates && index < mappers.size(); index++) {
                 delegates.add(DelegateMapper.newBuilder()
                         .setClassName(mappers.get(index).wiring().getMapper())
+                        .setInputFormat(mappers.get(index).wiring().getInputFormat())
                         .setLabelColumnIndex(mappers.get(index).findLabelColumn())
                         .setTraits(analyses.get(index).traits())
                         .build());
@@ -306,7 +308,7 @@ public final class AnalyzingPlanner implements JobPlanner {
                     !feedsReducer || (!splits.getSortsInMapTask() && passesCheck(shuffleCode.findPartitionObstacle()));
             // The job's own reader needs its own classes.
             boolean hasPlainSplits = !(wiring.readsRecords() && records.isEmpty())
-                    && passesCheck(BlockSlicing.findRefusalReason(spec, wiring, inputs, mapper.traits()))
+                    && passesCheck(BlockSlicing.findRefusalReason(spec, inputs, mappers, analyses, code))
                     && shufflesCopies;
             boolean mapsBlocks = hasPlainSplits && mapper.isMappableByBlock();
             Optional<PlacementReason> combinerObstacle =
@@ -345,6 +347,7 @@ public final class AnalyzingPlanner implements JobPlanner {
                     .setExplanation(explanation.setMapsUntrusted(plan.hasUntrustedCode()));
             boolean cachesSplits = hasPlainSplits
                     && records.isEmpty()
+                    && mappers.stream().noneMatch(each -> each.wiring().combinesFiles())
                     && wiring.hasReducer()
                     && unmodified.traits().getDeterministic()
                     && !unmodified.traits().getIndependent();

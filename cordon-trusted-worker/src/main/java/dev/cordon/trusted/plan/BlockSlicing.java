@@ -1,6 +1,10 @@
 package dev.cordon.trusted.plan;
 
+import com.google.common.collect.Comparators;
+import dev.cordon.analysis.JobCode;
+import dev.cordon.analysis.mapper.MapperAnalysis;
 import dev.cordon.api.Compression;
+import dev.cordon.protocol.files.Conversion;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.PlacementReason;
@@ -8,6 +12,8 @@ import dev.cordon.protocol.job.Split;
 import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.runtime.input.InputAdapter;
 import dev.cordon.storage.FileBlocks;
+import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.apache.hadoop.mapreduce.lib.input.LineRecordReader;
@@ -19,7 +25,31 @@ final class BlockSlicing {
 
     private BlockSlicing() {}
 
+    /** {@code analyses} are those of the {@code mappers}, which are all of the job's, in {@code code}. */
     static Optional<PlacementReason> findRefusalReason(
+            JobSpec spec,
+            List<FileEntry> inputs,
+            List<MapperInputs> mappers,
+            List<MapperAnalysis> analyses,
+            JobCode code)
+            throws IOException {
+        List<Split> ranges = new FileRanges(inputs).listRanges(spec.getSplitsList());
+        for (int index = 0; index < mappers.size(); index++) {
+            MapperInputs mapper = mappers.get(index);
+            JobSpec own = mapper.selectRanges(ranges, inputs);
+            MapperTraits traits = analyses.get(index).traits();
+            Optional<PlacementReason> reason = findRefusalReason(own, mapper.wiring(), mapper.files(), traits)
+                    .or(() -> LineFormats.findRefusalReason(own, mapper, traits, code));
+            if (reason.isPresent()) {
+                return reason;
+            }
+        }
+        return Comparators.isInOrder(ranges, Comparator.comparingInt(Split::getFileIndex))
+                ? Optional.empty()
+                : Reasons.create("the job's splits do not read its files one after another", "");
+    }
+
+    private static Optional<PlacementReason> findRefusalReason(
             JobSpec spec, JobWiring wiring, List<FileEntry> inputs, MapperTraits traits) {
         if (InputAdapter.find(wiring.configuration()).isEmpty()) {
             return Reasons.create(
@@ -31,7 +61,7 @@ final class BlockSlicing {
                 return Reasons.create("the setting " + name + " changes how records are read", "leave it unset");
             }
         }
-        if (wiring.readsLines()
+        if ((wiring.readsLines() || wiring.hasAdapter(InputAdapter.KEY_VALUES))
                 && LineCodecs.findUnknownCodec(wiring.configuration()).orElse(null) instanceof String codec) {
             return Reasons.create(
                     "the codec " + codec + " may decode the input",
@@ -46,7 +76,7 @@ final class BlockSlicing {
             if (!wiring.readsRecords() && !readsTable(wiring, input)) {
                 return Reasons.create(
                         "a line reader gets other bytes from " + input.getPath() + " than its ingested table has",
-                        "read it with RowInputFormat; end a file's name with .gz, .bz2 or .zst only if it was ingested so, and never with .deflate, .lz4 or .snappy");
+                        "read it with RowInputFormat; end a file's name with a codec's suffix only if it was ingested so, and never with .deflate");
             }
             if (FileBlocks.getConvertedFile(input).getLength() == 0
                     && (traits.getHasSplitEffects() || !wiring.hasReducer())) {
@@ -86,6 +116,9 @@ final class BlockSlicing {
     }
 
     private static boolean readsTable(JobWiring wiring, FileEntry input) {
+        if (wiring.hasAdapter(InputAdapter.SEQUENCE_VALUES)) {
+            return input.getConversion() == Conversion.CONVERSION_SEQUENCE_VALUES;
+        }
         return wiring.readsRows()
                 ? FileBlocks.isConverted(input)
                         || Compression.findByFileName(input.getPath()).isEmpty()
@@ -102,7 +135,10 @@ final class BlockSlicing {
             if (fileIndex < 0 || !isPlain || split.getStart() != coveredBytes[fileIndex]) {
                 return false;
             }
-            if (split.getStart() > 0 && !readsRecords && FileBlocks.isConverted(inputs.get(fileIndex))) {
+            if (split.getStart() > 0
+                    && !readsRecords
+                    && FileBlocks.isConverted(inputs.get(fileIndex))
+                    && inputs.get(fileIndex).getConversion() != Conversion.CONVERSION_SEQUENCE_VALUES) {
                 return false;
             }
             coveredBytes[fileIndex] += split.getLength();

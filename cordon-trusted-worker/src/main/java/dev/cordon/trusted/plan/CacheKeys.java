@@ -100,6 +100,7 @@ final class CacheKeys {
         List<String> rootClassNames = new ArrayList<>(wiringSettings.values());
         for (DelegateMapper delegate : plan.getMapperTraits().getDelegatesList()) {
             key.addText(delegate.getClassName());
+            key.addText(delegate.getInputFormat());
             rootClassNames.add(delegate.getClassName());
         }
         // Whole class files, with their annotations and the members that only reflection reaches.

@@ -389,6 +389,7 @@ final class CodeCheck {
             return value instanceof Message nested ? renameMembers(nested, redactor) : value;
         }
         return switch (field.getName()) {
+            case "input_format" -> text;
             case "class_name" -> redactor.mapClassName(text);
             case "field_name", "method_name" ->
                 redactor.mapMemberName(

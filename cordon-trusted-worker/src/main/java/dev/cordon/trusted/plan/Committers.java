@@ -14,7 +14,6 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitterFactory;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
-import org.apache.hadoop.mapreduce.lib.output.LazyOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.PathOutputCommitterFactory;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.ClassNode;
@@ -63,9 +62,7 @@ record Committers(JobCode code, JobWiring wiring) {
     }
 
     private boolean hasPlainFormat() {
-        String format = wiring.getOutputFormat().equals(LazyOutputFormat.class.getName())
-                ? wiring.configuration().getTrimmed(LazyOutputFormat.OUTPUT_FORMAT, "")
-                : wiring.getOutputFormat();
+        String format = wiring.getBaseOutputFormat();
         JobMethod method = code.getHierarchy()
                 .findMethod(format.replace('.', '/'), "getOutputCommitter", "(L" + LIBRARY + "TaskAttemptContext;)");
         return method != null && PLAIN_FORMATS.contains(method.owner());

@@ -19,6 +19,7 @@ import dev.cordon.protocol.files.TableColumn;
 import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.protocol.residue.Assumption;
 import dev.cordon.runtime.hadoop.LoadedJob;
+import dev.cordon.runtime.input.InputAdapter;
 import dev.cordon.runtime.map.Coverage;
 import dev.cordon.runtime.symbolic.Assumptions;
 import dev.cordon.runtime.symbolic.DeferralTrace;
@@ -222,12 +223,18 @@ final class FilterSearch implements InputFlow.Schema {
             if (IntStream.of(indexes).anyMatch(listSensitiveColumns(table)::get)) {
                 markers.addAll(List.of(Origin.Marker.UNRESOLVED, Origin.Marker.SENSITIVE));
             } else if (indexes.length == 0
+                    || hasFieldKey()
                     || table.getColumnsList().stream().anyMatch(column -> column.getDepth() > 0)) {
                 // A member of a nested object may have the name of a column.
                 markers.add(Origin.Marker.UNRESOLVED);
             }
         }
         return markers;
+    }
+
+    @Override
+    public boolean hasFieldKey() {
+        return new JobWiring(configuration).hasAdapter(InputAdapter.KEY_VALUES);
     }
 
     @Override

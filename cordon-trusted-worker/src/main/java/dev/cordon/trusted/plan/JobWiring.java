@@ -3,6 +3,7 @@ package dev.cordon.trusted.plan;
 import dev.cordon.analysis.mapper.MapperAnalyzer;
 import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.input.InputAdapter;
+import dev.cordon.runtime.input.LineAdapter;
 import dev.cordon.runtime.input.TypedAdapter;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.TreeMap;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.lib.input.MultipleInputs;
+import org.apache.hadoop.mapreduce.lib.output.LazyOutputFormat;
 
 /** The names of a job's classes, for either API. Reading them loads none of the classes. */
 record JobWiring(JobConf configuration) {
@@ -63,11 +65,19 @@ record JobWiring(JobConf configuration) {
     }
 
     boolean readsLines() {
-        return InputAdapter.find(configuration).equals(Optional.of(InputAdapter.LINES));
+        return hasAdapter(InputAdapter.LINES);
     }
 
     boolean readsRows() {
-        return InputAdapter.find(configuration).equals(Optional.of(InputAdapter.ROWS));
+        return hasAdapter(InputAdapter.ROWS);
+    }
+
+    boolean hasAdapter(InputAdapter adapter) {
+        return InputAdapter.find(configuration).equals(Optional.of(adapter));
+    }
+
+    boolean combinesFiles() {
+        return LineAdapter.combinesFiles(getInputFormat());
     }
 
     /** Whether the input format is one of typed tables, whose mappers of blocks get stand-ins. */
@@ -97,17 +107,26 @@ record JobWiring(JobConf configuration) {
                 .contains(getInputFormat());
     }
 
-    /** Returns the wiring of a job in which {@code mapper} alone reads lines. */
-    JobWiring selectMapper(String mapper) {
+    /** Returns the wiring of a job in which {@code mapper} alone reads {@code inputFormat}. */
+    JobWiring selectMapper(String mapper, String inputFormat) {
         JobConf copy = JobConfigurations.copy(configuration, configuration.getClassLoader());
         copy.set(copy.getUseNewMapper() ? MRJobConfig.MAP_CLASS_ATTR : OLD_MAPPER_SETTING, mapper);
-        copy.unset(copy.getUseNewMapper() ? MRJobConfig.INPUT_FORMAT_CLASS_ATTR : "mapred.input.format.class");
+        copy.set(InputAdapter.getFormatSetting(copy), inputFormat);
         return new JobWiring(copy);
+    }
+
+    /** The output format, or the one that it wraps if it is {@code LazyOutputFormat}. */
+    String getBaseOutputFormat() {
+        return switch (getOutputFormat()) {
+            case NEW_LIBRARY + "lib.output.LazyOutputFormat", OLD_LIBRARY + "lib.LazyOutputFormat" ->
+                configuration.getTrimmed(LazyOutputFormat.OUTPUT_FORMAT, "");
+            default -> getOutputFormat();
+        };
     }
 
     boolean writesLines() {
         return List.of(NEW_LIBRARY + "lib.output.TextOutputFormat", OLD_LIBRARY + "TextOutputFormat")
-                .contains(getOutputFormat());
+                .contains(getBaseOutputFormat());
     }
 
     boolean hasReducer() {
@@ -137,7 +156,7 @@ record JobWiring(JobConf configuration) {
         settings.put(NEW_API_SETTING, Boolean.toString(usesNewApi));
         settings.put(usesNewApi ? MRJobConfig.MAP_CLASS_ATTR : OLD_MAPPER_SETTING, getMapper());
         if (!readsLines()) {
-            settings.put(MRJobConfig.INPUT_FORMAT_CLASS_ATTR, getInputFormat());
+            settings.put(InputAdapter.getFormatSetting(configuration), getInputFormat());
         }
         if (hasReducer()) {
             settings.put(MRJobConfig.MAP_OUTPUT_KEY_CLASS, getKeyClass());

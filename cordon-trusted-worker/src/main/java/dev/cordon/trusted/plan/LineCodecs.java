@@ -4,7 +4,6 @@ import dev.cordon.api.Compression;
 import dev.cordon.api.ZstdCodec;
 import dev.cordon.protocol.files.FileEntry;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CommonConfigurationKeys;
 
@@ -30,6 +29,6 @@ public final class LineCodecs {
                 .map(Compression::name)
                 .orElse("NONE");
         return file.getConversion().name().equals("CONVERSION_" + compression)
-                && Stream.of(".deflate", ".lz4", ".snappy").noneMatch(file.getPath()::endsWith);
+                && !file.getPath().endsWith(".deflate");
     }
 }

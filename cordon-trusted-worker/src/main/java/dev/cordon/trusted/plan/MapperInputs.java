@@ -1,5 +1,6 @@
 package dev.cordon.trusted.plan;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.protocol.files.FileEntry;
@@ -8,10 +9,12 @@ import dev.cordon.protocol.files.TableColumn;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.Split;
 import dev.cordon.runtime.hadoop.JobConfigurations;
+import dev.cordon.runtime.input.InputAdapter;
 import dev.cordon.storage.FileBlocks;
 import dev.cordon.trusted.plan.record.RecordInputs;
 import dev.cordon.trusted.plan.record.UnsupportedReadException;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,27 +57,41 @@ record MapperInputs(JobWiring wiring, List<FileEntry> files, RecordInputs record
         return new MapperInputs(new JobWiring(configuration), files, planned);
     }
 
-    /** Returns the mappers of a MultipleInputs job, or none unless TextInputFormat reads all its files. */
+    /** Returns the mappers of a MultipleInputs job, or none unless an adapter reads each of its files for one of them. */
     static List<MapperInputs> listDelegates(JobSpec spec, JobWiring wiring, List<FileEntry> inputs) throws IOException {
-        Map<String, Set<Integer>> fileIndexesByMapper = new TreeMap<>();
+        // By mapper and input format.
+        Map<List<String>, Set<Integer>> fileIndexes =
+                new TreeMap<>(Comparators.lexicographical(Comparator.<String>naturalOrder()));
+        FileRanges ranges = new FileRanges(inputs);
         for (Split split : spec.getSplitsList()) {
-            String tag = TaggedSplits.findLineMapper(split);
-            if (tag.isEmpty() || split.getFileIndex() < 0) {
-                return List.of();
+            TaggedSplits.Tag tag = TaggedSplits.readTag(split);
+            for (Split range : ranges.listRanges(split)) {
+                if (tag.inputFormat().isEmpty() || range.getFileIndex() < 0) {
+                    return List.of();
+                }
+                fileIndexes
+                        .computeIfAbsent(
+                                List.of(
+                                        wiring.delegatesToTags() ? tag.mapper() : wiring.getMapper(),
+                                        tag.inputFormat()),
+                                _ -> new TreeSet<>())
+                        .add(range.getFileIndex());
             }
-            fileIndexesByMapper
-                    .computeIfAbsent(wiring.delegatesToTags() ? tag : wiring.getMapper(), _ -> new TreeSet<>())
-                    .add(split.getFileIndex());
         }
-        boolean sharesFiles =
-                fileIndexesByMapper.values().stream().mapToInt(Set::size).sum() != inputs.size();
-        return sharesFiles
-                ? List.of()
-                : fileIndexesByMapper.entrySet().stream()
-                        .map(entry -> new MapperInputs(
-                                wiring.selectMapper(entry.getKey()),
-                                entry.getValue().stream().map(inputs::get).toList()))
-                        .toList();
+        List<MapperInputs> mappers = fileIndexes.entrySet().stream()
+                .map(entry -> new MapperInputs(
+                        wiring.selectMapper(
+                                entry.getKey().getFirst(), entry.getKey().getLast()),
+                        entry.getValue().stream().map(inputs::get).toList()))
+                .toList();
+        // The settings that name the columns of rows are those of one table.
+        return mappers.stream().mapToInt(mapper -> mapper.files.size()).sum() == inputs.size()
+                        && mappers.stream()
+                                .allMatch(mapper -> InputAdapter.find(mapper.wiring.configuration())
+                                                .isPresent()
+                                        && !mapper.wiring.readsRows())
+                ? mappers
+                : List.of();
     }
 
     /** Returns {@code JobPlan.mapper_indexes}. */
@@ -96,11 +113,19 @@ record MapperInputs(JobWiring wiring, List<FileEntry> files, RecordInputs record
         return runs;
     }
 
-    /** Returns {@code spec} with plain file splits. */
-    static JobSpec removeTags(JobSpec spec) {
-        JobSpec.Builder plain = spec.toBuilder();
-        plain.getSplitsBuilderList().forEach(split -> split.clearClassName().clearSerialized());
-        return plain.build();
+    /** Returns the splits of a job that reads only {@link #files}, from the {@code ranges} of all {@code inputs}. */
+    JobSpec selectRanges(List<Split> ranges, List<FileEntry> inputs) {
+        Map<String, Integer> indexesByPath = new HashMap<>();
+        files.forEach(file -> indexesByPath.put(file.getPath(), indexesByPath.size()));
+        JobSpec.Builder selected = JobSpec.newBuilder();
+        for (Split range : ranges) {
+            if (range.getFileIndex() < 0) {
+                selected.addSplits(range);
+            } else if (indexesByPath.get(inputs.get(range.getFileIndex()).getPath()) instanceof Integer index) {
+                selected.addSplits(range.toBuilder().setFileIndex(index));
+            }
+        }
+        return selected.build();
     }
 
     /** Leaves out the empty files, unless all are empty: their columns are only the policy's. */

@@ -17,7 +17,9 @@ final class ReduceSplitting {
     /** The comparators are not analyzed: each range checks at run time that it ends between two groups. */
     static Optional<PlacementReason> findRefusalReason(
             JobWiring wiring, MapperAnalyzer analyzer, boolean hasOwnCommitter) {
-        if (!wiring.writesLines() || wiring.configuration().getBoolean(FileOutputFormat.COMPRESS, false)) {
+        if (!wiring.writesLines()
+                || !wiring.getBaseOutputFormat().equals(wiring.getOutputFormat())
+                || wiring.configuration().getBoolean(FileOutputFormat.COMPRESS, false)) {
             return Reasons.create(
                     "only the files of an uncompressed TextOutputFormat are concatenated", "ask for several reducers");
         }

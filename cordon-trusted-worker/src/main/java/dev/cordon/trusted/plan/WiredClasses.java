@@ -53,7 +53,7 @@ record WiredClasses(JobCode code, JobWiring wiring, MapperAnalyzer analyzer) {
         return !new Committers(code, wiring).isPlain()
                 || Stream.of(
                                 replacesReader ? Stream.<String>empty() : Stream.of(wiring.getInputFormat()),
-                                Stream.of(wiring.getOutputFormat()),
+                                Stream.of(wiring.getBaseOutputFormat()),
                                 wiring.listOptionalClasses().stream(),
                                 reduceClasses,
                                 mapperClass)

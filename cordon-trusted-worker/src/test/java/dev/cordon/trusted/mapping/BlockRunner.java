@@ -53,6 +53,8 @@ import java.util.WeakHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.hadoop.mapreduce.lib.input.KeyValueLineRecordReader;
+import org.apache.hadoop.mapreduce.lib.input.KeyValueTextInputFormat;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 
@@ -93,6 +95,10 @@ final class BlockRunner {
                 "4",
                 "cohort",
                 "E1"));
+        if (mapper.has("keyed")) {
+            settings.put(MRJobConfig.INPUT_FORMAT_CLASS_ATTR, KeyValueTextInputFormat.class.getName());
+            settings.put(KeyValueLineRecordReader.KEY_VALUE_SEPARATOR, ",");
+        }
         if (mapper.has("rows")) {
             settings.put(MRJobConfig.INPUT_FORMAT_CLASS_ATTR, RowInputFormat.class.getName());
             settings.put(RowInputFormat.SKIP_MALFORMED, String.valueOf(!mapper.has("strict")));

@@ -112,7 +112,9 @@ record MapperCase(String name, Map<String, String> options, String body, String 
     String createSource() {
         String newApi = has("rows")
                 ? NEW_API.replace("LongWritable, Text,", "LongWritable, Row,").replace("Text value", "Row row")
-                : NEW_API;
+                : has("keyed")
+                        ? NEW_API.replace("<LongWritable,", "<Text,").replace("LongWritable key", "Text key")
+                        : NEW_API;
         return IMPORTS + (has("old") ? OLD_API : newApi).formatted(name, body, members);
     }
 

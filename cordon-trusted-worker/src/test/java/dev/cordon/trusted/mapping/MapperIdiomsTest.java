@@ -93,6 +93,11 @@ class MapperIdiomsTest {
     }
 
     @TestFactory
+    Stream<DynamicTest> keysAndRemaindersReadColumns() {
+        return createTests("keyed.txt", 25);
+    }
+
+    @TestFactory
     Stream<DynamicTest> aliasesNameColumnsAndFilterRows() {
         return createTests("aliases.txt", 8, 25);
     }
@@ -170,7 +175,10 @@ class MapperIdiomsTest {
                 ? IRREGULAR_NESTED_TABLES
                 : mapper.has("json") ? IRREGULAR_JSON_TABLES : IRREGULAR_TABLES;
         for (TestTable table : release == 25 ? irregularTables : List.<TestTable>of()) {
-            new BlockRunner(code, mapper).assertExact(table, mapper.name());
+            // The planner requires UTF-8 for keys.
+            if (!mapper.has("keyed") || !table.irregularities().contains(Irregularity.INVALID_UTF8)) {
+                new BlockRunner(code, mapper).assertExact(table, mapper.name());
+            }
         }
     }
 }

@@ -11,20 +11,21 @@ import dev.cordon.runtime.hadoop.TaskCounters;
 import dev.cordon.runtime.input.InputAdapter;
 import dev.cordon.runtime.map.BlockMapper.SplitRange;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.RecordReader;
 import org.apache.hadoop.mapreduce.TaskCounter;
 import org.apache.hadoop.mapreduce.lib.input.FileSplit;
+import org.apache.hadoop.mapreduce.lib.input.KeyValueLineRecordReader;
 import org.apache.hadoop.mapreduce.lib.input.LineRecordReader;
 import org.apache.hadoop.util.ReflectionUtils;
 
 /** Runs the unmodified mapper on one split, fed by its input format's own record reader. */
 final class ReferenceMapper extends MapperContext {
     private final EmissionBatch batch = new EmissionBatch();
-    private final RecordReader<LongWritable, ?> reader;
+    private final RecordReader<?, ?> reader;
     private final EmissionCodec keys;
     private final EmissionCodec values;
 
@@ -32,9 +33,19 @@ final class ReferenceMapper extends MapperContext {
         super(configuration, counters);
         reader = !InputAdapter.select(configuration).readsLines()
                 ? new RowInputFormat().createRecordReader(new FileSplit(), this)
-                : new LineRecordReader();
+                : InputAdapter.select(configuration) == InputAdapter.KEY_VALUES
+                        ? createKeyValueReader(configuration)
+                        : new LineRecordReader();
         keys = EmissionCodec.forKeys(configuration);
         values = EmissionCodec.forValues(configuration);
+    }
+
+    private static RecordReader<?, ?> createKeyValueReader(JobConf configuration) {
+        try {
+            return new KeyValueLineRecordReader(configuration);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     static MapResult mapTable(LoadedJob job, TestTable table) {
