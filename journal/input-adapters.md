@@ -15,5 +15,5 @@ serves three input formats, and `TextInputFormat` reads two layouts.
 A typed table needs no layout of its own, since it is delimited text. The stored bytes and the mappers' results are unchanged, as
 `DifferentialMappingTest` and `MapperIdiomsTest` confirm. The cost of the added interface calls was not measured.
 
-Still outside the interfaces: the symbolic models test `BlockShape.isJson`, and the planner's conditions for each format are in `BlockSlicing` and `RowInputs`. A converted
-file with several splits is still mapped by split, since its table does not record where row groups, stripes and sync markers lie.
+Still outside the interfaces: the symbolic models test `BlockShape.isJson`, and the planner's conditions for each format are in `BlockSlicing` and `RowInputs`. A typed
+file with several splits is mapped by block only where [the splits cannot matter](record-stand-ins.md#several-splits).

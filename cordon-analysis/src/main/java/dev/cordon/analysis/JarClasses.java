@@ -58,6 +58,7 @@ final class JarClasses {
                 }
             }
         });
+        ParquetFooters.removeThreadPool(classFiles);
         return classFiles;
     }
 

@@ -14,11 +14,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cordon.analysis.JobCode;
+import dev.cordon.jvm.ProcessStateGuard;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.runtime.JobFailedException;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
 import dev.cordon.trusted.mapping.AvroJobs.Format;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -34,6 +36,9 @@ import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.filter2.predicate.FilterPredicate;
 import org.apache.parquet.hadoop.ParquetInputFormat;
@@ -298,6 +303,29 @@ class AvroMappingTest {
                 new RecordJob(patched, Format.AVRO.inputFormat, getFile(Format.AVRO), getPolicy(Format.AVRO)).plan();
         assertThat(plan.hasBlocks()).isFalse();
         assertThat(plan.getExplanation().getReasons(0).getMessage()).contains("none of the tested versions");
+    }
+
+    @Test
+    void footersAreReadWithoutThreads() throws Exception {
+        Configuration configuration = new Configuration(false);
+        configuration.set("fs.file.impl", RawLocalFileSystem.class.getName());
+        FileStatus file = FileSystem.get(getFile(Format.PARQUET).toUri(), configuration)
+                .getFileStatus(
+                        new org.apache.hadoop.fs.Path(getFile(Format.PARQUET).toUri()));
+        Method read = JobClassLoaders.getSharedLoader(compileJob(List.of(), "GenericRecord", ""))
+                .loadClass("org.apache.parquet.hadoop.ParquetFileReader")
+                .getMethod("readAllFootersInParallel", Configuration.class, List.class);
+        List<String> operations = new ArrayList<>();
+        ProcessStateGuard.Listener previous =
+                ProcessStateGuard.replaceListener((operation, _) -> operations.add(operation));
+        try {
+            assertThat((List<?>) read.invoke(null, configuration, List.of(file, file)))
+                    .hasSize(2);
+        } finally {
+            ProcessStateGuard.replaceListener(previous);
+        }
+
+        assertThat(operations).isEmpty();
     }
 
     /** Serializes {@code predicate} with the job's version of the library. */
