@@ -5,6 +5,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.filter.CoverageProbes;
+import dev.cordon.analysis.filter.FlowCache;
 import dev.cordon.analysis.filter.InputFlow;
 import dev.cordon.analysis.filter.Origin;
 import dev.cordon.analysis.filter.TrapCoverage;
@@ -276,7 +277,7 @@ final class FilterSearch implements InputFlow.Schema {
 
     private InputFlow.Result analyzeFlow(MapperAnalysis analysis, Predicate<AbstractInsnNode> isProbed) {
         try {
-            return InputFlow.analyzeMethods(code.getHierarchy(), analysis, this, isProbed);
+            return FlowCache.analyzeMethods(code.getHierarchy(), analysis, this, isProbed);
         } catch (AnalyzerException e) {
             throw new IllegalStateException("The mapper's analysis has interpreted the same methods", e);
         }
