@@ -16,6 +16,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [Converted files](converted-files.md)
 - [Typed and nested records in blocks](typed-tables.md)
 - [Stand-ins for records](record-stand-ins.md)
+- [ORC, Parquet groups, and library objects as map output](record-output.md)
 - [A Kerberos login that jobs do not share](kerberos-login.md)
 - [The nightly cycle](nightly-cycle.md)
 

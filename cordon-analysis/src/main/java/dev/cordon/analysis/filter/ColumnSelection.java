@@ -14,9 +14,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 
 /** Decides which columns of the record an index, a name or a delimiter selects. */
 record ColumnSelection(InputFlow.Schema schema) {
+    private static final String PARQUET_GROUP = "dev/cordon/runtime/parquet/Group";
+    private static final String ORC_STRUCT = "dev/cordon/runtime/orc/OrcStruct";
     /** Returns the one of {@code elements} that {@code selector}, the second operand of {@code operation}, selects. */
     static Set<Origin> applySelector(Operation operation, Set<Origin> elements, Set<Origin> selector) {
         Set<Origin> element = new HashSet<>(elements);
@@ -83,11 +88,35 @@ record ColumnSelection(InputFlow.Schema schema) {
         return markElement(column);
     }
 
+    /** For a call that {@link #selectsColumn}. A third operand selects one of a Parquet field's repetitions. */
+    Set<Origin> selectMember(Operation operation, List<Set<Origin>> values) {
+        Set<Origin> member = applySelector(operation, selectColumn(values.get(1)), values.get(1));
+        if (values.size() > 2 && Origins.hasInput(values.get(2))) {
+            member.addAll(values.get(2));
+        }
+        return member;
+    }
+
     static boolean selectsColumn(String owner, String name, List<Set<Origin>> values) {
-        return !selectInput(values.getFirst()).isEmpty()
+        return (values.size() == 2 || (values.size() == 3 && owner.equals(PARQUET_GROUP)))
+                && !selectInput(values.getFirst()).isEmpty()
                 && (owner.equals("dev/cordon/api/Row")
                         || (owner.matches("dev/cordon/runtime/avro/\\w+Record") && name.startsWith("get"))
+                        || (owner.equals(PARQUET_GROUP) && name.startsWith("get"))
+                        || (owner.equals(ORC_STRUCT)
+                                && name.equals("getFieldValue")
+                                && values.getFirst().stream().noneMatch(ColumnSelection::isOwnStruct))
                         || (owner.endsWith("/CSVRecord") && name.equals("get")));
+    }
+
+    /** A struct that the mapper has created may hold any column at any position. */
+    private static boolean isOwnStruct(Origin origin) {
+        return unwrap(origin) instanceof Origin.Allocation(AbstractInsnNode instruction)
+                && (instruction instanceof TypeInsnNode created
+                        ? created.desc.equals(ORC_STRUCT)
+                        : instruction instanceof MethodInsnNode call
+                                && call.owner.equals(ORC_STRUCT)
+                                && call.name.startsWith("create"));
     }
 
     /** Whether generated code reads a bean's property from the line. The operands at 2 and 3 spell its name. */

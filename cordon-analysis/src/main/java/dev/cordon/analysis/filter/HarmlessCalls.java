@@ -35,7 +35,8 @@ final class HarmlessCalls {
     private static final String BOX = "java/lang/(Boolean|Character)";
     private static final String TIME = "java/(time/.*|util/(Date|(Gregorian)?Calendar))";
     private static final String DATE_FORMAT = "java/text/(Simple)?DateFormat";
-    private static final String LIST = "java/util/((Array|Linked)?List|(Array)?Deque|Vector|Stack)";
+    private static final String LIST =
+            "java/util/((Array|Linked)?List|(Array)?Deque|Vector|Stack)|dev/cordon/runtime/orc/OrcList";
     private static final String SET_OR_MAP =
             "java/util/(concurrent/)?(\\w*(Set|Map|Collection|Queue)|Hashtable|Properties)";
     private static final String COLLECTION = LIST + "|" + SET_OR_MAP + "|java/lang/Iterable";
@@ -45,6 +46,9 @@ final class HarmlessCalls {
     private static final String CSV_FORMAT = "org/apache/commons/csv/CSVFormat.*";
     private static final String BINDING_MODELS = "dev/cordon/runtime/symbolic/BindingModels";
     private static final String JSON = "com/(fasterxml/jackson/databind|google/gson)/.*|dev/cordon/runtime/gson/.*";
+
+    private static final String OUTPUT_STAND_IN =
+            "dev/cordon/runtime/(avro/(Avro(Key|Value|Wrapper)|OwnRecord)|orc/(Orc(Struct|Key|Value)|\\w+Writable))";
 
     private record Rule(CallKind kind, Pattern owners, Pattern names) {}
 
@@ -91,6 +95,7 @@ final class HarmlessCalls {
                     join(STRING, BUILDER, NUMBER, WRITABLE, IO, LIST, "java/lang/(Object|Record|Enum)"),
                     "<init>"),
             createRule(STORE, join(BUILDER, WRITABLE, IO), "append|insert|add|set|write\\w*|print(ln|f)?"),
+            createRule(STORE, OUTPUT_STAND_IN, "<init>|datum|set\\w*|write"),
             createRule(STORE, LIST, "add(All|First|Last)?|offer|push|set"),
             createRule(STORE, "java/security/MessageDigest|java/util/zip/\\w+", "update"),
             createRule(COMPARING_STORE, "java/util/StringTokenizer", "<init>"),

@@ -422,8 +422,8 @@ public final class InputFlow implements Opcodes {
             return readSetting(operation, method, values);
         }
         List<Set<Origin>> flattened = values.stream().map(graph::flatten).toList();
-        if (values.size() == 2 && ColumnSelection.selectsColumn(owner, name, flattened)) {
-            return ColumnSelection.applySelector(operation, columns.selectColumn(values.getLast()), values.getLast());
+        if (ColumnSelection.selectsColumn(owner, name, flattened)) {
+            return columns.selectMember(operation, values);
         }
         if (ColumnSelection.readsBoundMember(owner, name, flattened)) {
             Set<Origin> member = new HashSet<>(columns.selectColumn(Sets.union(values.get(2), values.get(3))));

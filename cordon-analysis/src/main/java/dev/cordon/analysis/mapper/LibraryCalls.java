@@ -31,6 +31,7 @@ final class LibraryCalls {
             "java/util/GregorianCalendar.getInstance",
             "java/security/MessageDigest.getInstance",
             "javax/crypto/Mac.getInstance",
+            "dev/cordon/runtime/orc/OrcStruct.createStruct",
             "org/apache/hadoop/io/NullWritable.get");
 
     private static final Set<String> STATELESS_SUPERCLASSES =

@@ -107,10 +107,10 @@ public final class RuntimeClasses {
         return variant;
     }
 
-    /** Returns a variant that also has the {@link Model} methods of {@code moreModelClasses}. */
-    public RuntimeClasses addModels(List<Class<?>> moreModelClasses) {
+    /** Returns a variant that also has {@code moreSubstitutes}, and the {@link Model} methods of {@code moreModelClasses}. */
+    public RuntimeClasses addModels(List<Class<?>> moreSubstitutes, List<Class<?>> moreModelClasses) {
         RuntimeClasses variant = new RuntimeClasses(this, confinesToLocals, containerGuards);
-        variant.addClasses(List.of(), moreModelClasses);
+        variant.addClasses(moreSubstitutes, moreModelClasses);
         return variant;
     }
 

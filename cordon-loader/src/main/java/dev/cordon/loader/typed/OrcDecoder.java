@@ -9,9 +9,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.Path;
+import org.apache.orc.ColumnStatistics;
 import org.apache.orc.OrcFile;
 import org.apache.orc.Reader;
 import org.apache.orc.RecordReader;
@@ -65,7 +67,9 @@ final class OrcDecoder implements RecordDecoder {
                 schema.getCategory() == TypeDescription.Category.STRUCT
                         ? createNode("", schema, 0).children()
                         : List.of(createNode("value", schema, 1)),
-                Map.of("orc.schema", schema.toString()));
+                hasNullMapKeys(schema, file.getStatistics())
+                        ? Map.of("orc.schema", schema.toString(), "orc.null-map-keys", "true")
+                        : Map.of("orc.schema", schema.toString()));
         batch = schema.createRowBatch();
         batches = file.rows();
     }
@@ -97,6 +101,13 @@ final class OrcDecoder implements RecordDecoder {
         try (file) {
             batches.close();
         }
+    }
+
+    /** A job's record reader fails at such a key, even if the mapper never reads the map. */
+    private static boolean hasNullMapKeys(TypeDescription schema, ColumnStatistics[] statistics) {
+        return IntStream.range(0, Math.min(schema.getMaximumId() + 1, statistics.length - 1))
+                .anyMatch(id -> schema.findSubtype(id).getCategory() == TypeDescription.Category.MAP
+                        && statistics[id + 1].hasNull());
     }
 
     private RecordNode createNode(String name, TypeDescription schema, int depth) {

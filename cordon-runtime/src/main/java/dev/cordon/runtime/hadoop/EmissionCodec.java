@@ -2,11 +2,13 @@ package dev.cordon.runtime.hadoop;
 
 import dev.cordon.runtime.EmissionColumn;
 import java.io.DataInputStream;
+import java.io.DataOutput;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import org.apache.hadoop.conf.Configurable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.io.BooleanWritable;
@@ -43,6 +45,8 @@ public final class EmissionCodec {
     private final EntryKind kind;
     private final boolean keepsPrintedText;
     private final JobConf configuration;
+    private final @Nullable OutputStandIn standIn;
+    private final boolean emitsStandIn;
     private final OutputBuffer output = new OutputBuffer();
     private final InputBuffer input = new InputBuffer();
     private @Nullable Object scratch;
@@ -50,34 +54,52 @@ public final class EmissionCodec {
     private @Nullable Serializer<Object> serializer;
     private @Nullable Deserializer<Object> deserializer;
 
-    private EmissionCodec(String role, Class<?> type, JobConf configuration) {
+    private EmissionCodec(String role, Supplier<Class<?>> declaredType, JobConf configuration) {
         this.role = role;
-        this.type = type;
+        standIn = OutputStandIn.find(configuration, role);
+        Class<?> standInType =
+                standIn == null ? null : standIn.findClass(configuration, getClassName(configuration, role));
+        emitsStandIn = standInType != null;
+        type = standInType != null ? standInType : declaredType.get();
         this.configuration = configuration;
         keepsPrintedText = configuration.getNumReduceTasks() == 0;
         kind = keepsPrintedText ? EntryKind.SERIALIZED : EntryKind.forClass(type);
     }
 
     public static EmissionCodec forKeys(JobConf configuration) {
-        return new EmissionCodec("key", configuration.getMapOutputKeyClass(), configuration);
+        return new EmissionCodec("key", configuration::getMapOutputKeyClass, configuration);
     }
 
     public static EmissionCodec forValues(JobConf configuration) {
-        return new EmissionCodec("value", configuration.getMapOutputValueClass(), configuration);
+        return new EmissionCodec("value", configuration::getMapOutputValueClass, configuration);
     }
 
     public EntryKind getKind() {
         return kind;
     }
 
-    /** The class that the job declared. */
+    /** Whether {@code object} has the class that the job declared, or its stand-in. */
+    public boolean hasDeclaredClass(Object object) {
+        return object.getClass() == type || (emitsStandIn && object.getClass().getNestHost() == type);
+    }
+
+    /** Serializes an object that {@link #hasDeclaredClass}, which is a Writable or a stand-in. */
+    public void writeObject(Object object, DataOutput target) throws IOException {
+        if (standIn != null && object instanceof OutputStandIn.Shaped shaped) {
+            shaped.writeShaped(standIn.shape(), target);
+        } else {
+            ((Writable) object).write(target);
+        }
+    }
+
+    /** The class that the job declared, or its stand-in. */
     public Class<?> getType() {
         return type;
     }
 
-    /** False for any serialization but Writables: bytes from the untrusted pool must never reach Java's. */
+    /** True only for Writables and the classes with stand-ins: bytes from the untrusted pool must never reach Java's serialization. */
     public boolean acceptsUntrustedBytes() {
-        return keepsPrintedText || usesWritableSerialization(type, configuration);
+        return keepsPrintedText || standIn != null || usesWritableSerialization(type, configuration);
     }
 
     /** Returns the entry of {@code object}, and adds its symbol to {@code column}. Fails as Hadoop's collector does. */
@@ -85,7 +107,7 @@ public final class EmissionCodec {
         if (keepsPrintedText) {
             return encodePrintedText(object, column);
         }
-        if (object.getClass() != type) {
+        if (!hasDeclaredClass(object)) {
             throw new IOException("Type mismatch in " + role + " from map: expected " + type.getName() + ", received "
                     + object.getClass().getName());
         }
@@ -103,7 +125,11 @@ public final class EmissionCodec {
             case TEXT -> column.addSymbol(((Text) object).getBytes(), 0, ((Text) object).getLength());
             case SERIALIZED -> {
                 output.reset();
-                getSerializer().serialize(object);
+                if (emitsStandIn) {
+                    writeObject(object, new DataOutputStream(output));
+                } else {
+                    getSerializer().serialize(object);
+                }
                 yield column.addSymbol(output.getBytes(), 0, output.getLength());
             }
         };
@@ -127,6 +153,26 @@ public final class EmissionCodec {
         } catch (ReflectiveOperationException e) {
             throw new IOException("Cannot create a " + role + " of " + type, e);
         }
+    }
+
+    /** Whether the object that was just decoded from {@code entry} is known to hash as the one that a mapper would emit. */
+    boolean hashesAsEmitted(EntryRef entry) throws IOException {
+        if (standIn == null) {
+            return true;
+        }
+        if (standIn.shape().isEmpty()) {
+            // The emitted struct may have more fields than the job's schema.
+            return input.available() == 0;
+        }
+        if (standIn.hashesText()) {
+            var _ = input.reset(entry.bytes, entry.offset, entry.length).readVarint();
+            while (input.available() > 0) {
+                if (input.read() > Byte.MAX_VALUE) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     /** Returns the object of {@code entry}, filling {@code reused} where Hadoop's deserializer would. */
@@ -168,6 +214,12 @@ public final class EmissionCodec {
         scratch = decode(entry, scratch);
         getSerializer().serialize(scratch);
         return new EntryRef().setBytes(Arrays.copyOf(output.getBytes(), output.getLength()), 0, output.getLength());
+    }
+
+    private static String getClassName(JobConf configuration, String role) {
+        return configuration.getTrimmed(
+                "mapreduce.map.output." + role + ".class",
+                configuration.getTrimmed("mapreduce.job.output." + role + ".class", ""));
     }
 
     private Object createFixedWidthObject() {

@@ -56,17 +56,25 @@ public final class KeyPartitioner {
         if (partitionCount == 1) {
             return 0;
         }
+        int partition;
+        boolean isExact;
         try {
             Object decodedKey = keyCodec.decodeWithoutState(keyEntry, key);
+            isExact = keyCodec.hashesAsEmitted(keyEntry);
             key = decodedKey;
             value = valueEntry == null || ignoresValue ? null : valueCodec.decodeWithoutState(valueEntry, value);
-            return partitionObjects(decodedKey, value);
+            partition = partitionObjects(decodedKey, value);
         } catch (IOException | RuntimeException | AssertionError e) {
             JobExecution.checkCancellation();
             // In Hadoop the exception comes from the mapper's write, which may catch it.
             throw new SplitsRequiredException(
                     "the partitioner failed with " + e.getClass().getName());
         }
+        if (!isExact) {
+            throw new SplitsRequiredException(
+                    "a copy of a key may have another hash code, as an Avro string that is not ASCII has");
+        }
+        return partition;
     }
 
     public int partitionObjects(Object keyObject, @Nullable Object valueObject) throws IOException {

@@ -25,7 +25,7 @@ public final class AvroAdapter extends TypedAdapter {
         return new RecordFactory() {
             @Override
             public Object createKey(TypedRow row) {
-                return putsRecordInKey ? new AvroKey<>(reader.readDatum(row, 0)) : null;
+                return putsRecordInKey ? AvroKey.createInput(reader.readDatum(row, 0)) : null;
             }
 
             @Override

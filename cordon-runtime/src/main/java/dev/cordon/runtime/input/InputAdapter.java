@@ -24,7 +24,10 @@ public interface InputAdapter {
             SEQUENCE_VALUES,
             KEY_VALUES,
             new AvroAdapter(AvroAdapter.CONTAINER_FORMAT),
-            new AvroAdapter(AvroAdapter.PARQUET_FORMAT));
+            new AvroAdapter(AvroAdapter.PARQUET_FORMAT),
+            new OrcAdapter(OrcAdapter.NEW_API_FORMAT),
+            new OrcAdapter(OrcAdapter.OLD_API_FORMAT),
+            new GroupAdapter());
 
     /** Empty if the job's input format has no adapter, so that its own reader must read whole splits. */
     static Optional<InputAdapter> find(JobConf configuration) {

@@ -70,8 +70,8 @@ public final class BlockMapperFactory {
     }
 
     private MapperSource createSource(Cache<JobCode, RewrittenCode> cache, JobCode code, RuntimeClasses runtime) {
-        Supplier<RewrittenCode> rewritten = Suppliers.memoize(() ->
-                cache.get(code, _ -> new RewrittenCode(code, runtime.addModels(RecordModels.CLASSES))));
+        Supplier<RewrittenCode> rewritten = Suppliers.memoize(() -> cache.get(
+                code, _ -> new RewrittenCode(code, runtime.addModels(RecordModels.SUBSTITUTES, RecordModels.CLASSES))));
         return new MapperSource(
                 job,
                 () -> job.mapperTraits().getHasMutableStatics()

@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.apache.hadoop.io.IntWritable;
 import org.apache.hadoop.io.LongWritable;
-import org.apache.hadoop.io.Writable;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the keys, or the values, of one run into entries, or into programs where they need something withheld. */
@@ -177,8 +176,8 @@ final class EntryEncoder {
 
     private long serialize(Object object) throws IOException {
         captured.reset();
-        if (capturesWritables && object.getClass() == codec.getType()) {
-            ((Writable) object).write(captured);
+        if (capturesWritables && codec.hasDeclaredClass(object)) {
+            codec.writeObject(object, captured);
         } else if (printsText && object instanceof SymbolicText text && text.findTerm() instanceof Term term) {
             // The printed form that EmissionCodec specifies.
             captured.write(0);

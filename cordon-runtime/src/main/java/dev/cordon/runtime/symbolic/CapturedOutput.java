@@ -25,14 +25,22 @@ public final class CapturedOutput extends DataOutputStream {
         INT_PREFIXED,
         MODIFIED_UTF8,
         LOW_BYTES,
-        UTF16;
+        UTF16,
+        /** Avro's. */
+        ZIGZAG_PREFIXED;
 
-        /** For the encodings up to {@link #INT_PREFIXED}, which hold the UTF-8 bytes of {@code text} as they are. */
+        private boolean holdsUtf8() {
+            return this != MODIFIED_UTF8 && this != LOW_BYTES && this != UTF16;
+        }
+
+        /** For the encodings that hold the UTF-8 bytes of {@code text} as they are. */
         private void writeBytes(DataOutput output, OutputBuffer text) throws IOException {
             if (this == VINT_PREFIXED) {
                 WritableUtils.writeVInt(output, text.getLength());
             } else if (this == INT_PREFIXED) {
                 output.writeInt(text.getLength());
+            } else if (this == ZIGZAG_PREFIXED) {
+                writeZigZag(output, text.getLength());
             }
             output.write(text.getBytes(), 0, text.getLength());
         }
@@ -45,6 +53,11 @@ public final class CapturedOutput extends DataOutputStream {
                 case MODIFIED_UTF8 -> output.writeUTF(string);
                 case LOW_BYTES -> output.writeBytes(string);
                 case UTF16 -> output.writeChars(string);
+                case ZIGZAG_PREFIXED -> {
+                    byte[] bytes = string.getBytes(StandardCharsets.UTF_8);
+                    writeZigZag(output, bytes.length);
+                    output.write(bytes);
+                }
             }
         }
     }
@@ -112,7 +125,17 @@ public final class CapturedOutput extends DataOutputStream {
         }
     }
 
-    static void writeString(DataOutput output, String string, Encoding encoding) throws IOException {
+    /** Writes Avro's encoding of an int or a long. */
+    public static void writeZigZag(DataOutput output, long value) throws IOException {
+        long rest = (value << 1) ^ (value >> (Long.SIZE - 1));
+        for (; rest >>> 7 != 0; rest >>>= 7) {
+            output.write((int) rest | 0x80);
+        }
+        output.write((int) rest);
+    }
+
+    /** {@code string} may be a placeholder. */
+    public static void writeString(DataOutput output, String string, Encoding encoding) throws IOException {
         if (!(output instanceof CapturedOutput captured) || string == null) {
             encoding.writeString(output, Guards.materialize(string));
         } else if (Placeholders.findTerm(string) instanceof Term term) {
@@ -128,7 +151,7 @@ public final class CapturedOutput extends DataOutputStream {
 
     /** Writes the string whose UTF-8 bytes {@code scratch} holds, unless the encoding needs its characters. */
     private boolean tryWriteScratch(Encoding encoding) throws IOException {
-        if (encoding.compareTo(Encoding.INT_PREFIXED) <= 0) {
+        if (encoding.holdsUtf8()) {
             encoding.writeBytes(this, scratch);
             return true;
         }

@@ -15,7 +15,12 @@ import org.jspecify.annotations.Nullable;
 public final class StringModels {
     /** The packages of the classes that take the place of library classes in rewritten code. */
     private static final List<String> RUNTIME_PACKAGES = List.of(
-            "dev.cordon.runtime.symbolic.", "dev.cordon.runtime.map.", "dev.cordon.runtime.avro.", "dev.cordon.text.");
+            "dev.cordon.runtime.symbolic.",
+            "dev.cordon.runtime.map.",
+            "dev.cordon.runtime.avro.",
+            "dev.cordon.runtime.orc.",
+            "dev.cordon.runtime.parquet.",
+            "dev.cordon.text.");
 
     private StringModels() {}
 

@@ -4,6 +4,7 @@ import dev.cordon.protocol.MapStrategy;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.runtime.SplitsRequiredException;
+import dev.cordon.runtime.hadoop.OutputStandIn;
 import dev.cordon.runtime.map.Traps;
 import dev.cordon.runtime.record.ReadPlan;
 import dev.cordon.trusted.TaskException;
@@ -21,7 +22,8 @@ final class TrapWatch {
     static <T> T callMapper(JobPlan plan, Callable<T> mapper) throws Exception {
         List<String> reasons = MapStrategy.of(plan).getBlockPlan().getTrapReasonsList();
         boolean hasStandIns = MapStrategy.of(plan).getBlockPlan().getColumnSettingsMap().keySet().stream()
-                .anyMatch(name -> name.startsWith(ReadPlan.SETTING_PREFIX));
+                .anyMatch(name ->
+                        name.startsWith(ReadPlan.SETTING_PREFIX) || name.startsWith(OutputStandIn.SETTING_PREFIX));
         if (reasons.isEmpty() && !plan.hasReplay() && !hasStandIns) {
             return mapper.call();
         }

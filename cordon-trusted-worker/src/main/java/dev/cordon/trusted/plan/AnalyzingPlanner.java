@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.hadoop.mapred.JobConf;
 import org.jspecify.annotations.Nullable;
 
@@ -205,7 +206,7 @@ public final class AnalyzingPlanner implements JobPlanner {
         return analysesByCode.get(
                 code,
                 _ -> new CodeAnalyses(
-                        new MapperAnalyzer(LibraryStandIns.replaceLibraries(code)),
+                        new MapperAnalyzer(RecordInputs.hideLibraries(LibraryStandIns.replaceLibraries(code))),
                         new ConcurrentHashMap<>(),
                         Suppliers.memoize(() -> CacheKeys.digestLibraries(code))));
     }
@@ -302,10 +303,12 @@ public final class AnalyzingPlanner implements JobPlanner {
             MapperAnalysis unmodified = MapperAnalysis.merge(analyzeUntrapped(), List.of());
             explanation.addAllReasons(mapper.reasons());
             ShuffleCode shuffleCode = new ShuffleCode(wiring, analyzer);
-            Optional<PlacementReason> sharedState = feedsReducer ? shuffleCode.findState(unmodified) : Optional.empty();
+            boolean checksShuffle = feedsReducer && !records.replacesKeyClass();
+            Optional<PlacementReason> sharedState =
+                    checksShuffle ? shuffleCode.findState(unmodified) : Optional.empty();
             splits.setSortsInMapTask(!passesCheck(sharedState));
             boolean shufflesCopies =
-                    !feedsReducer || (!splits.getSortsInMapTask() && passesCheck(shuffleCode.findPartitionObstacle()));
+                    !checksShuffle || (!splits.getSortsInMapTask() && passesCheck(shuffleCode.findPartitionObstacle()));
             // The job's own reader needs its own classes.
             boolean hasPlainSplits = !(wiring.readsRecords() && records.isEmpty())
                     && passesCheck(BlockSlicing.findRefusalReason(spec, inputs, mappers, analyses, code))
@@ -370,6 +373,12 @@ public final class AnalyzingPlanner implements JobPlanner {
 
         /** Returns why there is no combiner. */
         private Optional<PlacementReason> deriveCombiner() {
+            if (Stream.of(wiring.getKeyClass(), wiring.getValueClass())
+                    .anyMatch(name -> RecordInputs.isLibraryClass(name) || records.changesClass(name))) {
+                return Reasons.create(
+                        "no combiner: the map output holds objects of Avro or ORC",
+                        "emit Hadoop's Writables, or the job's own");
+            }
             return classes.findDeserializationState().or(() -> switch (ReducerAnalyzer.analyze(code, configuration)) {
                 case ReducerAnalysis.Decomposed decomposed -> {
                     combiner = decomposed;
@@ -426,7 +435,7 @@ public final class AnalyzingPlanner implements JobPlanner {
                 combiner = null;
             }
             if (offload.hasCandidates()
-                    && passesCheck(classes.checkOutputClasses())
+                    && passesCheck(classes.checkOutputClasses(records))
                     && passesCheck(checkCombinerSettings())) {
                 for (int index : offload.sealCode(delegates, combiner, plan)) {
                     if (!delegates.isEmpty()) {

@@ -19,6 +19,7 @@ import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.untrusted.ClassFile;
 import dev.cordon.protocol.untrusted.DelegateMapper;
 import dev.cordon.protocol.untrusted.UntrustedCode;
+import dev.cordon.runtime.hadoop.OutputStandIn;
 import dev.cordon.runtime.map.LibraryStandIns;
 import dev.cordon.runtime.record.ReadPlan;
 import java.io.IOException;
@@ -192,6 +193,10 @@ final class CacheKeys {
                 .getPropsWithPrefix(ReadPlan.SETTING_PREFIX)
                 .keySet()
                 .forEach(suffix -> names.add(ReadPlan.SETTING_PREFIX + suffix));
+        configuration
+                .getPropsWithPrefix(OutputStandIn.SETTING_PREFIX)
+                .keySet()
+                .forEach(role -> names.add(OutputStandIn.SETTING_PREFIX + role));
         dateNames.forEach(names::remove);
         for (String name : names) {
             String value = configuration.get(name);

@@ -5,6 +5,7 @@ import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.input.InputAdapter;
 import dev.cordon.runtime.input.LineAdapter;
 import dev.cordon.runtime.input.TypedAdapter;
+import dev.cordon.trusted.plan.record.MapOutputs;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -143,6 +144,10 @@ record JobWiring(JobConf configuration) {
         return configuration.getTrimmed(
                 MRJobConfig.MAP_OUTPUT_VALUE_CLASS,
                 configuration.getTrimmed(MRJobConfig.OUTPUT_VALUE_CLASS, "org.apache.hadoop.io.Text"));
+    }
+
+    MapOutputs describeOutputs() {
+        return new MapOutputs(getKeyClass(), getValueClass(), getPartitioner(), configuration.getNumReduceTasks());
     }
 
     MapperAnalyzer.Subject createSubject(String className) {

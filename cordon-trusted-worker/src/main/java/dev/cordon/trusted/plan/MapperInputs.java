@@ -11,6 +11,7 @@ import dev.cordon.protocol.job.Split;
 import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.input.InputAdapter;
 import dev.cordon.storage.FileBlocks;
+import dev.cordon.trusted.plan.record.MapOutputs;
 import dev.cordon.trusted.plan.record.RecordInputs;
 import dev.cordon.trusted.plan.record.UnsupportedReadException;
 import java.io.IOException;
@@ -31,13 +32,20 @@ record MapperInputs(JobWiring wiring, List<FileEntry> files, RecordInputs record
 
     /** Returns {@code mappers} with the plans by which they read typed tables. They all share one {@link RecordInputs}. */
     static List<MapperInputs> planReads(JobCode code, List<MapperInputs> mappers) throws UnsupportedReadException {
-        if (mappers.stream().noneMatch(mapper -> mapper.wiring.readsRecords())) {
+        if (mappers.isEmpty()) {
+            return mappers;
+        }
+        MapOutputs outputs = mappers.getFirst().wiring.describeOutputs();
+        boolean emitsRecords = !outputs.listLibraryClasses().isEmpty()
+                && InputAdapter.find(mappers.getFirst().wiring.configuration()).isPresent();
+        if (!emitsRecords && mappers.stream().noneMatch(mapper -> mapper.wiring.readsRecords())) {
             return mappers;
         }
         RecordInputs records = RecordInputs.planReads(
                 code,
                 mappers.getFirst().wiring.configuration(),
-                mappers.stream().map(MapperInputs::describeReader).toList());
+                mappers.stream().map(MapperInputs::describeReader).toList(),
+                outputs);
         return mappers.stream().map(mapper -> mapper.addRecords(records)).toList();
     }
 

@@ -8,6 +8,7 @@ import dev.cordon.bytecode.JobMethod;
 import dev.cordon.bytecode.MemberUse;
 import dev.cordon.bytecode.Reachability;
 import dev.cordon.protocol.job.PlacementReason;
+import dev.cordon.trusted.plan.record.RecordInputs;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -68,6 +69,10 @@ record ShuffleCode(JobWiring wiring, MapperAnalyzer analyzer) {
     /** A comparator deserializes into reused keys, so what {@code readFields} leaves in them affects the order. */
     private Optional<PlacementReason> findKeyState() {
         String key = wiring.getKeyClass();
+        if (RecordInputs.isLibraryClass(key)) {
+            return Reasons.create(
+                    "the key class " + key + " is not analyzed, so each split is sorted in its map task", "");
+        }
         if (analyzer.getHierarchy().findAnalyzedMethod(toInternalName(key), "readFields", "(Ljava/io/DataInput;)V")
                 == null) {
             return Optional.empty();

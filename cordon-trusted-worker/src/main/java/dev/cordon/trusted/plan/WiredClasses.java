@@ -5,6 +5,7 @@ import dev.cordon.analysis.mapper.MapperAnalyzer;
 import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.runtime.hadoop.JobClassLoaders;
+import dev.cordon.trusted.plan.record.RecordInputs;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -33,9 +34,12 @@ record WiredClasses(JobCode code, JobWiring wiring, MapperAnalyzer analyzer) {
                 : Optional.empty();
     }
 
-    Optional<PlacementReason> checkOutputClasses() {
+    Optional<PlacementReason> checkOutputClasses(RecordInputs records) {
         for (String name : List.of(wiring.getKeyClass(), wiring.getValueClass())) {
-            if (wiring.hasReducer() && !analyzer.getHierarchy().isSubtype(name.replace('.', '/'), WRITABLE)) {
+            if (wiring.hasReducer()
+                    && !(records.changesClass(name)
+                            && wiring.describeOutputs().listLibraryClasses().contains(name))
+                    && !analyzer.getHierarchy().isSubtype(name.replace('.', '/'), WRITABLE)) {
                 return Reasons.create(
                         "the map output class " + name + " is not a Writable, and no other serialization is"
                                 + " applied to bytes from the untrusted pool",
@@ -59,6 +63,7 @@ record WiredClasses(JobCode code, JobWiring wiring, MapperAnalyzer analyzer) {
                                 mapperClass)
                         .flatMap(names -> names)
                         .anyMatch(name -> code.findClassFile(name.replace('.', '/')) != null
+                                        && !RecordInputs.isLibraryClass(name)
                                 ? analyzer.mayHaveSideEffects(name)
                                 : !HARMLESS_LIBRARY_CLASSES.contains(name.substring(name.lastIndexOf('.') + 1)));
     }

@@ -1,26 +1,15 @@
 package dev.cordon.trusted.mapping;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.cordon.analysis.JobCode;
 import dev.cordon.runtime.input.AvroAdapter;
 import java.io.File;
 import java.io.IOException;
-import java.io.StringWriter;
-import java.io.UncheckedIOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import javax.tools.JavaCompiler;
-import javax.tools.ToolProvider;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericData;
@@ -35,20 +24,18 @@ final class AvroJobs {
     static final String AVRO_VERSION = "1.11.5";
     static final String PARQUET_VERSION = "1.17.1";
 
-    private static final Path LIBRARIES = Path.of("target/record-libraries");
-    private static final Map<List<String>, JobCode> LIBRARY_CODES = new ConcurrentHashMap<>();
-
     private static final String MAPPER_SOURCE = """
             import java.io.IOException;
             import java.nio.ByteBuffer;
             import java.util.*;
             import org.apache.avro.generic.*;
             import org.apache.avro.mapred.AvroKey;
+            import org.apache.avro.mapred.AvroValue;
             import org.apache.avro.util.Utf8;
             import org.apache.hadoop.io.Text;
             import org.apache.hadoop.mapreduce.Mapper;
 
-            public class M extends Mapper<Object, Object, Text, Text> {
+            public class M extends Mapper<Object, Object, Object, Object> {
                 %2$s
 
                 @Override
@@ -77,40 +64,32 @@ final class AvroJobs {
     private AvroJobs() {}
 
     static JobCode addLibraries(Map<String, byte[]> classFiles, String avroVersion, String parquetVersion) {
-        return LIBRARY_CODES
-                .computeIfAbsent(List.of(avroVersion, parquetVersion), _ -> {
-                    try {
-                        return JobCode.readJars(listJars(avroVersion, parquetVersion), false);
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                })
-                .replaceClasses(classFiles);
+        return RecordLibraries.readJars(selectJars(avroVersion, parquetVersion)).replaceClasses(classFiles);
     }
 
     /** The body of {@code map} may use {@code record} of {@code recordType}, and {@code emit}. */
     static Map<String, byte[]> compileMapper(
             Path directory, List<Path> classDirectories, String recordType, String members, String mapBody)
             throws IOException {
-        Path sources = Files.createTempDirectory(directory, "mapper");
-        Files.writeString(sources.resolve("M.java"), MAPPER_SOURCE.formatted(recordType, members, mapBody));
-        compileSources(sources, classDirectories);
-        Map<String, byte[]> classFiles = new HashMap<>();
-        for (Path root :
-                Stream.concat(Stream.of(sources), classDirectories.stream()).toList()) {
-            for (Path file : listFiles(root, ".class")) {
-                classFiles.put(root.relativize(file).toString().replace(".class", ""), Files.readAllBytes(file));
-            }
-        }
-        return classFiles;
+        return RecordLibraries.compileMapper(
+                directory,
+                selectJars(AVRO_VERSION, PARQUET_VERSION),
+                MAPPER_SOURCE.formatted(recordType, members, mapBody),
+                classDirectories.toArray(Path[]::new));
     }
 
     /** Runs Avro's compiler, and returns the directory of the classes. */
     static Path generateClasses(Path directory, Schema schema) throws Exception {
         Path sources = Files.createTempDirectory(directory, "generated");
         URL[] jars = {
-            LIBRARIES.resolve("avro-compiler-" + AVRO_VERSION + ".jar").toUri().toURL(),
-            LIBRARIES.resolve("velocity-engine-core-2.4.1.jar").toUri().toURL()
+            RecordLibraries.DIRECTORY
+                    .resolve("avro-compiler-" + AVRO_VERSION + ".jar")
+                    .toUri()
+                    .toURL(),
+            RecordLibraries.DIRECTORY
+                    .resolve("velocity-engine-core-2.4.1.jar")
+                    .toUri()
+                    .toURL()
         };
         ClassLoader contextLoader = Thread.currentThread().getContextClassLoader();
         try (URLClassLoader loader = new URLClassLoader(jars, AvroJobs.class.getClassLoader())) {
@@ -122,7 +101,7 @@ final class AvroJobs {
         } finally {
             Thread.currentThread().setContextClassLoader(contextLoader);
         }
-        compileSources(sources, List.of());
+        RecordLibraries.compileSources(sources, selectJars(AVRO_VERSION, PARQUET_VERSION));
         return sources;
     }
 
@@ -153,42 +132,7 @@ final class AvroJobs {
         return file;
     }
 
-    private static List<Path> listJars(String avroVersion, String parquetVersion) throws IOException {
-        return listFiles(LIBRARIES, ".jar").stream()
-                .filter(jar -> String.valueOf(jar.getFileName())
-                        .matches("jts-.*|avro(-mapred)?-" + avroVersion + ".jar|parquet-.*-" + parquetVersion + ".jar"))
-                .toList();
-    }
-
-    private static List<Path> listFiles(Path directory, String suffix) throws IOException {
-        try (Stream<Path> files = Files.walk(directory)) {
-            return files.filter(file -> file.toString().endsWith(suffix))
-                    .sorted()
-                    .toList();
-        }
-    }
-
-    private static void compileSources(Path sources, List<Path> classDirectories) throws IOException {
-        List<Path> classPath = new ArrayList<>(classDirectories);
-        classPath.addAll(listJars(AVRO_VERSION, PARQUET_VERSION));
-        JavaCompiler compiler = ToolProvider.getSystemJavaCompiler();
-        StringWriter messages = new StringWriter();
-        try (var files = compiler.getStandardFileManager(null, null, null)) {
-            boolean succeeded = compiler.getTask(
-                            messages,
-                            files,
-                            null,
-                            List.of(
-                                    "-proc:none",
-                                    "-nowarn",
-                                    "-g",
-                                    "-cp",
-                                    classPath.stream().map(Path::toString).collect(Collectors.joining(":")) + ":"
-                                            + System.getProperty("java.class.path")),
-                            null,
-                            files.getJavaFileObjectsFromPaths(listFiles(sources, ".java")))
-                    .call();
-            assertThat(succeeded).as("%s", messages).isTrue();
-        }
+    private static String selectJars(String avroVersion, String parquetVersion) {
+        return "jts.*|avro(-mapred)?-" + avroVersion + "|parquet-.*-" + parquetVersion;
     }
 }

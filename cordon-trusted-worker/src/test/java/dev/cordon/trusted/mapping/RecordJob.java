@@ -51,7 +51,7 @@ import org.apache.hadoop.mapreduce.TaskCounter;
 import org.apache.hadoop.mapreduce.lib.input.FileSplit;
 import org.apache.hadoop.util.ReflectionUtils;
 
-/** A job with the mapper {@code M}, which reads one Parquet, ORC or Avro file and emits {@code Text}s. */
+/** A job with the mapper {@code M}, which reads one Parquet, ORC or Avro file . By default it emits {@code Text}s. */
 final class RecordJob {
     private static final int BLOCK_WEIGHT = 1 << 14;
 
@@ -140,7 +140,7 @@ final class RecordJob {
         return plan;
     }
 
-    private JobConf createConfiguration() {
+    JobConf createConfiguration() {
         return JobConfigurations.create(settings, JobClassLoaders.getSharedLoader(code));
     }
 
@@ -198,7 +198,13 @@ final class RecordJob {
         Map<Long, String> emissions = new TreeMap<>();
         for (EmissionBatch batch : batches) {
             for (int index = 0; index < batch.getSize(); index++) {
-                emissions.put(batch.getPositions()[index], MapResult.describeEmission(batch, index, kind, kind));
+                emissions.put(
+                        batch.getPositions()[index],
+                        MapResult.describeEmission(
+                                batch,
+                                index,
+                                kind,
+                                EmissionCodec.forValues(configuration).getKind()));
             }
         }
         result.emissions().addAll(emissions.values());

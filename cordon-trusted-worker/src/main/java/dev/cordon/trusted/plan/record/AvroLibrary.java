@@ -4,6 +4,8 @@ import dev.cordon.analysis.JobCode;
 import dev.cordon.format.typed.RecordType;
 import dev.cordon.jvm.HadoopClassPath;
 import dev.cordon.runtime.avro.AvroKey;
+import dev.cordon.runtime.avro.AvroShape;
+import dev.cordon.runtime.avro.AvroValue;
 import dev.cordon.runtime.avro.AvroWrapper;
 import dev.cordon.runtime.avro.DataArray;
 import dev.cordon.runtime.avro.DataRecord;
@@ -14,13 +16,17 @@ import dev.cordon.runtime.avro.GenericRecord;
 import dev.cordon.runtime.avro.IndexedRecord;
 import dev.cordon.runtime.avro.SpecificRecord;
 import dev.cordon.runtime.avro.Utf8;
+import dev.cordon.runtime.hadoop.OutputStandIn;
 import dev.cordon.runtime.input.AvroAdapter;
 import dev.cordon.runtime.record.ReadPlan;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
@@ -36,9 +42,13 @@ import org.objectweb.asm.tree.ClassNode;
 final class AvroLibrary implements RecordLibrary {
     static final String PACKAGE = "org/apache/avro/";
 
+    static final Set<String> OUTPUT_CLASSES =
+            Set.of("org.apache.avro.mapred.AvroKey", "org.apache.avro.mapred.AvroValue");
+
     private static final Map<String, Class<?>> STAND_INS = Map.ofEntries(
             Map.entry("mapred/AvroWrapper", AvroWrapper.class),
             Map.entry("mapred/AvroKey", AvroKey.class),
+            Map.entry("mapred/AvroValue", AvroValue.class),
             Map.entry("generic/IndexedRecord", IndexedRecord.class),
             Map.entry("generic/GenericRecord", GenericRecord.class),
             Map.entry("generic/GenericArray", GenericArray.class),
@@ -73,6 +83,11 @@ final class AvroLibrary implements RecordLibrary {
     private final JobCode code;
     private final Map<String, Optional<GeneratedClass>> generatedClasses = new HashMap<>();
     private final AccessorClasses accessors = new AccessorClasses(this);
+    private final Set<String> inputClassNames = new HashSet<>();
+
+    /** The generated records that only the map output has. The index of each is its tag. */
+    private final List<String> ownClassNames = new ArrayList<>();
+
     private boolean readsByPosition;
     private boolean exposesBuffers;
 
@@ -88,7 +103,12 @@ final class AvroLibrary implements RecordLibrary {
     @Override
     public @Nullable Class<?> findStandIn(String className) {
         if (className.startsWith(PACKAGE)) {
-            return STAND_INS.get(className.substring(PACKAGE.length()));
+            Class<?> standIn = STAND_INS.get(className.substring(PACKAGE.length()));
+            // An own record is no instance of that class.
+            return standIn == SpecificRecord.class && !ownClassNames.isEmpty() ? null : standIn;
+        }
+        if (ownClassNames.contains(className)) {
+            return null;
         }
         return findGeneratedClass(className) instanceof GeneratedClass type && !type.isEnum()
                 ? SpecificRecord.class
@@ -103,7 +123,9 @@ final class AvroLibrary implements RecordLibrary {
                 && IndexedRecord.class.isAssignableFrom(standIn);
         exposesBuffers |= owner.matches("java/nio/(Byte)?Buffer")
                 && !BUFFER_READS.matcher(name).matches();
-        return findGeneratedClass(owner) instanceof GeneratedClass type && !type.isEnum()
+        return findGeneratedClass(owner) instanceof GeneratedClass type
+                        && !type.isEnum()
+                        && !ownClassNames.contains(owner)
                 ? accessors.findAccessor(type, name, descriptor)
                 : null;
     }
@@ -111,7 +133,9 @@ final class AvroLibrary implements RecordLibrary {
     /** A generated enum keeps its constants, and loses its schema. */
     @Override
     public void editClass(ClassNode node) {
-        if (findGeneratedClass(node.name) != null) {
+        if (ownClassNames.contains(node.name)) {
+            OwnRecordClasses.convertClass(node, ownClassNames.indexOf(node.name));
+        } else if (findGeneratedClass(node.name) != null) {
             List<AbstractInsnNode> statement = GeneratedClass.listSchemaInitialization(node);
             node.methods.stream()
                     .filter(method -> method.name.equals("<clinit>"))
@@ -131,7 +155,9 @@ final class AvroLibrary implements RecordLibrary {
 
     @Override
     public boolean readsSetting(String name) {
-        return AvroContainerReads.SETTINGS.contains(name) || AvroParquetReads.SETTINGS.contains(name);
+        return name.startsWith(AvroOutputs.SETTING_PREFIX)
+                || AvroContainerReads.SETTINGS.contains(name)
+                || AvroParquetReads.SETTINGS.contains(name);
     }
 
     @Override
@@ -145,6 +171,33 @@ final class AvroLibrary implements RecordLibrary {
         } catch (AvroRuntimeException e) {
             throw new UnsupportedReadException("a schema is invalid");
         }
+    }
+
+    @Override
+    public OutputStandIn planOutput(String className, boolean isKey, boolean isHashed, Configuration configuration)
+            throws UnsupportedReadException {
+        CORE_CLASSES.requireTestedVersion(code);
+        AvroShape shape = AvroOutputs.planShape(this, configuration, className, isKey, isHashed);
+        return new OutputStandIn(
+                Objects.requireNonNull(findStandIn(className.replace('.', '/'))).getName(),
+                AvroOutputs.unwrapOptional(shape).kind() == AvroShape.Kind.STRING,
+                shape.toJson());
+    }
+
+    /** Lets the mappers create the generated class of a map output's record, unless an input has it too. Returns its tag. */
+    int addOwnRecord(Schema schema) {
+        String className = SpecificData.getClassName(schema).replace('.', '/');
+        if (inputClassNames.contains(className)
+                || !(findGeneratedClass(className) instanceof GeneratedClass type
+                        && type.schema().equals(schema))) {
+            // The mappers may emit an input record.
+            readsByPosition = true;
+            return AvroShape.NO_TAG;
+        }
+        if (!ownClassNames.contains(className)) {
+            ownClassNames.add(className);
+        }
+        return ownClassNames.indexOf(className);
     }
 
     JobCode getCode() {
@@ -169,6 +222,7 @@ final class AvroLibrary implements RecordLibrary {
         String className = SpecificData.getClassName(schema).replace('.', '/');
         if (findGeneratedClass(className) instanceof GeneratedClass type
                 && type.schema().getType() == schema.getType()) {
+            inputClassNames.add(className);
             return type;
         }
         // The library also tries the names of nested classes.

@@ -31,15 +31,12 @@ record AvroNodes(AvroLibrary library, RecordType type) {
             "local-timestamp-micros", Form.LOCAL_TIMESTAMP_MICROS);
 
     Source createSource(RecordNode node) {
-        int index = type.getColumnIndex(node);
-        return new Source(index, type.getColumns().get(index).isRepeated(), node.nullable(), node.valueType());
+        return new ColumnSources(type).createSource(node);
     }
 
     /** Returns {@code content}, or null where the struct {@code node} is. */
     ReadNode wrapOptional(RecordNode node, ReadNode content) {
-        return node.nullable()
-                ? ReadNode.createParent(Kind.OPTIONAL, "", createSource(node), List.of(content))
-                : content;
+        return new ColumnSources(type).wrapOptional(node, content);
     }
 
     /** Such properties make a reader instantiate classes of the job's choice, or resolve other names. */

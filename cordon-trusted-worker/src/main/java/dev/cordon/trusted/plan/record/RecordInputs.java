@@ -5,7 +5,10 @@ import dev.cordon.format.typed.RecordType;
 import dev.cordon.protocol.files.ColumnClass;
 import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.untrusted.ClassFile;
+import dev.cordon.runtime.hadoop.OutputStandIn;
 import dev.cordon.runtime.input.AvroAdapter;
+import dev.cordon.runtime.input.GroupAdapter;
+import dev.cordon.runtime.input.OrcAdapter;
 import dev.cordon.runtime.record.ReadNode;
 import dev.cordon.runtime.record.ReadPlan;
 import dev.cordon.runtime.record.RowFilter;
@@ -22,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -29,11 +33,17 @@ import org.apache.hadoop.conf.Configuration;
 /** How a job's mappers of blocks read typed tables: the variant of their code, and a {@link ReadPlan} for each table. */
 public final class RecordInputs {
     /** Of a job with no typed input format. */
-    public static final RecordInputs NONE = new RecordInputs(List.of(), List.of(), List.of());
+    public static final RecordInputs NONE = new RecordInputs(List.of(), List.of(), List.of(), Map.of());
 
+    private static final Pattern LIBRARY_CLASSES = Pattern.compile("org[./]apache[./](avro|orc|parquet)[./]");
     private static final Function<JobCode, RecordLibrary> AVRO = AvroLibrary::new;
-    private static final Map<String, Function<JobCode, RecordLibrary>> LIBRARIES_BY_FORMAT =
-            Map.of(AvroAdapter.CONTAINER_FORMAT, AVRO, AvroAdapter.PARQUET_FORMAT, AVRO);
+    private static final Function<JobCode, RecordLibrary> ORC = OrcLibrary::new;
+    private static final Map<String, Function<JobCode, RecordLibrary>> LIBRARIES_BY_FORMAT = Map.of(
+            AvroAdapter.CONTAINER_FORMAT, AVRO,
+            AvroAdapter.PARQUET_FORMAT, AVRO,
+            OrcAdapter.NEW_API_FORMAT, ORC,
+            OrcAdapter.OLD_API_FORMAT, ORC,
+            GroupAdapter.FORMAT, GroupLibrary::new);
 
     /** One mapper of the job. {@code classNames} are the binary names of the mapper and of its output classes. */
     public record Reader(String inputFormat, List<String> classNames, List<Table> tables) {}
@@ -51,15 +61,34 @@ public final class RecordInputs {
     private final List<ClassFile> standIns;
     private final Collection<RecordLibrary> libraries;
     private final List<PlannedTable> tables;
+    private final Map<String, String> outputSettings;
 
-    private RecordInputs(List<ClassFile> standIns, Collection<RecordLibrary> libraries, List<PlannedTable> tables) {
+    private RecordInputs(
+            List<ClassFile> standIns,
+            Collection<RecordLibrary> libraries,
+            List<PlannedTable> tables,
+            Map<String, String> outputSettings) {
+        this.outputSettings = outputSettings;
         this.standIns = standIns;
         this.libraries = libraries;
         this.tables = tables;
     }
 
+    /** Whether the class with the binary or internal name belongs to Avro, ORC or Parquet. */
+    public static boolean isLibraryClass(String name) {
+        return LIBRARY_CLASSES.matcher(name).lookingAt();
+    }
+
+    /** Returns {@code code} without those libraries, whose analysis takes minutes and proves nothing. */
+    public static JobCode hideLibraries(JobCode code) {
+        return code.getClassNames().stream().anyMatch(RecordInputs::isLibraryClass)
+                ? code.removeClasses(RecordInputs::isLibraryClass)
+                : code;
+    }
+
     /** {@code readers} are all of the job's mappers. */
-    public static RecordInputs planReads(JobCode code, Configuration configuration, List<Reader> readers)
+    public static RecordInputs planReads(
+            JobCode code, Configuration configuration, List<Reader> readers, MapOutputs outputs)
             throws UnsupportedReadException {
         Map<Function<JobCode, RecordLibrary>, RecordLibrary> libraries = new LinkedHashMap<>();
         Map<Reader, RecordLibrary> typedReaders = new LinkedHashMap<>();
@@ -68,11 +97,19 @@ public final class RecordInputs {
                 typedReaders.put(reader, libraries.computeIfAbsent(factory, _ -> factory.apply(code)));
             }
         }
+        Map<String, RecordLibrary> outputLibraries = new HashMap<>();
+        for (String name : outputs.listLibraryClasses()) {
+            outputLibraries.put(
+                    name,
+                    libraries.computeIfAbsent(
+                            AvroLibrary.OUTPUT_CLASSES.contains(name) ? AVRO : ORC, factory -> factory.apply(code)));
+        }
         if (libraries.isEmpty()) {
             return NONE;
         }
         List<String> rootNames = readers.stream()
                 .flatMap(reader -> reader.classNames.stream())
+                .filter(name -> !outputLibraries.containsKey(name))
                 .map(name -> name.replace('.', '/'))
                 .toList();
         for (RecordLibrary library : libraries.values()) {
@@ -82,12 +119,24 @@ public final class RecordInputs {
                 }
             }
         }
+        if (!outputLibraries.isEmpty()) {
+            // The outputs depend on the generated classes that the inputs have, and the final plans on the rewritten
+            // calls.
+            var _ = planAllTables(typedReaders, configuration);
+        }
+        Map<String, String> outputSettings = outputs.planStandIns(outputLibraries, configuration);
         List<ClassFile> standIns = StandInRewriter.rewriteClasses(code, libraries.values(), rootNames);
+        return new RecordInputs(
+                standIns, libraries.values(), planAllTables(typedReaders, configuration), outputSettings);
+    }
+
+    private static List<PlannedTable> planAllTables(Map<Reader, RecordLibrary> readers, Configuration configuration)
+            throws UnsupportedReadException {
         List<PlannedTable> tables = new ArrayList<>();
-        for (Map.Entry<Reader, RecordLibrary> reader : typedReaders.entrySet()) {
+        for (Map.Entry<Reader, RecordLibrary> reader : readers.entrySet()) {
             planTables(reader.getKey(), reader.getValue(), configuration, tables);
         }
-        return new RecordInputs(standIns, libraries.values(), tables);
+        return tables;
     }
 
     private static void planTables(
@@ -131,6 +180,19 @@ public final class RecordInputs {
         return standIns;
     }
 
+    /** Whether a stand-in replaces the class of the map output's keys. */
+    public boolean replacesKeyClass() {
+        return outputSettings.containsKey(OutputStandIn.SETTING_PREFIX + "key");
+    }
+
+    /** Whether the mappers' variant lacks the class with the binary name, or has another version of it. */
+    public boolean changesClass(String className) {
+        String name = className.replace('.', '/');
+        return standIns.stream()
+                .map(ClassFile::getInternalName)
+                .anyMatch(changed -> changed.endsWith("/") ? name.startsWith(changed) : name.equals(changed));
+    }
+
     /** Whether the plans depend on the setting. */
     public boolean readsSetting(String name) {
         return libraries.stream().anyMatch(library -> library.readsSetting(name));
@@ -138,7 +200,7 @@ public final class RecordInputs {
 
     /** Returns the settings with which the trusted pool maps blocks. */
     public Map<String, String> createSettings() {
-        Map<String, String> settings = new TreeMap<>();
+        Map<String, String> settings = new TreeMap<>(outputSettings);
         tables.forEach(table -> settings.put(ReadPlan.SETTING_PREFIX + table.settingSuffix, table.plan.toJson()));
         return settings;
     }
@@ -147,7 +209,7 @@ public final class RecordInputs {
     public Map<String, String> createSanitizedSettings(Set<String> sentTexts, Map<String, String> aliases) {
         Set<String> names = new HashSet<>(sentTexts);
         sentTexts.forEach(text -> Stream.of(text.split(",")).map(String::strip).forEach(names::add));
-        Map<String, String> settings = new TreeMap<>();
+        Map<String, String> settings = new TreeMap<>(outputSettings);
         for (PlannedTable table : tables) {
             ReadNode root = pruneNode(table.plan.root(), table, names, aliases);
             settings.put(

@@ -1,6 +1,7 @@
 package dev.cordon.trusted.plan.record;
 
 import dev.cordon.format.typed.RecordType;
+import dev.cordon.runtime.hadoop.OutputStandIn;
 import dev.cordon.runtime.record.ReadPlan;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,18 @@ public interface RecordLibrary {
     /** Whether the mappers may select a member by its position, so that the untrusted pool needs those that no text names. */
     boolean readsByPosition();
 
-    /** Whether {@link #planRead} depends on the setting. */
+    /**
+     * Plans the stand-in of one of the library's map output classes, before the mappers are rewritten.
+     *
+     * @param className a binary name
+     * @param isHashed whether the class is that of a key which {@code HashPartitioner} hashes
+     */
+    default OutputStandIn planOutput(String className, boolean isKey, boolean isHashed, Configuration configuration)
+            throws UnsupportedReadException {
+        throw new UnsupportedReadException("the map stage uses the class " + className);
+    }
+
+    /** Whether {@link #planRead} or {@link #planOutput} depends on the setting. */
     boolean readsSetting(String name);
 
     /** Describes what the reader of {@code inputFormat} gives for a file of {@code type}, and fails if it may not. */
