@@ -368,6 +368,11 @@
                   <artifactId>threeten-extra</artifactId>
                   <version>1.8.0</version>
                 </artifactItem>
+                <artifactItem>
+                  <groupId>joda-time</groupId>
+                  <artifactId>joda-time</artifactId>
+                  <version>2.14.0</version>
+                </artifactItem>
               </artifactItems>
             </configuration>
           </execution>

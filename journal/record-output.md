@@ -26,6 +26,12 @@ of Avro, ORC or Parquet, so a call into them is unproven at once.
 
 - `HiveDecimal.longValue` and `intValue` do not wrap as `BigDecimal`'s do: 5 of 36 seeds differed. The stand-in abandons the run on overflow.
 
+## Joda-Time
+
+On the warehouse night, the ORC jobs without heavy libraries still stayed inside: their helper class holds one Joda `LocalDate` in a static field. Its constructor fills static caches, which
+the analysis refused in one job and timed out on in two. Dropping unread static fields would need the same proof, so the calendar dates got stand-ins over `java.time`. They apply only if they cover every call, since
+a trap would otherwise take the place of a library that the job can declare.
+
 ## Search arguments
 
 ORC applies one to row groups, not rows. Proving that a rejected row emits nothing would keep the output, but not the count of input records. That needs each file's row groups and

@@ -61,6 +61,7 @@ public final class LibraryRules {
                     "java/time/",
                     "OffsetTime format/FormatStyle format/ResolverStyle format/TextStyle temporal/WeekFields"),
             prefix("java/", "nio/charset/Charset nio/ByteOrder text/Normalizer$Form net/URI"),
+            prefix("dev/cordon/runtime/joda/", "LocalDate Days"),
             prefix(JACKSON, "ObjectMapper JsonNode node/JsonNodeType"),
             prefix(COMMONS_CSV, "CSVFormat CSVFormat$Predefined QuoteMode DuplicateHeaderMode"));
 

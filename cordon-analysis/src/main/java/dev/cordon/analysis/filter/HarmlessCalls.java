@@ -33,7 +33,8 @@ final class HarmlessCalls {
     private static final String NUMBER =
             "java/(math/Big.*|lang/(Number|Byte|Short|Integer|Long|Float|Double|(Strict)?Math))";
     private static final String BOX = "java/lang/(Boolean|Character)";
-    private static final String TIME = "java/(time/.*|util/(Date|(Gregorian)?Calendar))";
+    private static final String TIME =
+            "java/(time/.*|util/(Date|(Gregorian)?Calendar))|dev/cordon/runtime/joda/LocalDate";
     private static final String DATE_FORMAT = "java/text/(Simple)?DateFormat";
     private static final String LIST =
             "java/util/((Array|Linked)?List|(Array)?Deque|Vector|Stack)|dev/cordon/runtime/orc/OrcList";

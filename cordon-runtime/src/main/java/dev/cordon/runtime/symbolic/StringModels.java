@@ -18,6 +18,7 @@ public final class StringModels {
             "dev.cordon.runtime.symbolic.",
             "dev.cordon.runtime.map.",
             "dev.cordon.runtime.avro.",
+            "dev.cordon.runtime.joda.",
             "dev.cordon.runtime.orc.",
             "dev.cordon.runtime.parquet.",
             "dev.cordon.text.");

@@ -37,6 +37,7 @@ class DifferentialOrcTest {
             import org.apache.hadoop.io.*;
             import org.apache.orc.TypeDescription;
             import org.apache.orc.mapred.*;
+            import org.joda.time.*;
 
             public class M extends org.apache.hadoop.mapreduce.Mapper<NullWritable, OrcStruct, Object, Object> {
                 %s
@@ -154,6 +155,22 @@ class DifferentialOrcTest {
     }
 
     @Test
+    void jodaDatesEqualTheLibrarys() throws Exception {
+        RecordJob job = createFlatJob("static final LocalDate EPOCH = new LocalDate(1970, 1, 31);", """
+                int count = (int) (((LongWritable) row.getFieldValue("cents")).get() % 9_000);
+                LocalDate date = EPOCH.plusDays(50 * count);
+                LocalDate other = LocalDate.parse("1972-02-29");
+                context.write(new Text(List.of(date, date.minusDays(count), date.plusWeeks(count), date.minusWeeks(count),
+                        EPOCH.plusMonths(count), other.minusMonths(count), date.getYear(), date.getMonthOfYear(),
+                        date.getDayOfMonth(), date.getDayOfWeek(), date.isBefore(other), date.isAfter(EPOCH),
+                        date.compareTo(other), date.equals(EPOCH), Days.daysBetween(date, other),
+                        Days.daysBetween(other, date).getDays()).toString()), new OrcValue(new Text()));
+                """);
+        job.assertExact();
+        assertThat(job.rowsMappedUntrusted).isEqualTo(ROW_COUNT);
+    }
+
+    @Test
     void reusedOutputStructBindsWithheldTextLate() throws Exception {
         RecordJob job = createFlatJob("""
                 final OrcStruct pair = (OrcStruct) OrcStruct.createValue(
@@ -262,6 +279,7 @@ class DifferentialOrcTest {
     }
 
     private static String selectJars(String version) {
-        return "orc-(core|mapreduce|shims)-" + version + "|(orc-format|hive|protobuf|kryo|aircompressor|threeten).*";
+        return "orc-(core|mapreduce|shims)-" + version
+                + "|(orc-format|hive|protobuf|kryo|aircompressor|threeten|joda).*";
     }
 }

@@ -125,9 +125,18 @@ public final class RecordInputs {
             var _ = planAllTables(typedReaders, configuration);
         }
         Map<String, String> outputSettings = outputs.planStandIns(outputLibraries, configuration);
-        List<ClassFile> standIns = StandInRewriter.rewriteClasses(code, libraries.values(), rootNames);
+        List<ClassFile> standIns = rewriteClasses(code, libraries.values(), rootNames);
         return new RecordInputs(
                 standIns, libraries.values(), planAllTables(typedReaders, configuration), outputSettings);
+    }
+
+    /** Joda-Time is replaced only as a whole. Otherwise it stays a library that the job may declare independent. */
+    private static List<ClassFile> rewriteClasses(
+            JobCode code, Collection<RecordLibrary> libraries, List<String> rootNames) throws UnsupportedReadException {
+        JodaLibrary joda = new JodaLibrary();
+        List<ClassFile> classes = StandInRewriter.rewriteClasses(
+                code, Stream.concat(libraries.stream(), Stream.of(joda)).toList(), rootNames);
+        return joda.replacesAllCalls(code) ? classes : StandInRewriter.rewriteClasses(code, libraries, rootNames);
     }
 
     private static List<PlannedTable> planAllTables(Map<Reader, RecordLibrary> readers, Configuration configuration)

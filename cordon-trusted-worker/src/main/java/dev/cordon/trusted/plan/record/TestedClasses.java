@@ -25,6 +25,10 @@ public final class TestedClasses {
         this.hashByVersion = hashByVersion;
     }
 
+    boolean isTestedVersion(JobCode code) {
+        return hashByVersion.containsValue(hashByCode.get(code, this::computeHash));
+    }
+
     public void requireTestedVersion(JobCode code) throws UnsupportedReadException {
         String hash = hashByCode.get(code, this::computeHash);
         if (!hashByVersion.containsValue(hash)) {

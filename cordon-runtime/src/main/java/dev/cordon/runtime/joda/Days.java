@@ -1,0 +1,43 @@
+package dev.cordon.runtime.joda;
+
+import dev.cordon.runtime.symbolic.RowScope;
+import java.io.Serializable;
+import org.jspecify.annotations.Nullable;
+
+/** Stands in for the class of the same name. */
+public final class Days implements Comparable<Days>, Serializable {
+    private static final long serialVersionUID = 1L;
+    private final int count;
+
+    private Days(int count) {
+        this.count = count;
+    }
+
+    public static Days daysBetween(ReadablePartial start, ReadablePartial end) {
+        return new Days((int) (LocalDate.getEpochDay(end) - LocalDate.getEpochDay(start)));
+    }
+
+    public int getDays() {
+        return count;
+    }
+
+    @Override
+    public int compareTo(Days other) {
+        return Integer.compare(count, other.count);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Days days && count == days.count;
+    }
+
+    @Override
+    public int hashCode() {
+        throw RowScope.abandonRun();
+    }
+
+    @Override
+    public String toString() {
+        return "P" + count + "D";
+    }
+}
