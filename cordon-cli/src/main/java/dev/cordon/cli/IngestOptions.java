@@ -106,8 +106,9 @@ final class IngestOptions {
             search = Ingester.withdrawOutdatedBlocks(transport, SEARCH_TIMEOUT);
         }
         if (!search.getIsComplete()) {
-            bar.printLine("The blocks that left earlier are being searched for the new labeled values. Those that show"
-                    + " one will be withdrawn, and the next ingest lists them.");
+            bar.printLine(
+                    "The blocks that left earlier are being searched for the new labeled values. Columns that show"
+                            + " one will be withdrawn, and the next ingest lists them.");
         }
         Map<String, Integer> countsByPath = new TreeMap<>(search.getWithdrawnCountsByPathMap());
         boolean hasWithdrawals = hasOutdatedBlocks || !countsByPath.isEmpty();
@@ -149,7 +150,7 @@ final class IngestOptions {
                 .limit(MAX_LISTED_FILES)
                 .forEach(file -> bar.printLine("  %s: %,d block(s)".formatted(file.getKey(), file.getValue())));
         bar.printLine(
-                "They are withdrawn from the untrusted pool, but cannot be unsent. 'cordon relabel PATH' says when"
+                "The columns that show it are withdrawn from the untrusted pool, but cannot be unsent. 'cordon relabel PATH' says when"
                         + " each left, and sends replacements.");
     }
 

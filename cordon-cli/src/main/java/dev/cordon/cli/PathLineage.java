@@ -42,6 +42,7 @@ final class PathLineage {
     boolean includes(LinkAuditRecord record) {
         return record.hasOrigin()
                 && (isWithin(record.getOrigin().getPath(), selectedPath)
+                        || selectedIds.contains(record.getOrigin().getWithdrawnId())
                         || record.getSanitizedIdsList().stream().anyMatch(selectedIds::contains));
     }
 

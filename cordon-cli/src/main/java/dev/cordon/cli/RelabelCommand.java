@@ -78,21 +78,27 @@ final class RelabelCommand implements Callable<Integer> {
 
     record OutdatedBlock(String path, Block block, long firstRow) {}
 
-    /** @param unrecordedStatus the status of a block that {@code sentMillisById} lacks */
-    record AuditResult(Map<String, Long> sentMillisById, String unrecordedStatus) {
+    /**
+     * @param partlySentIds those of {@code sentMillisById} that left only without their withdrawn columns
+     * @param unrecordedStatus the status of a block that {@code sentMillisById} lacks
+     */
+    record AuditResult(Map<String, Long> sentMillisById, Set<String> partlySentIds, String unrecordedStatus) {
         boolean isSent(OutdatedBlock outdated) {
             return sentMillisById.containsKey(outdated.block().getSanitizedId());
         }
 
         String describeBlock(OutdatedBlock outdated) {
             Long sentMillis = sentMillisById.get(outdated.block().getSanitizedId());
+            String subject = partlySentIds.contains(outdated.block().getSanitizedId()) ? "some of its columns" : "it";
             return "%s: block %s (%d rows from row %d) is outdated; %s"
                     .formatted(
                             outdated.path(),
                             outdated.block().getSanitizedId(),
                             outdated.block().getRowCount(),
                             outdated.firstRow(),
-                            sentMillis == null ? unrecordedStatus : "it left at " + Instant.ofEpochMilli(sentMillis));
+                            sentMillis == null
+                                    ? unrecordedStatus
+                                    : subject + " left at " + Instant.ofEpochMilli(sentMillis));
         }
     }
 
@@ -140,12 +146,19 @@ final class RelabelCommand implements Callable<Integer> {
                 .addKinds(PayloadKind.PAYLOAD_KIND_CODE)
                 .build();
         Map<String, Long> sentMillisById = new HashMap<>();
+        Map<String, Long> partlySentMillisById = new HashMap<>();
         AuditReader reader = new AuditReader(transport);
-        reader.readLinkLog(query)
-                .forEachRemaining(record -> record.getSanitizedIdsList().stream()
-                        .filter(outdatedIds::contains)
-                        .forEach(id -> sentMillisById.merge(id, record.getTimeMillis(), Math::min)));
-        return new AuditResult(sentMillisById, describeUnrecordedBlock(reader));
+        reader.readLinkLog(query).forEachRemaining(record -> {
+            record.getSanitizedIdsList().stream()
+                    .filter(outdatedIds::contains)
+                    .forEach(id -> sentMillisById.merge(id, record.getTimeMillis(), Math::min));
+            if (outdatedIds.contains(record.getOrigin().getWithdrawnId())) {
+                partlySentMillisById.merge(record.getOrigin().getWithdrawnId(), record.getTimeMillis(), Math::min);
+            }
+        });
+        partlySentMillisById.keySet().removeAll(sentMillisById.keySet());
+        sentMillisById.putAll(partlySentMillisById);
+        return new AuditResult(sentMillisById, partlySentMillisById.keySet(), describeUnrecordedBlock(reader));
     }
 
     private static List<OutdatedBlock> listOutdatedBlocks(Ingester.Rescan rescan) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +30,7 @@ class RelabelCommandTest {
 
         assertThatThrownBy(() -> RelabelCommand.printOutdatedBlocks(
                         blocks,
-                        _ -> new AuditResult(Map.copyOf(sentMillisById), "it may have left"),
+                        _ -> new AuditResult(Map.copyOf(sentMillisById), Set.of(), "it may have left"),
                         () -> {
                             linesBeforeWait.addAll(lines);
                             sentMillisById.put("crossing", 2_000L);

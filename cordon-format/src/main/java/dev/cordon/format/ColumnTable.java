@@ -2,6 +2,7 @@ package dev.cordon.format;
 
 import static dev.cordon.format.CorruptBlockException.check;
 
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -51,6 +52,7 @@ public final class ColumnTable {
     /** One column; each getter reads no more of the chunk than it needs. */
     public static final class Column {
         private final ColumnEntry entry;
+        private final StoredBytes chunkBytes;
         private final FrameReader chunk;
         private int @Nullable [] withheldRows;
         private @Nullable StoredBytes body;
@@ -58,7 +60,18 @@ public final class ColumnTable {
 
         private Column(ColumnEntry entry, StoredBytes chunk) {
             this.entry = entry;
+            chunkBytes = chunk;
             this.chunk = new FrameReader(chunk);
+        }
+
+        /** Returns a column of as many fields, which holds nothing of this one. */
+        Column createWithheldCopy() {
+            return new Column(ColumnEntry.createAlwaysWithheld(getFieldCount()), chunkBytes.slice(0, 0));
+        }
+
+        ColumnEntry copyChunk(FrameWriter output) {
+            output.copyFrames(chunkBytes.read().toArray(ValueLayout.JAVA_BYTE));
+            return entry;
         }
 
         public int getFieldCount() {

@@ -11,6 +11,7 @@ public final class ColumnTableWriter {
     private final FrameWriter output;
     private final int start;
     private final int delimiter;
+    private boolean hasCopiedColumn;
 
     public ColumnTableWriter(FrameWriter output, RecordLayout layout) {
         this.output = output;
@@ -26,12 +27,22 @@ public final class ColumnTableWriter {
         entries.add(ColumnEntry.createAlwaysWithheld(rowCount));
     }
 
+    /** The table's bytes then depend only on those of the columns, and not on the compressor's version. */
+    void copyColumn(ColumnTable.Column column) {
+        entries.add(column.copyChunk(output));
+        hasCopiedColumn = true;
+    }
+
     public void finishTable() {
         int chunksEnd = output.getSize();
         ByteBuffer directory =
                 ByteBuffer.allocate(entries.size() * ColumnEntry.BYTES).order(ByteOrder.LITTLE_ENDIAN);
         entries.forEach(entry -> entry.write(directory));
-        output.writeFrame(directory.array(), 0, directory.capacity());
+        if (hasCopiedColumn) {
+            output.writeFrame(directory.array(), 0, directory.capacity(), false);
+        } else {
+            output.writeFrame(directory.array(), 0, directory.capacity());
+        }
         output.moveBytes(chunksEnd, start);
     }
 }

@@ -30,13 +30,16 @@ public final class FrameWriter implements AutoCloseable {
     }
 
     public void writeFrame(byte[] raw, int offset, int length) {
+        writeFrame(raw, offset, length, length >= MIN_COMPRESSED_BYTES);
+    }
+
+    void writeFrame(byte[] raw, int offset, int length, boolean mayCompress) {
         int bound = (int) Zstd.compressBound(length);
         reserve(FRAME_HEADER_BYTES + bound);
         int start = buffer.position();
         int body = start + FRAME_HEADER_BYTES;
-        int storedLength = length < MIN_COMPRESSED_BYTES
-                ? length
-                : compressor.compressByteArray(buffer.array(), body, bound, raw, offset, length);
+        int storedLength =
+                mayCompress ? compressor.compressByteArray(buffer.array(), body, bound, raw, offset, length) : length;
         // A small saving does not justify the cost of decompression.
         if (storedLength >= length - length / 8) {
             storedLength = length;
@@ -76,6 +79,11 @@ public final class FrameWriter implements AutoCloseable {
             }
         }
         writeFrame(raw, 0, raw.length);
+    }
+
+    void copyFrames(byte[] frames) {
+        reserve(frames.length);
+        buffer.put(frames);
     }
 
     /** Moves what was written since the size was {@code source} to the earlier offset {@code target}. */

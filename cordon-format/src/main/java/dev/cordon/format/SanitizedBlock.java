@@ -7,8 +7,11 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fields of a block that are not withheld. Opening one reads only its header and directory, and every method
@@ -34,7 +37,20 @@ public final class SanitizedBlock implements BlockView {
     private final RecordLayout layout;
     private final ColumnTable table;
 
+    /** Replaces columns of {@link #table}. Empty for a block as it is stored. */
+    private final ColumnTable.@Nullable Column[] withdrawnColumns;
+
+    private SanitizedBlock(SanitizedBlock stored, List<Integer> columnIndexes) {
+        rowCount = stored.rowCount;
+        layout = stored.layout;
+        table = stored.table;
+        withdrawnColumns = Arrays.copyOf(stored.withdrawnColumns, getColumnCount());
+        columnIndexes.forEach(
+                index -> withdrawnColumns[index] = getStoredColumn(index).createWithheldCopy());
+    }
+
     private SanitizedBlock(StoredBytes bytes) {
+        withdrawnColumns = new ColumnTable.Column[0];
         FrameReader reader = new FrameReader(bytes);
         int[] header = reader.readExactInts(4, Integer.MAX_VALUE);
         check(header[0] == MAGIC, "not a sanitized block");
@@ -85,6 +101,21 @@ public final class SanitizedBlock implements BlockView {
         }
     }
 
+    /** Returns a view in which the columns are withheld as sensitive ones are. It shares the other decoded columns. */
+    public SanitizedBlock withdrawColumns(List<Integer> columnIndexes) {
+        return columnIndexes.isEmpty() ? this : new SanitizedBlock(this, columnIndexes);
+    }
+
+    /** Encodes this view by copying its columns' bytes. */
+    public byte[] copyBytes() {
+        return encode(
+                rowCount,
+                layout,
+                columns -> IntStream.range(0, getColumnCount())
+                        .mapToObj(this::getStoredColumn)
+                        .forEach(columns::copyColumn));
+    }
+
     /** The block's name: the first 128 bits of its SHA-256, in hex. */
     public static String computeId(byte[] bytes) {
         return computeId(List.of(ByteBuffer.wrap(bytes)));
@@ -133,6 +164,10 @@ public final class SanitizedBlock implements BlockView {
     }
 
     public ColumnTable.Column getStoredColumn(int columnIndex) {
+        if (columnIndex < withdrawnColumns.length
+                && withdrawnColumns[columnIndex] instanceof ColumnTable.Column empty) {
+            return empty;
+        }
         ColumnTable.Column column = table.getColumn(columnIndex);
         check(column.getFieldCount() == rowCount, "a column has the wrong number of fields");
         return column;

@@ -11,10 +11,11 @@ import java.util.List;
 public interface BlockWriter {
     RecordLabels labelRecords(Records records, String dictionaryIndexHash) throws IOException;
 
-    Block storeBlock(LabeledRecords block, String writerTag) throws IOException;
+    /** Each method that stores a block returns one of {@code earlier} instead if that has the same bytes. */
+    Block storeBlock(LabeledRecords block, List<Block> earlier, String writerTag) throws IOException;
 
-    Block joinBlocks(List<Block> parts, String writerTag) throws IOException;
+    Block joinBlocks(List<Block> parts, List<Block> earlier, String writerTag) throws IOException;
 
     /** Stores bytes of a converted file as they are. */
-    Block storeBytes(byte[] bytes, String writerTag) throws IOException;
+    Block storeBytes(byte[] bytes, List<Block> earlier, String writerTag) throws IOException;
 }

@@ -6,6 +6,7 @@ import dev.cordon.ingest.label.ValueCollector;
 import dev.cordon.protocol.files.FileEntry;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 
 /** The passes of an ingest over whole files. Consumers are called from any thread, and results are in the files' order. */
@@ -14,13 +15,22 @@ interface FilePasses extends AutoCloseable {
     @SuppressWarnings("ArrayRecordComponent")
     record FirstPass(ScannedFile file, long[] candidates) {}
 
-    /** What the files that are sanitized against one version of the dictionary share. */
+    /**
+     * What the files that are sanitized against one version of the dictionary share.
+     *
+     * @param earlierByPath as {@link EarlierBlocks#confirmBlocks}
+     */
     record Round(
             String writerTag,
             String dictionaryVersion,
             String dictionaryIndexHash,
             LongConsumer meter,
-            LabelSummary summary) {}
+            LabelSummary summary,
+            Map<String, FileEntry> earlierByPath) {
+        FileEntry getEarlierVersion(String path) {
+            return earlierByPath.getOrDefault(path, FileEntry.getDefaultInstance());
+        }
+    }
 
     interface EntryConsumer {
         void acceptEntry(FileEntry entry) throws IOException;

@@ -36,6 +36,7 @@ final class FileSanitizer {
     private final List<Block> blocks = new ArrayList<>();
     private final TaskPool.Sequence<Block> stores;
     private final Table.Builder framing = Table.newBuilder();
+    private Table table = Table.getDefaultInstance();
     private @Nullable Cutting cutting;
 
     private record Cutting(BlockCutter cutter, PartReader parts, TaskPool.Sequence<RecordLabels> labelings) {}
@@ -89,6 +90,7 @@ final class FileSanitizer {
     private void labelBatch(Records batch) throws IOException {
         replay.addBatch(batch.bytes(), batch.length());
         if (cutting == null) {
+            table = batch.schema().getTable();
             BlockCutter cutter =
                     new BlockCutter(batch.schema(), batch.schema().getPolicy().blockWeight());
             PartReader parts = new PartReader(input, batch.schema(), batch.preambleBytes());
@@ -105,15 +107,24 @@ final class FileSanitizer {
         for (List<RecordLabels> cut : cuts) {
             for (RecordLabels labels : cut) {
                 LabeledRecords part = parts.readPart(labels);
-                stores.submitTask(() -> writer.storeBlock(part, round.writerTag()));
+                List<Block> earlier = listEarlierBlocks(
+                        cut.size() > 1 ? BlockKind.BLOCK_KIND_PART : BlockKind.BLOCK_KIND_WHOLE,
+                        part.records().length());
+                stores.submitTask(() -> writer.storeBlock(part, earlier, round.writerTag()));
             }
             if (cut.size() > 1) {
                 stores.awaitResults();
                 List<Block> stored = blocks.subList(blocks.size() - cut.size(), blocks.size());
                 stored.replaceAll(BlockJoiner::convertToPart);
-                stored.addFirst(writer.joinBlocks(stored, round.writerTag()));
+                stored.addFirst(writer.joinBlocks(
+                        stored, listEarlierBlocks(BlockKind.BLOCK_KIND_JOINED, 0), round.writerTag()));
             }
         }
+    }
+
+    private List<Block> listEarlierBlocks(BlockKind kind, long length) {
+        return EarlierBlocks.listCandidates(
+                round.getEarlierVersion(file.source().path()), table, kind, length);
     }
 
     private FileEntry.Builder storeOriginal(Source.Original original, FileEntry.Builder entry) throws IOException {
@@ -122,7 +133,8 @@ final class FileSanitizer {
             for (byte[] blob = bytes.readNBytes(SOURCE_BLOB_BYTES);
                     blob.length > 0;
                     blob = bytes.readNBytes(SOURCE_BLOB_BYTES)) {
-                Block block = writer.storeBytes(blob, round.writerTag());
+                Block block = writer.storeBytes(
+                        blob, listEarlierBlocks(BlockKind.BLOCK_KIND_SOURCE, blob.length), round.writerTag());
                 entry.addBlocks(block.toBuilder().setKind(BlockKind.BLOCK_KIND_SOURCE))
                         .setLength(entry.getLength() + blob.length);
             }

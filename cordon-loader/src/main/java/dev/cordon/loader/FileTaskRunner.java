@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.hadoop.fs.Path;
 
@@ -171,7 +172,9 @@ public final class FileTaskRunner {
                             step.getDictionaryVersion(),
                             step.getDictionaryIndexHash(),
                             meter,
-                            summary),
+                            summary,
+                            task.getFilesList().stream()
+                                    .collect(Collectors.toMap(FileRequest::getPath, FileRequest::getEarlierVersion))),
                     entries::add);
         }
         return FileTaskResult.newBuilder()

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Sends each call to the least busy trusted worker, and to another when that one fails. Thread-safe. */
@@ -89,24 +90,28 @@ final class IngestWorkers implements BlockWriter {
     }
 
     @Override
-    public Block storeBlock(LabeledRecords block, String writerTag) throws IOException {
-        RecordBatchHeader.Builder header =
-                RecordBatchHeader.newBuilder().setLabels(block.labels()).setWriterTag(writerTag);
+    public Block storeBlock(LabeledRecords block, List<Block> earlier, String writerTag) throws IOException {
+        RecordBatchHeader.Builder header = RecordBatchHeader.newBuilder()
+                .setLabels(block.labels())
+                .addAllEarlierBlocks(earlier)
+                .setWriterTag(writerTag);
         return callAnyWorker(stub -> sendBatch(stub.storeBlock(), header, block.records()));
     }
 
     @Override
-    public Block joinBlocks(List<Block> parts, String writerTag) throws IOException {
+    public Block joinBlocks(List<Block> parts, List<Block> earlier, String writerTag) throws IOException {
         JoinBlocksRequest request = JoinBlocksRequest.newBuilder()
                 .addAllParts(parts)
+                .addAllEarlierBlocks(earlier)
                 .setWriterTag(writerTag)
                 .build();
         return callAnyWorker(stub -> stub.joinBlocks(request));
     }
 
     @Override
-    public Block storeBytes(byte[] bytes, String writerTag) throws IOException {
-        return blobs.writeBlob(ByteBuffer.wrap(bytes), writerTag);
+    public Block storeBytes(byte[] bytes, List<Block> earlier, String writerTag) throws IOException {
+        Optional<Block> kept = EarlierBlocks.findEqualBlob(blobs, earlier, bytes);
+        return kept.isPresent() ? kept.get() : blobs.writeBlob(ByteBuffer.wrap(bytes), writerTag);
     }
 
     void mergeDictionary() throws IOException {

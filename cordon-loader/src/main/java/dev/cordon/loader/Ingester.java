@@ -510,7 +510,11 @@ public final class Ingester implements AutoCloseable {
                 version,
                 DictionaryPaths.computeIndexHash(statePaths),
                 progress.startPass("sanitizing", sources),
-                summary);
+                summary,
+                EarlierBlocks.confirmBlocks(
+                        transport,
+                        catalog.findFiles(Lists.transform(sources, Source::path), true)
+                                .values()));
         try (FilePasses passes = createPasses(sources, new NewSegments(storage, writerTag))) {
             passes.sanitizeFiles(remaining, round, entry -> {
                 if (sanitized.addFile(entry) && !hold) {

@@ -56,7 +56,13 @@ final class WorkerPasses implements FilePasses {
                 sources.stream()
                         .map(source -> new ScannedFile(source, "", null))
                         .toList(),
-                _ -> FileTask.newBuilder().setScan(ScanStep.newBuilder().setRefusesProblems(refusesProblems)),
+                batch -> FileTask.newBuilder()
+                        .addAllFiles(Lists.transform(
+                                batch,
+                                file -> createRequest(file)
+                                        .addAllBaseSegments(segments.listBaseBlocks(file.source()))
+                                        .build()))
+                        .setScan(ScanStep.newBuilder().setRefusesProblems(refusesProblems)),
                 (batch, result) -> {
                     for (int index = 0; index < batch.size(); index++) {
                         Source source = batch.get(index).source();
@@ -89,7 +95,10 @@ final class WorkerPasses implements FilePasses {
         Map<String, long[]> keysByPath = new ConcurrentHashMap<>();
         runTasks(
                 files,
-                _ -> FileTask.newBuilder().setCompare(step),
+                batch -> FileTask.newBuilder()
+                        .addAllFiles(Lists.transform(
+                                batch, file -> createRequest(file).build()))
+                        .setCompare(step),
                 (batch, result) -> {
                     for (int index = 0; index < batch.size(); index++) {
                         keysByPath.put(
@@ -110,6 +119,12 @@ final class WorkerPasses implements FilePasses {
         runTasks(
                 files,
                 batch -> FileTask.newBuilder()
+                        .addAllFiles(Lists.transform(
+                                batch,
+                                file -> createRequest(file)
+                                        .setEarlierVersion(round.getEarlierVersion(
+                                                file.source().path()))
+                                        .build()))
                         .setSanitize(SanitizeStep.newBuilder()
                                 .setDictionaryVersion(round.dictionaryVersion())
                                 .setDictionaryIndexHash(round.dictionaryIndexHash())
@@ -144,19 +159,16 @@ final class WorkerPasses implements FilePasses {
         FileTaskDispatcher.runTasks(transport, tasks, meter);
     }
 
+    private static FileRequest.Builder createRequest(ScannedFile file) {
+        FileRequest.Builder request = FileRequest.newBuilder()
+                .setLocation(getRemote(file).location())
+                .setPath(file.source().path())
+                .setEncoding(file.source().encoding().name())
+                .setContentHash(file.contentHash());
+        return file.checksum() instanceof HashCode checksum ? request.setChecksum(checksum.asInt()) : request;
+    }
+
     private FileTask createTask(FileTask.Builder task, List<ScannedFile> batch) {
-        for (ScannedFile file : batch) {
-            FileRequest.Builder request = FileRequest.newBuilder()
-                    .setLocation(getRemote(file).location())
-                    .setPath(file.source().path())
-                    .setEncoding(file.source().encoding().name())
-                    .addAllBaseSegments(task.hasScan() ? segments.listBaseBlocks(file.source()) : List.of())
-                    .setContentHash(file.contentHash());
-            if (file.checksum() instanceof HashCode checksum) {
-                request.setChecksum(checksum.asInt());
-            }
-            task.addFiles(request);
-        }
         return task.setPolicy(batch.getFirst().source().policy().text())
                 .setWriterTag(writerTag)
                 .build();

@@ -1,7 +1,9 @@
 package dev.cordon.protocol;
 
 import com.google.common.hash.Hashing;
+import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.task.JobPlan;
+import java.util.List;
 
 /** The names by which the scheduler and the trusted workers refer to cached map results. */
 public final class CacheNames {
@@ -25,10 +27,22 @@ public final class CacheNames {
                         + (plan.getReducerDecomposed() ? "-combined" : "-ordered");
     }
 
-    public static long hashSplit(long fileVersion, long start) {
+    /** Names a file's content and table. A relabeling under the same policy changes neither. */
+    public static String describeContent(FileEntry file) {
+        return file.hasTable() && !file.getContentHash().isEmpty()
+                ? List.of(
+                                file.getContentHash(),
+                                file.getTable().getPolicyHash(),
+                                file.getTable().getEncoding())
+                        .toString()
+                : List.of(file.getVersion()).toString();
+    }
+
+    public static long hashSplit(FileEntry file, long start) {
         return Hashing.murmur3_128()
                 .newHasher()
-                .putLong(fileVersion)
+                .putUnencodedChars(describeContent(file))
+                .putUnencodedChars(file.getPath())
                 .putLong(start)
                 .hash()
                 .asLong();

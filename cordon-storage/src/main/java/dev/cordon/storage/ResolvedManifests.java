@@ -25,7 +25,7 @@ public final class ResolvedManifests {
                     .setConversion(file.getConversion())
                     .setConvertedLength(file.getConvertedLength());
             if (file.hasTable()) {
-                summary.setTable(file.getTable());
+                summary.setTable(file.getTable()).setContentHash(file.getContentHash());
                 if (file.getBlocksCount() > 0
                         && file.getBlocks(0).getRowCount() > 0
                         && sampledTables.add(file.getTable())) {

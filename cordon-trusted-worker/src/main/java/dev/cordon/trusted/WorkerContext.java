@@ -27,6 +27,7 @@ public final class WorkerContext implements AutoCloseable {
     private final List<Runnable> startActions = new ArrayList<>();
     private final List<Runnable> recoveryActions = new ArrayList<>();
     private final List<Runnable> stopActions = new ArrayList<>();
+    private final List<Runnable> reconciliationActions = new ArrayList<>();
     private final List<PurgeAction> purgeActions = new ArrayList<>();
     private final List<IncarnationAction> incarnationActions = new ArrayList<>();
     private volatile BooleanSupplier isDiskStalled = () -> false;
@@ -86,6 +87,15 @@ public final class WorkerContext implements AutoCloseable {
     /** Runs {@code action} when an embedded worker is closed. A worker process is killed instead. */
     public void addStopAction(Runnable action) {
         stopActions.add(action);
+    }
+
+    /** Runs {@code action} after each comparison of the stored blobs with the catalog. */
+    public void addReconciliationAction(Runnable action) {
+        reconciliationActions.add(action);
+    }
+
+    public void runReconciliationActions() {
+        reconciliationActions.forEach(Runnable::run);
     }
 
     public void addPurgeAction(PurgeAction action) {

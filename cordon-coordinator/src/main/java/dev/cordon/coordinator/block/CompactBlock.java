@@ -39,7 +39,7 @@ public class CompactBlock {
     }
 
     public final Block toBlock() {
-        return toBlock(replicas);
+        return toBlock(getReplicas());
     }
 
     public final Block toBlock(List<String> listedReplicas) {
@@ -53,6 +53,7 @@ public class CompactBlock {
                 .setRowCount(rowCount)
                 .setKindValue(kindValue)
                 .addAllReplicas(listedReplicas)
+                .addAllWithdrawnColumns(getWithdrawnColumns())
                 .build();
     }
 
@@ -84,7 +85,16 @@ public class CompactBlock {
         return kindValue == kind.getNumber();
     }
 
-    public final List<String> getReplicas() {
+    /** For a remainder, the ID of the sanitized block with all columns. */
+    public @Nullable BlockId findWithdrawnId() {
+        return null;
+    }
+
+    public List<Integer> getWithdrawnColumns() {
+        return List.of();
+    }
+
+    public List<String> getReplicas() {
         return replicas;
     }
 

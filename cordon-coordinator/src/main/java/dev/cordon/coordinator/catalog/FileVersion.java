@@ -3,16 +3,25 @@ package dev.cordon.coordinator.catalog;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Lists;
+import dev.cordon.coordinator.block.BlockId;
+import dev.cordon.coordinator.block.CompactBlock;
+import dev.cordon.protocol.catalog.WithdrawnBlock;
 import dev.cordon.protocol.cataloglog.RetiredFile;
+import dev.cordon.protocol.files.BlockRemainder;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.files.Table;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.apache.hadoop.util.CrcComposer;
 import org.apache.hadoop.util.DataChecksum;
+import org.jspecify.annotations.Nullable;
 
 /** One version of a file. Compared by identity. */
 final class FileVersion implements PathNode {
@@ -147,13 +156,53 @@ final class FileVersion implements PathNode {
         metadata = metadata.toBuilder().setHasUnconfirmedPolicy(true).build();
     }
 
-    void addWithdrawnIds(List<String> sanitizedIds) {
+    /** As {@link #getBlocks}, with each remainder in place of its withdrawn block. */
+    List<? extends CompactBlock> listRemainingBlocks() {
+        if (metadata.getRemaindersByWithdrawnIdCount() == 0) {
+            return blocks;
+        }
+        return blocks.stream()
+                .<CompactBlock>map(block -> findRemainder(block) instanceof BlockRemainder remainder
+                        ? new RemainderBlock(block, remainder)
+                        : block)
+                .toList();
+    }
+
+    @Nullable
+    BlockRemainder findRemainder(StoredBlock block) {
+        return metadata.getRemaindersByWithdrawnIdMap().get(Objects.toString(block.findSanitizedId(), ""));
+    }
+
+    /** No withdrawn column returns, whatever the order in which concurrent searches report. */
+    void withdrawBlocks(Collection<WithdrawnBlock> withdrawals) {
         Set<String> withdrawnIds = new LinkedHashSet<>(metadata.getWithdrawnIdsList());
-        withdrawnIds.addAll(sanitizedIds);
+        Map<String, BlockRemainder> remainders = new TreeMap<>(metadata.getRemaindersByWithdrawnIdMap());
+        for (WithdrawnBlock withdrawal : withdrawals) {
+            BlockRemainder requested = withdrawal.getRemainder();
+            boolean isFirst = withdrawnIds.add(withdrawal.getSanitizedId());
+            if (BlockId.tryParse(requested.getSanitizedId()) == null) {
+                remainders.remove(withdrawal.getSanitizedId());
+            } else if (isFirst) {
+                remainders.put(withdrawal.getSanitizedId(), requested);
+            } else {
+                remainders.computeIfPresent(
+                        withdrawal.getSanitizedId(), (_, current) -> findSmallerRemainder(current, requested));
+            }
+        }
         metadata = metadata.toBuilder()
                 .clearWithdrawnIds()
                 .addAllWithdrawnIds(withdrawnIds)
+                .clearRemaindersByWithdrawnId()
+                .putAllRemaindersByWithdrawnId(remainders)
                 .build();
+    }
+
+    /** Returns null if each has a column that the other withdraws. */
+    private static @Nullable BlockRemainder findSmallerRemainder(BlockRemainder first, BlockRemainder second) {
+        if (first.getWithdrawnColumnsList().containsAll(second.getWithdrawnColumnsList())) {
+            return first;
+        }
+        return second.getWithdrawnColumnsList().containsAll(first.getWithdrawnColumnsList()) ? second : null;
     }
 
     void addPins(int count) {

@@ -426,9 +426,7 @@ final class Namespace {
                 Multimaps.index(request.getBlocksList(), WithdrawnBlock::getFileVersion);
         for (FileVersion file : listVersions(ROOT)) {
             if (blocksByVersion.containsKey(file.getVersion())) {
-                file.addWithdrawnIds(blocksByVersion.get(file.getVersion()).stream()
-                        .map(WithdrawnBlock::getSanitizedId)
-                        .toList());
+                file.withdrawBlocks(blocksByVersion.get(file.getVersion()));
                 changedFiles.add(file);
             }
         }

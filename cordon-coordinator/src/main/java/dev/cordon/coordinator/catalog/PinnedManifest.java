@@ -43,7 +43,7 @@ final class PinnedManifest {
                     ? file.getMetadata()
                     : file.getMetadata().toBuilder().setPath(input.getPath()).build();
             filesByPath.put(input.getPath(), file);
-            files.add(new CompactFile(metadata, file.getBlocks()));
+            files.add(new CompactFile(metadata, file.listRemainingBlocks()));
         }
         summarizedPaths = StoredJobs.summarizeInputPaths(manifest.getFiles());
     }
@@ -89,7 +89,7 @@ final class PinnedManifest {
         return summarizedPaths;
     }
 
-    /** In the manifest's order and with its paths. Holds are those of the first job's submission. */
+    /** In the manifest's order and with its paths. Holds and withdrawals are those of the first job's submission. */
     List<CompactFile> getFiles() {
         return files;
     }

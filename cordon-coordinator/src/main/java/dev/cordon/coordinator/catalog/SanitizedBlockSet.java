@@ -7,10 +7,13 @@ import com.google.common.collect.SetMultimap;
 import dev.cordon.coordinator.SanitizedBlockListener.SanitizedBlock;
 import dev.cordon.coordinator.block.BlockId;
 import dev.cordon.coordinator.block.BlockIdMap;
+import dev.cordon.protocol.files.BlockRemainder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -24,9 +27,21 @@ final class SanitizedBlockSet {
     /** Several files may hold the same block. */
     private final SetMultimap<BlockId, Source> spareSources = LinkedHashMultimap.create();
 
-    private record Source(FileVersion file, int blockIndex, long firstRow) {
+    /** A file's metadata no longer names a remainder that a later withdrawal has replaced. */
+    private final Map<FileVersion, Map<Source, BlockId>> remainderSourcesByFile = new HashMap<>();
+
+    private record Source(
+            FileVersion file,
+            int blockIndex,
+            long firstRow,
+            @Nullable BlockRemainder remainder) {
         SanitizedBlock toBlock() {
-            return new SanitizedBlock(file.getBlocks().get(blockIndex), file.getMetadata(), blockIndex, firstRow);
+            StoredBlock stored = file.getBlocks().get(blockIndex);
+            return new SanitizedBlock(
+                    remainder == null ? stored : new RemainderBlock(stored, remainder),
+                    file.getMetadata(),
+                    blockIndex,
+                    firstRow);
         }
     }
 
@@ -71,8 +86,17 @@ final class SanitizedBlockSet {
 
     private void updateSources(FileVersion file) {
         Set<String> withdrawnIds = Set.copyOf(file.getMetadata().getWithdrawnIdsList());
+        Map<Source, BlockId> remainderSources = new LinkedHashMap<>();
         forEachSource(file, (sanitizedId, source) -> {
-            if (file.isReleased() && (withdrawnIds.isEmpty() || !withdrawnIds.contains(sanitizedId.toString()))) {
+            boolean isCurrent = source.remainder() == null
+                    ? withdrawnIds.isEmpty() || !withdrawnIds.contains(sanitizedId.toString())
+                    : Objects.equals(
+                            source.remainder(),
+                            file.findRemainder(file.getBlocks().get(source.blockIndex())));
+            if (file.isReleased() && isCurrent) {
+                if (source.remainder() != null) {
+                    remainderSources.put(source, sanitizedId);
+                }
                 Source known = sourcesBySanitizedId.findValue(sanitizedId);
                 if (known == null) {
                     sourcesBySanitizedId.setValue(sanitizedId, source);
@@ -86,14 +110,23 @@ final class SanitizedBlockSet {
                 sourcesBySanitizedId.setValue(sanitizedId, spare);
             }
         });
+        remainderSourcesByFile.compute(file, (_, _) -> remainderSources.isEmpty() ? null : remainderSources);
     }
 
-    private static void forEachSource(FileVersion file, BiConsumer<BlockId, Source> action) {
+    /** Gives the file's blocks and remainders, and the remainders that it had at its last update. */
+    private void forEachSource(FileVersion file, BiConsumer<BlockId, Source> action) {
+        remainderSourcesByFile.getOrDefault(file, Map.of()).forEach((source, id) -> action.accept(id, source));
+        boolean hasRemainders = file.getMetadata().getRemaindersByWithdrawnIdCount() > 0;
         long firstRow = 0;
         for (int blockIndex = 0; blockIndex < file.getBlocks().size(); blockIndex++) {
             StoredBlock block = file.getBlocks().get(blockIndex);
             if (block.findSanitizedId() instanceof BlockId sanitizedId) {
-                action.accept(sanitizedId, new Source(file, blockIndex, firstRow));
+                action.accept(sanitizedId, new Source(file, blockIndex, firstRow, null));
+                if (hasRemainders && file.findRemainder(block) instanceof BlockRemainder remainder) {
+                    action.accept(
+                            BlockId.parse(remainder.getSanitizedId()),
+                            new Source(file, blockIndex, firstRow, remainder));
+                }
                 firstRow += block.getRowCount();
             }
         }

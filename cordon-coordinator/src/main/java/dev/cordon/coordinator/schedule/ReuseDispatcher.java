@@ -285,8 +285,7 @@ final class ReuseDispatcher {
     private static SlicesByHash indexSplits(ScheduledJob job) {
         return new SlicesByHash(job.spec.getSplitsCount(), index -> {
             Split split = job.spec.getSplits(index);
-            return CacheNames.hashSplit(
-                    job.inputs.get(split.getFileIndex()).metadata().getVersion(), split.getStart());
+            return CacheNames.hashSplit(job.inputs.get(split.getFileIndex()).metadata(), split.getStart());
         });
     }
 }

@@ -7,10 +7,12 @@ import dev.cordon.coordinator.ClusterCatalog;
 import dev.cordon.coordinator.CoordinatorContext;
 import dev.cordon.coordinator.JobCatalog;
 import dev.cordon.coordinator.SanitizedBlockListener;
+import dev.cordon.coordinator.block.BlockId;
 import dev.cordon.coordinator.catalog.RecoverySettings;
 import dev.cordon.coordinator.untrusted.PoolCatalog.ExpectedBlock;
 import dev.cordon.protocol.cataloglog.JobLinkBytes;
 import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.files.BlockRemainder;
 import dev.cordon.protocol.files.ColumnClass;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.files.TableColumn;
@@ -30,6 +32,8 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a {@link PoolThread} to the replicated catalog. */
@@ -117,12 +121,16 @@ public final class CatalogAdapter implements PoolCatalog, SanitizedBlockListener
                         .setBlockIndex(source.blockIndex())
                         .setFirstRow(source.firstRow())
                         .setRowCount(source.block().getRowCount())
-                        .addAllColumns(file.getTable().getColumnsList().stream()
+                        .addAllColumns(IntStream.range(0, file.getTable().getColumnsCount())
+                                .filter(index ->
+                                        !source.block().getWithdrawnColumns().contains(index))
+                                .mapToObj(file.getTable()::getColumns)
                                 .filter(column -> column.getColumnClass() != ColumnClass.COLUMN_CLASS_SENSITIVE)
                                 .map(TableColumn::getName)
                                 .toList())
                         .setPolicyHash(file.getTable().getPolicyHash())
-                        .setUser(file.getOwner()))
+                        .setUser(file.getOwner())
+                        .setWithdrawnId(source.block().findWithdrawnId() instanceof BlockId id ? id.toString() : ""))
                 .build();
     }
 
@@ -135,8 +143,9 @@ public final class CatalogAdapter implements PoolCatalog, SanitizedBlockListener
     @Override
     public List<String> listSanitizedIds(List<String> paths) throws IOException {
         return client.findFiles(paths, true).values().stream()
-                .flatMap(file -> file.getBlocksList().stream())
-                .map(Block::getSanitizedId)
+                .flatMap(file -> Stream.concat(
+                        file.getBlocksList().stream().map(Block::getSanitizedId),
+                        file.getRemaindersByWithdrawnIdMap().values().stream().map(BlockRemainder::getSanitizedId)))
                 .toList();
     }
 

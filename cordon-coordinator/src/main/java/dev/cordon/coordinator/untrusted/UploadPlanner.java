@@ -76,7 +76,7 @@ final class UploadPlanner {
             residency.forgetBlock(upload.getSanitizedId());
             if (findUpload.apply(upload.getSanitizedId()) instanceof BlockUpload outdated) {
                 LOGGER.warn(
-                        "Block {} of {} holds a value that was labeled later, and stays in the trusted pool until 'cordon relabel'",
+                        "Block {} of {} holds a value that was labeled later, whose column stays in the trusted pool until 'cordon relabel'",
                         outdated.getOrigin().getBlockIndex(),
                         outdated.getOrigin().getPath());
             }

@@ -50,6 +50,9 @@ public final class OriginalBlock implements OriginalView {
     private final int fileBytes;
     private final StoredBytes sanitizedBytes;
     private final SanitizedBlock sanitized;
+    /** {@link #sanitized}, less its withdrawn columns. */
+    private SanitizedBlock released;
+
     private final StoredBytes layoutBytes;
     private final ColumnTable table;
     private final boolean hasIrregularRow;
@@ -65,6 +68,7 @@ public final class OriginalBlock implements OriginalView {
         fileBytes = header[2];
         sanitizedBytes = reader.takeSlice(header[3]);
         sanitized = SanitizedBlock.open(sanitizedBytes);
+        released = sanitized;
         layoutBytes = reader.takeSlice(header[4]);
         table = new ColumnTable(reader.takeRest());
         columns = new ColumnVector[sanitized.getColumnCount()];
@@ -86,14 +90,20 @@ public final class OriginalBlock implements OriginalView {
         return open(StoredBytes.of(MemorySegment.ofArray(bytes)));
     }
 
+    /** Removes columns from the sanitized view and bytes, and from nothing else. Returns this block. */
+    public OriginalBlock withdrawColumns(List<Integer> columnIndexes) {
+        released = released.withdrawColumns(columnIndexes);
+        return this;
+    }
+
     /** The only bytes of the block that may leave the trusted pool. */
     public byte[] readSanitizedBytes() {
-        return sanitizedBytes.read().toArray(ValueLayout.JAVA_BYTE);
+        return released.equals(sanitized) ? sanitizedBytes.read().toArray(ValueLayout.JAVA_BYTE) : released.copyBytes();
     }
 
     @Override
     public BlockView getSanitizedView() {
-        return sanitized;
+        return released;
     }
 
     @Override

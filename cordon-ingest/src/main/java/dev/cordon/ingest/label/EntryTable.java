@@ -52,7 +52,7 @@ final class EntryTable {
     }
 
     /** Writes every byte first, since on a full disk a store into a sparse mapping ends the process. */
-    private static MemorySegment mapSlots(Path directory, long slotBytes) throws IOException {
+    static MemorySegment mapSlots(Path directory, long slotBytes) throws IOException {
         try (FileChannel channel = openTemporaryFile(directory)) {
             byte[] zeros = new byte[1 << 20];
             while (channel.size() < slotBytes) {

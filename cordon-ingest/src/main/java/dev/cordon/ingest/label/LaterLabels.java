@@ -17,9 +17,12 @@ import dev.cordon.ingest.table.Schema;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Searches a sanitized block for values that entered the dictionary after the {@link Labeler} read its records. */
@@ -36,7 +39,7 @@ public final class LaterLabels {
     /** The values and names within the array, object or entries of the JSON field that was read last. */
     private final List<String> nestedTexts = new ArrayList<>();
 
-    private LaterLabels(
+    LaterLabels(
             BlockView sanitized,
             Schema schema,
             Dictionary dictionary,
@@ -56,26 +59,40 @@ public final class LaterLabels {
             Schema schema,
             Dictionary dictionary) {
         LaterLabels search = new LaterLabels(sanitized, schema, dictionary, originalColumns);
-        for (int columnIndex = 0; columnIndex < sanitized.getColumnCount(); columnIndex++) {
-            if (!sanitized.getFacts(columnIndex).alwaysWithheld()
-                    && !schema.isStructure(columnIndex)
-                    && search.occurInColumn(sanitized.getColumn(columnIndex), columnIndex, sanitized.getRowCount())) {
-                return true;
-            }
-        }
-        return false;
+        BitSet rows = new BitSet();
+        rows.set(0, sanitized.getRowCount());
+        return listSearchedColumns(sanitized, schema)
+                .anyMatch(column -> search.occurInRows(sanitized.getColumn(column), column, rows, _ -> {}));
     }
 
-    /** Searches a repeated field once, unless it holds an own value of some subject. */
-    private boolean occurInColumn(ColumnVector vector, int column, int rowCount) {
-        BitSet withheldRows = BitSet.valueOf(vector.getWithheldBits());
+    public static IntStream listSearchedColumns(BlockView sanitized, Schema schema) {
+        return IntStream.range(0, sanitized.getColumnCount())
+                .filter(column -> !sanitized.getFacts(column).alwaysWithheld() && !schema.isStructure(column));
+    }
+
+    /**
+     * Searches a repeated field once, unless it holds an own value of some subject.
+     *
+     * @param rowListener is called before the dictionary is read for a row, with the first of {@code rows} that has the
+     *     same dictionary code. Each search must read all entries that its result depends on; see {@link TokenIndex}.
+     */
+    boolean occurInRows(ColumnVector vector, int column, BitSet rows, IntConsumer rowListener) {
+        BitSet visibleRows = (BitSet) rows.clone();
+        visibleRows.andNot(BitSet.valueOf(vector.getWithheldBits()));
         int[] codes = vector.getDictionarySize() > 0 ? vector.getCodes() : null;
+        int[] firstRows = new int[vector.getDictionarySize()];
+        Arrays.fill(firstRows, -1);
         BitSet cleanCodes = new BitSet();
-        for (int row = withheldRows.nextClearBit(0); row < rowCount; row = withheldRows.nextClearBit(row + 1)) {
+        for (int row = visibleRows.nextSetBit(0); row >= 0; row = visibleRows.nextSetBit(row + 1)) {
             if (codes != null && cleanCodes.get(codes[row])) {
                 continue;
             }
-            if (occurInField(vector, row, column, Subject.ANY)) {
+            boolean isRepeated = codes != null && firstRows[codes[row]] >= 0;
+            if (codes != null && !isRepeated) {
+                firstRows[codes[row]] = row;
+            }
+            rowListener.accept(codes == null ? row : firstRows[codes[row]]);
+            if (isRepeated || occurInField(vector, row, column, Subject.ANY)) {
                 if (occurInField(vector, row, column, readSubject(row))) {
                     return true;
                 }

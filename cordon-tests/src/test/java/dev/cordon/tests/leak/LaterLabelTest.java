@@ -8,9 +8,13 @@ import dev.cordon.provision.ClusterDirectory;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.tests.CommandResult;
 import dev.cordon.tests.TestCluster;
+import dev.cordon.tests.TestJars;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(900)
 class LaterLabelTest {
     @Test
-    void waitingBlockStaysInsideUntilItIsRelabeled(@TempDir Path directory) throws IOException, InterruptedException {
+    void columnOfAWaitingBlockStaysInsideUntilItIsRelabeled(@TempDir Path directory) throws IOException {
         Files.writeString(
                 directory.resolve("policy.yaml"),
                 "format: csv\ncolumns: {name: sensitive, ward: public, note: scan}\n");
@@ -34,15 +38,65 @@ class LaterLabelTest {
             cordon.run("ingest", "--policy", "policy.yaml", "later.csv", "/data")
                     .assertSuccess();
             cordon.run("link", "open").assertSuccess();
-            while (!Long.valueOf(0).equals(cordon.getCluster().getStatus().blocksPendingUpload())) {
-                Thread.sleep(100);
-            }
-            assertThat(cordon.run("audit").assertSuccess().output())
-                    .contains("/data/clean.csv", "/data/later.csv")
-                    .doesNotContain("/data/note.csv", "/data/ward.csv");
+            cordon.run("ingest", "--wait", "--policy", "policy.yaml", "first", "/data")
+                    .assertSuccess();
+            assertThat(inspectUntrustedNode(cordon))
+                    .contains("east", "fine", "met nobody", "north")
+                    .doesNotContainIgnoringCase("quentin")
+                    .doesNotContain("today");
 
-            cordon.run("relabel", "--wait", "/data").assertSuccess();
-            assertThat(cordon.run("audit").assertSuccess().output()).contains("/data/note.csv", "/data/ward.csv");
+            assertThat(cordon.run("relabel", "--wait", "/data").assertSuccess().output())
+                    .containsPattern("/data/note.csv: .* some of its columns left at")
+                    .containsPattern("/data/ward.csv: .* some of its columns left at")
+                    .doesNotContain("it left at");
+            assertThat(inspectUntrustedNode(cordon)).contains("east", "fine").doesNotContainIgnoringCase("quentin");
+
+            checkJobsAfterWithdrawals(cordon, directory);
+        }
+    }
+
+    /** Each job equals the reference, and only one that reads a withdrawn column maps its rows inside. */
+    private static void checkJobsAfterWithdrawals(TestCluster cordon, Path directory) throws IOException {
+        Files.writeString(
+                directory.resolve("visits.yaml"), "{format: csv, default: public, columns: {name: sensitive}}");
+        Path visits = Files.createDirectories(directory.resolve("visits"));
+        Files.writeString(
+                visits.resolve("visits.csv"),
+                IntStream.range(0, 600)
+                        .mapToObj(row -> "Di,W%d,P%05d,U%05d\n".formatted(row % 3, row % 7, row % 5))
+                        .collect(Collectors.joining("", "name,ward,provider,unit\n", "")));
+        Path jar = TestJars.writeJar(directory.resolve("counts.jar"), ColumnCounts.class);
+        cordon.run("ingest", "--wait", "--policy", "visits.yaml", "visits", "/visits")
+                .assertSuccess();
+        for (String labeled : List.of("P00003", "U00002")) {
+            Files.writeString(directory.resolve(labeled + ".csv"), "name,ward,note\n" + labeled + ",north,new\n");
+            cordon.run("ingest", "--wait", labeled + ".csv", "/data").assertSuccess();
+            cordon.run("ingest", "--wait", "visits", "/visits").assertSuccess();
+            assertThat(inspectUntrustedNode(cordon)).contains("W2").doesNotContain("P00003", labeled);
+            for (int column = 1; column <= 3; column++) {
+                String output = "out-" + labeled + "-" + column;
+                cordon.run(
+                                "jar",
+                                "--placement=untrusted",
+                                jar,
+                                ColumnCounts.class.getName(),
+                                "/visits",
+                                "/" + output,
+                                column)
+                        .assertSuccess();
+                cordon.run("jar", "--reference", jar, ColumnCounts.class.getName(), visits, output, column)
+                        .assertSuccess();
+                assertThat(cordon.run("fs", "-cat", "/" + output + "/part-r-00000")
+                                .assertSuccess()
+                                .output())
+                        .isEqualTo(Files.readString(directory.resolve(output + "/part-r-00000")));
+                if (column == 1) {
+                    assertThat(cordon.run("job", "report", "--json", labeled.startsWith("P") ? 1 : 4)
+                                    .assertSuccess()
+                                    .output())
+                            .contains("\"rows_mapped_untrusted\" : 600");
+                }
+            }
         }
     }
 

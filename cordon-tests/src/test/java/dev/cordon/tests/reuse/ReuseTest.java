@@ -186,6 +186,11 @@ class ReuseTest {
                 }
             }
             case POLICY_AND_RENAME -> {
+                cordon.run("relabel", "/data").assertSuccess();
+                Map<String, JobReport> reports = runNight(placement);
+                for (String name : List.of("fold", "replayed", "whole")) {
+                    assertMappedRows(reports, name, 0);
+                }
                 cordon.run("relabel", "--policy=strict.yaml", "/data/n.csv").assertSuccess();
                 cordon.run("fs", "-mv", "/data/o.csv", "/data/z.csv").assertSuccess();
                 assertMappedRows(runNight(placement), "fold", 2 * (ROWS_PER_FILE + 1));

@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -333,6 +335,41 @@ class DictionaryChangeTest {
 
         ingest("/witness/3", policy, header + "x,Wilma Witness,\n");
         assertThat(isSecondFieldWithheld("/witness/3")).isTrue();
+    }
+
+    @Test
+    void aReplacementAndARelabelKeepTheBlobsOfUnchangedBlocks() throws IOException {
+        String policy = "{format: csv, block_megabytes: 1, columns: {visit: public, note: scan}}";
+        String content = IntStream.range(0, 30_000)
+                .mapToObj(row -> "v" + row + ",fine\n")
+                .collect(Collectors.joining("", "visit,note\n", ""));
+        ingest("/kept", policy, content);
+        List<String> original = listBlobIds("/kept");
+        assertThat(original).hasSizeGreaterThan(2);
+
+        String corrected = content.replace("v29999,fine", "v29999,met Kendra Kept");
+        ingest("/kept", policy, corrected);
+        List<String> replaced = listBlobIds("/kept");
+        ingest("/kept-names", NAMES, "name,ward\nKendra Kept,x\n");
+        relabel("/kept", null);
+
+        for (List<String> later : List.of(replaced, listBlobIds("/kept"))) {
+            assertThat(later.subList(0, later.size() - 1)).isEqualTo(original.subList(0, original.size() - 1));
+        }
+        assertThat(List.of(
+                        original.getLast(),
+                        replaced.getLast(),
+                        listBlobIds("/kept").getLast()))
+                .doesNotHaveDuplicates();
+        assertThat(cluster.readFile(cluster.catalog.getFile("/kept")))
+                .asString(UTF_8)
+                .isEqualTo(corrected);
+    }
+
+    private static List<String> listBlobIds(String path) throws IOException {
+        return cluster.catalog.getFile(path).getBlocksList().stream()
+                .map(Block::getBlobId)
+                .toList();
     }
 
     @Test

@@ -96,6 +96,7 @@ final class ReplicaReconciler {
         }
         boolean areSettled = settleBlobs(unassignedIds);
         context.runPurgeActions();
+        context.runReconciliationActions();
         if (Collections.disjoint(earlierIds, unassignedIds)) {
             earlierBlobs.clearBlobIds(earlierIds);
         }

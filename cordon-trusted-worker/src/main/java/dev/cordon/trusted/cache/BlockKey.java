@@ -27,10 +27,10 @@ public record BlockKey(HashCode digest, long originalHash, long sanitizedHash) {
 
     /** As {@link #create}, for the split of {@code file} at {@code start}. */
     public static BlockKey createForSplit(FileEntry file, long start, List<?> inputs) {
-        long hash = CacheNames.hashSplit(file.getVersion(), start);
+        long hash = CacheNames.hashSplit(file, start);
         // A catalog that is restored from a backup assigns some versions again.
         HashCode content = Hashing.sha256()
-                .hashUnencodedChars(List.of(file.getVersion(), start, file.getModifiedMillis(), file.getContentHash())
+                .hashUnencodedChars(List.of(CacheNames.describeContent(file), start, file.getModifiedMillis())
                         .toString());
         return new BlockKey(digestInputs(content, inputs), hash, hash);
     }

@@ -7,11 +7,13 @@ import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.catalog.WithdrawnBlock;
 import dev.cordon.protocol.catalog.WorkerStatus;
 import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.files.BlockRemainder;
 import dev.cordon.protocol.files.ColumnClass;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.ingest.IngestServiceGrpc;
 import dev.cordon.protocol.ingest.SearchBlocksRequest;
+import dev.cordon.protocol.ingest.SelectBlocksRequest;
 import dev.cordon.protocol.ingest.WithdrawOutdatedBlocksResponse;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.Role;
@@ -47,8 +49,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Whenever the dictionary has changed, has the workers search the released blocks for its values, and withdraws those
- * that show one. The first live worker leads the search; if two do, they only repeat work. A block that is published
+ * Whenever the dictionary has changed, has the workers search the released blocks for its values, and withdraws the
+ * columns that show one. A block's first search, after its ingest, builds its index. The first live worker leads the search; if two do, they only repeat work. A block that is published
  * during a search is checked before its upload instead.
  */
 final class BlockWithdrawal {
@@ -61,6 +63,7 @@ final class BlockWithdrawal {
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
     private static final int BLOCKS_PER_CALL = 8;
+    private static final int BLOCKS_PER_SELECTION = 1024;
     /** Each worker with a replica, and one more. */
     private static final int MAX_WORKERS_PER_BLOCK = Replication.TARGET_REPLICA_COUNT + 1;
     /** While a job runs, a search pauses for this many times as long as it worked. */
@@ -73,14 +76,24 @@ final class BlockWithdrawal {
     private final ScheduledExecutorService leader = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("block-withdrawal").factory());
 
-    /** Spares a search that follows a failed one the blocks that are done. */
-    private final Set<WithdrawnBlock> searchedBlocks = ConcurrentHashMap.newKeySet();
+    /** The blocks that are done for one version of the dictionary. */
+    private final Set<TargetKey> searchedBlocks = ConcurrentHashMap.newKeySet();
 
     private String searchedBlocksVersion = "";
 
-    private record Target(Block block, WithdrawnBlock id) {}
+    private record Target(Block block, WithdrawnBlock id) {
+        /** Two blocks of a file may have one sanitized ID, but other subjects. */
+        TargetKey getKey() {
+            return new TargetKey(id.getFileVersion(), block.getBlobId());
+        }
+    }
 
-    private record Destination(Table table, String workerId) {}
+    private record TargetKey(long fileVersion, String blobId) {}
+
+    private record Batch(Destination destination, List<Target> targets) {}
+
+    /** @param isIndexing whether the blocks were sanitized against the current dictionary, and only lack an index */
+    private record Destination(Table table, String workerId, boolean isIndexing) {}
 
     BlockWithdrawal(WorkerContext context) {
         transport = context.getTransport();
@@ -146,17 +159,22 @@ final class BlockWithdrawal {
     private WithdrawOutdatedBlocksResponse searchBlocks() throws IOException, ExecutionException, InterruptedException {
         List<String> statePaths = catalog.listFilePaths(DictionaryPaths.STATE);
         List<FileEntry> files = catalog.listReleasedFiles();
-        if (!isSearched(statePaths)) {
-            String version = DictionaryPaths.computeVersion(statePaths);
-            if (!version.equals(searchedBlocksVersion)) {
-                searchedBlocks.clear();
-                searchedBlocksVersion = version;
-            }
-            if (searchFiles(files, version, DictionaryPaths.computeIndexHash(statePaths))) {
-                files = catalog.listReleasedFiles();
-            }
-            catalog.putSetting(SEARCHED_VERSION_SETTING, ByteString.copyFromUtf8(version));
+        boolean isSearched = isSearched(statePaths);
+        String version = DictionaryPaths.computeVersion(statePaths);
+        if (!version.equals(searchedBlocksVersion)) {
             searchedBlocks.clear();
+            searchedBlocksVersion = version;
+        }
+        List<FileEntry> searchedFiles = files.stream()
+                .filter(file ->
+                        !isSearched || file.getTable().getDictionaryVersion().equals(version))
+                .toList();
+        if (!DictionaryPaths.needsUpgrade(statePaths)
+                && searchFiles(searchedFiles, version, DictionaryPaths.computeIndexHash(statePaths))) {
+            files = catalog.listReleasedFiles();
+        }
+        if (!isSearched) {
+            catalog.putSetting(SEARCHED_VERSION_SETTING, ByteString.copyFromUtf8(version));
         }
         WithdrawOutdatedBlocksResponse.Builder response =
                 WithdrawOutdatedBlocksResponse.newBuilder().setIsComplete(true);
@@ -170,16 +188,23 @@ final class BlockWithdrawal {
     private boolean searchFiles(List<FileEntry> files, String version, String indexHash)
             throws IOException, ExecutionException, InterruptedException {
         List<String> workerIds = listLiveWorkers();
-        List<Callable<Boolean>> calls = new ArrayList<>();
+        List<Callable<Batch>> selections = new ArrayList<>();
         listTargets(files, version, workerIds)
-                .forEach((destination, targets) -> Lists.partition(targets, BLOCKS_PER_CALL)
-                        .forEach(
-                                batch -> calls.add(() -> searchOnAnyWorker(destination, batch, indexHash, workerIds))));
-        Collections.shuffle(calls);
+                .forEach((destination, targets) -> Lists.partition(targets, BLOCKS_PER_SELECTION)
+                        .forEach(batch -> selections.add(() -> selectTargets(destination, batch, indexHash))));
         int threadCount = Math.max(1, workerIds.size()) * transport.getConfig().threadCount();
         boolean hasWithdrawn = false;
         try (ExecutorService callers =
                 Executors.newFixedThreadPool(threadCount, Thread.ofVirtual().factory())) {
+            Collections.shuffle(selections);
+            List<Callable<Boolean>> calls = new ArrayList<>();
+            for (Future<Batch> selection : callers.invokeAll(selections)) {
+                Batch selected = selection.get();
+                Lists.partition(selected.targets(), BLOCKS_PER_CALL)
+                        .forEach(batch -> calls.add(
+                                () -> searchOnAnyWorker(selected.destination(), batch, indexHash, workerIds)));
+            }
+            Collections.shuffle(calls);
             for (Future<Boolean> result : callers.invokeAll(calls)) {
                 hasWithdrawn |= result.get();
             }
@@ -190,30 +215,69 @@ final class BlockWithdrawal {
     private Map<Destination, List<Target>> listTargets(List<FileEntry> files, String version, List<String> workerIds) {
         Map<Destination, List<Target>> targets = new HashMap<>();
         for (FileEntry file : files) {
-            if (file.getTable().getDictionaryVersion().equals(version)
-                    || file.getTable().getColumnsList().stream()
-                            .allMatch(column -> column.getColumnClass() == ColumnClass.COLUMN_CLASS_SENSITIVE)) {
+            if (file.getTable().getColumnsList().stream()
+                    .allMatch(column -> column.getColumnClass() == ColumnClass.COLUMN_CLASS_SENSITIVE)) {
                 continue;
             }
+            Table table = file.getTable().toBuilder().clearDictionaryVersion().build();
+            boolean isIndexing = file.getTable().getDictionaryVersion().equals(version);
             Set<String> withdrawnIds = Set.copyOf(file.getWithdrawnIdsList());
             for (Block block : file.getBlocksList()) {
                 WithdrawnBlock id = WithdrawnBlock.newBuilder()
                         .setFileVersion(file.getVersion())
                         .setSanitizedId(block.getSanitizedId())
                         .build();
+                BlockRemainder remainder = file.getRemaindersByWithdrawnIdMap().get(block.getSanitizedId());
+                Target target = new Target(
+                        remainder == null
+                                ? block
+                                : block.toBuilder()
+                                        .addAllWithdrawnColumns(remainder.getWithdrawnColumnsList())
+                                        .build(),
+                        id);
                 if (block.getRowCount() > 0
-                        && !withdrawnIds.contains(block.getSanitizedId())
-                        && !searchedBlocks.contains(id)) {
+                        && (remainder != null || !withdrawnIds.contains(block.getSanitizedId()))
+                        && !searchedBlocks.contains(target.getKey())) {
                     String workerId = block.getReplicasList().stream()
                             .filter(workerIds::contains)
                             .findFirst()
                             .orElse(transport.getConfig().id());
-                    targets.computeIfAbsent(new Destination(file.getTable(), workerId), _ -> new ArrayList<>())
-                            .add(new Target(block, id));
+                    targets.computeIfAbsent(new Destination(table, workerId, isIndexing), _ -> new ArrayList<>())
+                            .add(target);
                 }
             }
         }
         return targets;
+    }
+
+    /** Drops the targets in which the worker's index excludes a match. */
+    private Batch selectTargets(Destination destination, List<Target> targets, String indexHash) {
+        SelectBlocksRequest.Builder request =
+                SelectBlocksRequest.newBuilder().setTable(destination.table()).setDictionaryIndexHash(indexHash);
+        targets.forEach(target -> request.addBlocksBuilder()
+                .setBlobId(target.block().getBlobId())
+                .addAllWithdrawnColumns(target.block().getWithdrawnColumnsList()));
+        try {
+            Set<Integer> selectedIndexes = Set.copyOf(
+                    createStub(destination).selectBlocks(request.build()).getBlockIndexesList());
+            List<Target> selected = new ArrayList<>();
+            for (int index = 0; index < targets.size(); index++) {
+                if (selectedIndexes.contains(index)) {
+                    selected.add(targets.get(index));
+                } else {
+                    searchedBlocks.add(targets.get(index).getKey());
+                }
+            }
+            return new Batch(destination, selected);
+        } catch (StatusRuntimeException e) {
+            LOGGER.debug("{} cannot select blocks: {}", destination.workerId(), e.getMessage());
+            return new Batch(destination, targets);
+        }
+    }
+
+    private IngestServiceGrpc.IngestServiceBlockingStub createStub(Destination destination) {
+        return IngestServiceGrpc.newBlockingStub(transport.getChannel(destination.workerId()))
+                .withDeadlineAfter(CALL_TIMEOUT);
     }
 
     /** Repeats a failed batch one block at a time, so that neither a worker nor a block delays the other blocks. */
@@ -223,6 +287,11 @@ final class BlockWithdrawal {
         try {
             return searchBatch(destination, batch, indexHash);
         } catch (StatusRuntimeException failure) {
+            if (destination.isIndexing()) {
+                // The next search builds the indexes.
+                searchedBlocks.addAll(Lists.transform(batch, Target::getKey));
+                return false;
+            }
             List<String> awaitedIds = listAwaitedWorkers();
             List<Target> targets = batch.stream()
                     .map(target -> addLiveWorkers(target, workerIds, awaitedIds))
@@ -234,7 +303,7 @@ final class BlockWithdrawal {
             for (Target target : targets) {
                 hasWithdrawn |= retryBlock(destination, target, indexHash, answers);
             }
-            if (!searchedBlocks.containsAll(Lists.transform(batch, Target::id))) {
+            if (!searchedBlocks.containsAll(Lists.transform(batch, Target::getKey))) {
                 throw failure;
             }
             return hasWithdrawn;
@@ -282,7 +351,7 @@ final class BlockWithdrawal {
                 return false;
             }
             catalog.withdrawBlocks(List.of(target.id()));
-            searchedBlocks.add(target.id());
+            searchedBlocks.add(target.getKey());
             LOGGER.warn(
                     "Withdrew the sanitized block {}, whose original has no intact replica", asked.getSanitizedId());
             return true;
@@ -293,7 +362,7 @@ final class BlockWithdrawal {
                 .toList();
         for (String workerId : candidateIds) {
             try {
-                return searchBatch(new Destination(failed.table(), workerId), List.of(target), indexHash);
+                return searchBatch(new Destination(failed.table(), workerId, false), List.of(target), indexHash);
             } catch (StatusRuntimeException e) {
                 LOGGER.debug("{} cannot search blob {}: {}", workerId, asked.getBlobId(), e.getMessage());
             }
@@ -304,27 +373,31 @@ final class BlockWithdrawal {
     private boolean searchBatch(Destination destination, List<Target> batch, String indexHash)
             throws IOException, InterruptedException {
         Stopwatch searchTime = Stopwatch.createStarted();
-        List<String> outdatedIds = IngestServiceGrpc.newBlockingStub(transport.getChannel(destination.workerId()))
-                .withDeadlineAfter(CALL_TIMEOUT)
+        Map<Integer, BlockRemainder> remaindersByIndex = createStub(destination)
                 .searchBlocks(SearchBlocksRequest.newBuilder()
                         .setTable(destination.table())
                         .addAllBlocks(Lists.transform(batch, Target::block))
                         .setDictionaryIndexHash(indexHash)
                         .build())
-                .getOutdatedSanitizedIdsList();
-        Duration pause = searchTime.elapsed().multipliedBy(PAUSE_RATIO);
-        List<WithdrawnBlock> ids = Lists.transform(batch, Target::id);
-        if (!outdatedIds.isEmpty()) {
-            catalog.withdrawBlocks(ids.stream()
-                    .filter(id -> outdatedIds.contains(id.getSanitizedId()))
-                    .toList());
-            LOGGER.warn("Withdrew the sanitized blocks {}, which show a value that was labeled later", outdatedIds);
+                .getRemaindersByBlockIndexMap();
+        Duration pause = searchTime.elapsed().multipliedBy(destination.isIndexing() ? 0 : PAUSE_RATIO);
+        List<WithdrawnBlock> withdrawals = remaindersByIndex.entrySet().stream()
+                .filter(_ -> !destination.isIndexing())
+                .map(entry -> batch.get(entry.getKey()).id().toBuilder()
+                        .setRemainder(entry.getValue())
+                        .build())
+                .toList();
+        if (!withdrawals.isEmpty()) {
+            catalog.withdrawBlocks(withdrawals);
+            LOGGER.warn(
+                    "Withdrew columns of the sanitized blocks {}, which show a value that was labeled later",
+                    Lists.transform(withdrawals, WithdrawnBlock::getSanitizedId));
         }
-        searchedBlocks.addAll(ids);
+        searchedBlocks.addAll(Lists.transform(batch, Target::getKey));
         while (pause.isPositive() && catalog.getPurgeState().getRunningJobIdsCount() > 0) {
             Thread.sleep(Collections.min(List.of(pause, PAUSE_STEP)));
             pause = pause.minus(PAUSE_STEP);
         }
-        return !outdatedIds.isEmpty();
+        return !withdrawals.isEmpty();
     }
 }

@@ -6,8 +6,6 @@ import dev.cordon.format.BlockLimits;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.block.LabeledRecords;
 import dev.cordon.ingest.block.OriginalBlock;
-import dev.cordon.ingest.label.Dictionary;
-import dev.cordon.ingest.label.LaterLabels;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
 import dev.cordon.protocol.files.Block;
@@ -20,6 +18,8 @@ import dev.cordon.protocol.ingest.RecordBatchHeader;
 import dev.cordon.protocol.ingest.RecordLabels;
 import dev.cordon.protocol.ingest.SearchBlocksRequest;
 import dev.cordon.protocol.ingest.SearchBlocksResponse;
+import dev.cordon.protocol.ingest.SelectBlocksRequest;
+import dev.cordon.protocol.ingest.SelectBlocksResponse;
 import dev.cordon.protocol.ingest.WithdrawOutdatedBlocksRequest;
 import dev.cordon.protocol.ingest.WithdrawOutdatedBlocksResponse;
 import dev.cordon.protocol.node.Role;
@@ -38,7 +38,7 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
     private static final int REQUESTS_PER_THREAD = 8;
 
     private final BlobClient blobs;
-    private final WorkerDictionary dictionary;
+    private final BlockSearch search;
     private final DictionaryMerger merger;
     private final BlockWithdrawal withdrawal;
     private final LocalBlockWriter writer;
@@ -56,10 +56,10 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
 
     private IngestService(WorkerContext context, WorkerDictionary dictionary) {
         blobs = context.getStorage().blobs();
-        this.dictionary = dictionary;
         merger = new DictionaryMerger(context.getStorage(), dictionary.getDirectory());
         withdrawal = new BlockWithdrawal(context);
         writer = new LocalBlockWriter(context, dictionary);
+        search = new BlockSearch(context, dictionary, writer);
         requests = new Semaphore(REQUESTS_PER_THREAD * context.getConfig().threadCount());
     }
 
@@ -67,6 +67,7 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
         context.setBlockDecoder(blob -> OriginalBlock.open(blob).readBytes());
         IngestService service = new IngestService(context, dictionary);
         context.addService(GuardedService.allow(service, Role.ADMINISTRATOR, Role.TRUSTED_WORKER)
+                .withMethodRoles(IngestServiceGrpc.getSelectBlocksMethod(), Role.TRUSTED_WORKER)
                 .withMethodRoles(IngestServiceGrpc.getSearchBlocksMethod(), Role.TRUSTED_WORKER));
         context.addService(GuardedService.allow(new CodeRecheckService(service.blobs, dictionary), Role.COORDINATOR));
         context.addService(GuardedService.allow(new LoadService(context, service.writer), Role.ADMINISTRATOR));
@@ -82,14 +83,19 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
     public StreamObserver<RecordBatch> storeBlock(StreamObserver<Block> response) {
         return new BatchReceiver<>(
                 response,
-                (header, records) ->
-                        writer.storeBlock(new LabeledRecords(records, header.getLabels()), header.getWriterTag()));
+                (header, records) -> writer.storeBlock(
+                        new LabeledRecords(records, header.getLabels()),
+                        header.getEarlierBlocksList(),
+                        header.getWriterTag()));
     }
 
     @Override
     public void joinBlocks(JoinBlocksRequest request, StreamObserver<Block> response) {
         if (admitRequest(response)) {
-            sendResult(response, () -> writer.joinBlocks(request.getPartsList(), request.getWriterTag()));
+            sendResult(
+                    response,
+                    () -> writer.joinBlocks(
+                            request.getPartsList(), request.getEarlierBlocksList(), request.getWriterTag()));
         }
     }
 
@@ -114,19 +120,14 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
     @Override
     public void searchBlocks(SearchBlocksRequest request, StreamObserver<SearchBlocksResponse> response) {
         if (admitRequest(response)) {
-            sendResult(response, () -> {
-                Dictionary current = dictionary.getDictionary(request.getDictionaryIndexHash());
-                Schema schema = Schema.parse(request.getTable());
-                SearchBlocksResponse.Builder result = SearchBlocksResponse.newBuilder();
-                for (Block block : request.getBlocksList()) {
-                    OriginalBlock original = OriginalBlock.open(blobs.readBlob(block));
-                    if (writer.computeOnCore(() ->
-                            LaterLabels.occurIn(original.getSanitizedView(), original::findColumn, schema, current))) {
-                        result.addOutdatedSanitizedIds(block.getSanitizedId());
-                    }
-                }
-                return result.build();
-            });
+            sendResult(response, () -> search.searchBlocks(request));
+        }
+    }
+
+    @Override
+    public void selectBlocks(SelectBlocksRequest request, StreamObserver<SelectBlocksResponse> response) {
+        if (admitRequest(response)) {
+            sendResult(response, () -> search.selectBlocks(request));
         }
     }
 

@@ -11,6 +11,7 @@ import dev.cordon.ingest.label.Dictionary;
 import dev.cordon.ingest.label.Labeler;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.loader.BlockWriter;
+import dev.cordon.loader.EarlierBlocks;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.ingest.RecordLabels;
 import dev.cordon.storage.BlobClient;
@@ -18,6 +19,7 @@ import dev.cordon.trusted.WorkerContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
 
@@ -58,18 +60,19 @@ final class LocalBlockWriter implements BlockWriter {
     }
 
     @Override
-    public Block storeBlock(LabeledRecords block, String writerTag) throws IOException {
-        return writeBlock(computeOnCore(() -> BlockEncoder.encodeBlock(block)), writerTag);
+    public Block storeBlock(LabeledRecords block, List<Block> earlier, String writerTag) throws IOException {
+        return writeBlock(computeOnCore(() -> BlockEncoder.encodeBlock(block)), earlier, writerTag);
     }
 
     @Override
-    public Block joinBlocks(List<Block> parts, String writerTag) throws IOException {
-        return writeBlock(computeOnCore(() -> joinParts(parts)), writerTag);
+    public Block joinBlocks(List<Block> parts, List<Block> earlier, String writerTag) throws IOException {
+        return writeBlock(computeOnCore(() -> joinParts(parts)), earlier, writerTag);
     }
 
     @Override
-    public Block storeBytes(byte[] bytes, String writerTag) throws IOException {
-        return blobs.writeBlob(ByteBuffer.wrap(bytes), writerTag, placementKey);
+    public Block storeBytes(byte[] bytes, List<Block> earlier, String writerTag) throws IOException {
+        Optional<Block> kept = EarlierBlocks.findEqualBlob(blobs, earlier, bytes);
+        return kept.isPresent() ? kept.get() : blobs.writeBlob(ByteBuffer.wrap(bytes), writerTag, placementKey);
     }
 
     <T> T computeOnCore(CallableRaisingIOE<T> step) throws IOException {
@@ -90,8 +93,8 @@ final class LocalBlockWriter implements BlockWriter {
         return joiner.finishBlock();
     }
 
-    private Block writeBlock(EncodedBlock encoded, String writerTag) throws IOException {
-        return storeBytes(encoded.originalBytes(), writerTag).toBuilder()
+    private Block writeBlock(EncodedBlock encoded, List<Block> earlier, String writerTag) throws IOException {
+        return storeBytes(encoded.originalBytes(), earlier, writerTag).toBuilder()
                 .clearLength()
                 .mergeFrom(encoded.block())
                 .build();

@@ -94,7 +94,9 @@ public final class SanitizedBlockService extends SanitizedBlockServiceGrpc.Sanit
 
     private Optional<OriginalBlock> findOriginal(Block block) {
         try {
-            return blobStore.readBlob(block).map(OriginalBlock::open);
+            return blobStore
+                    .readBlob(block)
+                    .map(blob -> OriginalBlock.open(blob).withdrawColumns(block.getWithdrawnColumnsList()));
         } catch (CorruptBlockException e) {
             return Optional.empty();
         }

@@ -6,6 +6,7 @@ import dev.cordon.ingest.label.AllowedWords;
 import dev.cordon.ingest.label.Dictionary;
 import dev.cordon.ingest.label.DictionaryIndex;
 import dev.cordon.ingest.label.DictionarySegment;
+import dev.cordon.ingest.label.DictionaryState;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.storage.DictionaryPaths;
 import dev.cordon.storage.StorageClient;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** This worker's index of the dictionary, brought up to date with the catalog on use. Thread-safe. */
 public final class WorkerDictionary {
+    /** Beyond this, each index of a block is compared whole with the dictionary once. */
+    private static final int MAX_CHANGED_KEYS = 4 << 20;
+
     private final StorageClient storage;
     private final Path directory;
     private final Set<String> indexedPaths = new HashSet<>();
@@ -31,13 +35,22 @@ public final class WorkerDictionary {
     /** Also the files of which a failed load left some entries. */
     private final Set<String> partlyIndexedPaths = new HashSet<>();
 
+    /** As in {@link DictionaryState}. */
+    private final List<long[]> changedKeys = new ArrayList<>();
+
+    private long changedKeyCount;
+    private long epoch;
+    /** Whether a snapshot has the current epoch. Until then no change needs to be recorded. */
+    private boolean isEpochPublished;
+
+    private List<String> allowedWords = List.of();
     private DictionaryIndex index;
     private @Nullable IOException failure;
     private long failureNanos;
     /** Read without the lock, which a load holds for long. */
     private volatile @Nullable Snapshot snapshot;
 
-    private record Snapshot(Dictionary dictionary, String indexHash, boolean needsUpgrade, long listingStartNanos) {}
+    private record Snapshot(DictionaryState state, String indexHash, boolean needsUpgrade, long listingStartNanos) {}
 
     public WorkerDictionary(WorkerContext context) throws IOException {
         storage = context.getStorage();
@@ -52,14 +65,19 @@ public final class WorkerDictionary {
 
     /** Returns the dictionary that {@code expectedHash} names, or a later one. */
     Dictionary getDictionary(String expectedHash) throws IOException {
-        return getSnapshot(known -> known.indexHash().equals(expectedHash)).dictionary();
+        return getState(expectedHash).dictionary();
+    }
+
+    /** As {@link #getDictionary}. */
+    DictionaryState getState(String expectedHash) throws IOException {
+        return getSnapshot(known -> known.indexHash().equals(expectedHash)).state();
     }
 
     /** Returns a dictionary that was current at some time after {@code sinceNanos}, of {@link System#nanoTime}. */
     public Dictionary getDictionarySince(long sinceNanos) throws IOException {
         Snapshot current = getSnapshot(known -> known.listingStartNanos() - sinceNanos > 0);
         verifyUpgraded(current.needsUpgrade());
-        return current.dictionary();
+        return current.state().dictionary();
     }
 
     /** Returns the current dictionary, or empty if nothing was added to it since {@code version}. */
@@ -106,9 +124,16 @@ public final class WorkerDictionary {
         for (List<String> paths = listStatePaths(); ; ) {
             try {
                 indexFiles(DictionaryPaths.selectIndexedPaths(paths));
-                List<String> allowedWords = DictionaryPaths.listAllowedWords(paths);
+                if (!allowedWords.equals(DictionaryPaths.listAllowedWords(paths))) {
+                    allowedWords = DictionaryPaths.listAllowedWords(paths);
+                    startEpoch();
+                }
+                isEpochPublished = true;
                 Snapshot loaded = new Snapshot(
-                        allowedWords.isEmpty() ? index : new AllowedWords(index, allowedWords),
+                        new DictionaryState(
+                                allowedWords.isEmpty() ? index : new AllowedWords(index, allowedWords),
+                                epoch,
+                                List.copyOf(changedKeys)),
                         DictionaryPaths.computeIndexHash(paths),
                         DictionaryPaths.needsUpgrade(paths),
                         startNanos);
@@ -141,13 +166,30 @@ public final class WorkerDictionary {
             List<Block> blocks = spreadReads(storage.catalog().getFile(path).getBlocksList());
             partlyIndexedPaths.add(path);
             for (Block block : blocks) {
-                index = index.addEntries(
-                        DictionarySegment.decode(storage.blobs().readBlob(block))
-                                .entries(),
-                        blocks.size());
+                long[] entries = DictionarySegment.decode(storage.blobs().readBlob(block))
+                        .entries();
+                recordChanges(entries);
+                index = index.addEntries(entries, blocks.size());
             }
             indexedPaths.add(path);
         }
+    }
+
+    private void recordChanges(long[] addedEntries) {
+        if (isEpochPublished) {
+            changedKeys.add(DictionaryState.listChangedKeys(index, addedEntries));
+            changedKeyCount += changedKeys.getLast().length + 1;
+        }
+        if (changedKeyCount > MAX_CHANGED_KEYS) {
+            startEpoch();
+        }
+    }
+
+    private void startEpoch() {
+        epoch++;
+        isEpochPublished = false;
+        changedKeys.clear();
+        changedKeyCount = 0;
     }
 
     /**
@@ -174,6 +216,7 @@ public final class WorkerDictionary {
         if (!Set.copyOf(paths).containsAll(partlyIndexedPaths)) {
             snapshot = null;
             index = new DictionaryIndex(directory);
+            startEpoch();
             indexedPaths.clear();
             partlyIndexedPaths.clear();
         }

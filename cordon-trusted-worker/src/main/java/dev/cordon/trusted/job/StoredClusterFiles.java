@@ -64,7 +64,8 @@ public final class StoredClusterFiles implements ClusterFiles {
 
     @Override
     public OriginalView openOriginal(Block block) throws IOException {
-        OriginalBlock original = OriginalBlock.open(storage.blobs().readBlob(block));
+        OriginalBlock original =
+                OriginalBlock.open(storage.blobs().readBlob(block)).withdrawColumns(block.getWithdrawnColumnsList());
         return block.getKind() == BlockKind.BLOCK_KIND_JOINED
                 ? new JoinedBlock(
                         original,
@@ -81,10 +82,11 @@ public final class StoredClusterFiles implements ClusterFiles {
         }
         BlobRangeReader ranges = new BlobRangeReader(storage.blobs(), block);
         return OriginalBlock.open(new StoredBytes(
-                (offset, length) ->
-                        MemorySegment.ofBuffer(readForJobCode(() -> ranges.readRange(offset, (int) length))),
-                0,
-                block.getStoredBytes()));
+                        (offset, length) ->
+                                MemorySegment.ofBuffer(readForJobCode(() -> ranges.readRange(offset, (int) length))),
+                        0,
+                        block.getStoredBytes()))
+                .withdrawColumns(block.getWithdrawnColumnsList());
     }
 
     @Override

@@ -1,0 +1,142 @@
+package dev.cordon.trusted.ingest;
+
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import dev.cordon.format.SanitizedBlock;
+import dev.cordon.ingest.block.OriginalBlock;
+import dev.cordon.ingest.label.DictionaryState;
+import dev.cordon.ingest.label.IndexMemory;
+import dev.cordon.ingest.label.LaterLabels;
+import dev.cordon.ingest.label.TokenIndex;
+import dev.cordon.ingest.table.Schema;
+import dev.cordon.protocol.catalog.PurgeState;
+import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.files.BlockRemainder;
+import dev.cordon.protocol.files.Table;
+import dev.cordon.protocol.ingest.SearchBlocksRequest;
+import dev.cordon.protocol.ingest.SearchBlocksResponse;
+import dev.cordon.protocol.ingest.SelectBlocksRequest;
+import dev.cordon.protocol.ingest.SelectBlocksResponse;
+import dev.cordon.storage.LocalBlobStore;
+import dev.cordon.storage.StorageClient;
+import dev.cordon.trusted.WorkerContext;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** This worker's part of the search for later labels. It keeps an index of each local block that it has searched. */
+final class BlockSearch {
+    private static final Interner<Table> TABLES = Interners.newWeakInterner();
+
+    private final StorageClient storage;
+    private final LocalBlobStore blobStore;
+    private final WorkerDictionary dictionary;
+    private final LocalBlockWriter cores;
+    private final IndexMemory memory;
+    private final Map<Key, TokenIndex> indexes = new ConcurrentHashMap<>();
+    private volatile long purgeCount;
+
+    /** A relabeling may keep a blob under another policy. */
+    private record Key(String blobId, Table table) {}
+
+    BlockSearch(WorkerContext context, WorkerDictionary dictionary, LocalBlockWriter cores) {
+        storage = context.getStorage();
+        blobStore = context.getBlobStore();
+        this.dictionary = dictionary;
+        this.cores = cores;
+        memory = new IndexMemory(dictionary.getDirectory());
+        context.addPurgeAction(this::erasePurgedIndexes);
+        context.addReconciliationAction(this::eraseDeletedIndexes);
+    }
+
+    SelectBlocksResponse selectBlocks(SelectBlocksRequest request) throws IOException {
+        DictionaryState state = dictionary.getState(request.getDictionaryIndexHash());
+        Table table = TABLES.intern(request.getTable());
+        SelectBlocksResponse.Builder response = SelectBlocksResponse.newBuilder();
+        for (int blockIndex = 0; blockIndex < request.getBlocksCount(); blockIndex++) {
+            Block block = request.getBlocks(blockIndex);
+            TokenIndex index = indexes.get(new Key(block.getBlobId(), table));
+            if (index == null
+                    || !blobStore.hasBlob(block.getBlobId())
+                    || cores.computeOnCore(() -> index.needsSearch(state, block.getWithdrawnColumnsList()))) {
+                response.addBlockIndexes(blockIndex);
+            }
+        }
+        return response.build();
+    }
+
+    SearchBlocksResponse searchBlocks(SearchBlocksRequest request) throws IOException {
+        DictionaryState state = dictionary.getState(request.getDictionaryIndexHash());
+        Table table = TABLES.intern(request.getTable());
+        Schema schema = Schema.parse(table);
+        SearchBlocksResponse.Builder response = SearchBlocksResponse.newBuilder();
+        for (int blockIndex = 0; blockIndex < request.getBlocksCount(); blockIndex++) {
+            Block block = request.getBlocks(blockIndex);
+            OriginalBlock original = OriginalBlock.open(storage.blobs().readBlob(block));
+            Key key = new Key(block.getBlobId(), table);
+            TokenIndex index = indexes.computeIfAbsent(key, _ -> new TokenIndex(memory));
+            List<Integer> matchingColumns = cores.computeOnCore(() -> index.findMatchingColumns(
+                    original.getSanitizedView(), original::findColumn, schema, state, block.getWithdrawnColumnsList()));
+            if (!blobStore.hasBlob(block.getBlobId())) {
+                indexes.remove(key, index);
+                index.erase();
+            }
+            if (!matchingColumns.isEmpty()) {
+                response.putRemaindersByBlockIndex(
+                        blockIndex,
+                        createRemainder(
+                                original,
+                                schema,
+                                Stream.concat(block.getWithdrawnColumnsList().stream(), matchingColumns.stream())
+                                        .sorted()
+                                        .toList()));
+            }
+        }
+        return response.build();
+    }
+
+    private static BlockRemainder createRemainder(OriginalBlock original, Schema schema, List<Integer> columns) {
+        original.withdrawColumns(columns);
+        if (LaterLabels.listSearchedColumns(original.getSanitizedView(), schema)
+                .findAny()
+                .isEmpty()) {
+            return BlockRemainder.getDefaultInstance();
+        }
+        byte[] bytes = original.readSanitizedBytes();
+        return BlockRemainder.newBuilder()
+                .addAllWithdrawnColumns(columns)
+                .setSanitizedId(SanitizedBlock.computeId(bytes))
+                .setSanitizedBytes(bytes.length)
+                .build();
+    }
+
+    /** A purge action precedes the deletion of the purged blobs. */
+    private void erasePurgedIndexes(PurgeState state) throws IOException {
+        if (state.getPurgeCount() != purgeCount && !indexes.isEmpty()) {
+            Set<String> releasedIds = storage.catalog().listReleasedFiles().stream()
+                    .flatMap(file -> file.getBlocksList().stream())
+                    .map(Block::getBlobId)
+                    .collect(Collectors.toSet());
+            retainIndexes(releasedIds::contains);
+        }
+        purgeCount = state.getPurgeCount();
+    }
+
+    /** Erases the indexes of the blobs that this worker no longer has. */
+    private void eraseDeletedIndexes() {
+        retainIndexes(blobStore::hasBlob);
+    }
+
+    private void retainIndexes(Predicate<String> isRetainedBlob) {
+        indexes.forEach((key, index) -> {
+            if (!isRetainedBlob.test(key.blobId()) && indexes.remove(key, index)) {
+                index.erase();
+            }
+        });
+    }
+}
