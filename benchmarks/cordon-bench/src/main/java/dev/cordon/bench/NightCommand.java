@@ -4,6 +4,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.cordon.bench.chaos.Fault;
 import dev.cordon.bench.chaos.KillCosts;
+import dev.cordon.bench.night.DailyCluster;
+import dev.cordon.bench.night.DailyNights;
+import dev.cordon.bench.night.DailyWorkload;
 import dev.cordon.bench.night.Launcher;
 import dev.cordon.bench.night.NightReport;
 import dev.cordon.bench.night.NightResult;
@@ -19,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -138,11 +142,11 @@ final class NightCommand implements Callable<Integer> {
     private @Nullable Path launcherFile;
 
     @Option(
-            names = "--next-days",
+            names = "--days",
             paramLabel = "N",
-            description =
-                    "For warehouse: afterwards runs a night that fills the cache, and then loads N days in turn and runs each one's night with reuse, in the first placement.")
-    private int nextDayCount;
+            description = "For clinic and warehouse: afterwards loads N days in turn, and runs each one's night without"
+                    + " and with reuse, in the first placement.")
+    private int dayCount;
 
     @Option(
             names = "--hadoop-parallel",
@@ -162,20 +166,19 @@ final class NightCommand implements Callable<Integer> {
         if (residentDigests != null && (runningCluster == null || hasNewRows)) {
             throw new ParameterException(command.commandLine(), "--resident needs --cluster, and excludes --new-rows");
         }
-        if (dataOptions.isWarehouse()
+        if (dayCount < 0 || (dayCount > 0 && !dataOptions.isWarehouse() && !dataOptions.isClinic())) {
+            throw new ParameterException(
+                    command.commandLine(), "--days must not be negative, and needs --profile clinic or warehouse");
+        }
+        if ((dataOptions.isWarehouse() || dayCount > 0)
                 && (hasNewRows || runsSecondNight || runningCluster != null || !killTargets.isEmpty())) {
             throw new ParameterException(
                     command.commandLine(),
-                    "--profile warehouse has --next-days, and excludes --new-rows, --second-night, --cluster and --kill");
+                    "--profile warehouse or --days excludes --new-rows, --second-night, --cluster and --kill");
         }
-        if (nextDayCount < 0 || (nextDayCount > 0 && !dataOptions.isWarehouse())) {
+        if (hadoopJobCount < 1 || repeatCount < (dayCount > 0 ? 0 : 1)) {
             throw new ParameterException(
-                    command.commandLine(), "--next-days must not be negative, and needs --profile warehouse");
-        }
-        if (hadoopJobCount < 1 || repeatCount < (nextDayCount > 0 ? 0 : 1)) {
-            throw new ParameterException(
-                    command.commandLine(),
-                    "--hadoop-parallel must be positive, and so must --repeat without --next-days");
+                    command.commandLine(), "--hadoop-parallel must be positive, and so must --repeat without --days");
         }
         Path scratch = Files.createTempDirectory(
                 directory == null ? Path.of(System.getProperty("java.io.tmpdir")) : Files.createDirectories(directory),
@@ -191,10 +194,9 @@ final class NightCommand implements Callable<Integer> {
                     ? Launcher.forCluster(cluster)
                     : new Launcher(launcherFile.toAbsolutePath(), cluster);
             NightReport report = createReport(workspace.getWorkload());
-            if (workspace.getWorkload() instanceof WarehouseWorkload workload) {
-                WarehouseNight warehouse = new WarehouseNight(launcher, workspace, workload, report, hadoopJobCount);
-                warehouse.runHadoop(nextDayCount);
-                return runOnNewCluster(launcher, () -> runWarehouseNights(launcher, warehouse, report));
+            if (workspace.getWorkload() instanceof DailyWorkload workload
+                    && (workload instanceof WarehouseWorkload || dayCount > 0)) {
+                return runDailyWorkload(launcher, workspace, workload, report);
             }
             OutputDigests expected = skipsReference
                     ? new OutputDigests(Map.of())
@@ -247,22 +249,46 @@ final class NightCommand implements Callable<Integer> {
                 LinkUnits.parseRate(linkRate));
     }
 
-    private int runWarehouseNights(Launcher launcher, WarehouseNight warehouse, NightReport report) throws IOException {
-        warehouse.loadHistory();
-        launcher.run("cluster", "set-link", "--rate", linkRate);
-        List<NightResult> nights = new ArrayList<>();
-        for (int run = 0; run < repeatCount; run++) {
-            for (String placement : placements) {
-                nights.add(warehouse.runNight(placement));
-                writeJson(nights);
+    /** The oracle runs first, so that it never competes with the cluster. */
+    private int runDailyWorkload(
+            Launcher launcher, NightWorkspace workspace, DailyWorkload workload, NightReport report)
+            throws IOException {
+        DailyCluster cluster = new DailyCluster(launcher, workspace, workload);
+        WarehouseNight warehouse = workload instanceof WarehouseWorkload jobs
+                ? new WarehouseNight(cluster, workspace, jobs, report, hadoopJobCount)
+                : null;
+        if (warehouse != null) {
+            warehouse.runHadoop(dayCount);
+        }
+        Map<Integer, OutputDigests> expectedByDay = new HashMap<>();
+        for (int day : List.of(0, dayCount)) {
+            expectedByDay.put(
+                    day,
+                    warehouse != null
+                            ? warehouse.getDigests(day)
+                            : workspace.computeReferenceDigests(launcher, workload, report.runs(), day));
+        }
+        return runOnNewCluster(launcher, () -> {
+            cluster.loadHistory(report);
+            launcher.run("cluster", "set-link", "--rate", linkRate);
+            List<NightResult> nights = new ArrayList<>();
+            for (int run = 0; warehouse != null && run < repeatCount; run++) {
+                for (String placement : placements) {
+                    nights.add(warehouse.runNight(placement));
+                    writeJson(nights);
+                }
             }
-        }
-        report.printComparison(nights);
-        if (nextDayCount > 0) {
-            nights.addAll(warehouse.runNextDays(placements.getFirst(), nextDayCount));
-            writeJson(nights);
-        }
-        return getExitCode(nights);
+            report.printComparison(nights);
+            if (dayCount > 0) {
+                nights.addAll(new DailyNights(cluster, workspace, workload, report, launcherFile == null)
+                        .runDays(placements.getFirst(), dayCount, expectedByDay));
+                writeJson(nights);
+                if (warehouse != null) {
+                    warehouse.printLastDay(nights.getLast(), dayCount);
+                }
+            }
+            return getExitCode(nights);
+        });
     }
 
     private void writeJson(List<NightResult> nights) throws IOException {

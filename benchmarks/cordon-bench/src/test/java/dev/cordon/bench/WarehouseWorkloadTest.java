@@ -40,7 +40,8 @@ class WarehouseWorkloadTest {
 
     @ParameterizedTest
     @CsvSource({
-        "night --profile clinic --rows 1 --next-days 1, needs --profile warehouse",
+        "night --profile narrow --rows 1 --days 1, needs --profile clinic or warehouse",
+        "night --profile clinic --rows 1 --days 1 --new-rows, excludes",
         "generate --profile narrow --rows 1 --day 1 unused, needs --profile warehouse",
         "night --profile warehouse --rows 1 --second-night, excludes",
         "night --profile warehouse --rows 1 --repeat 0, must be positive",

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.YearMonth;
 import java.util.SplittableRandom;
@@ -20,6 +21,7 @@ public record ClinicData(long encounterCount, long seed, Vocabulary vocabulary) 
     private static final int MONTH_COUNT = 24;
     private static final int PATIENT_FILE_COUNT = 8;
     private static final int NEW_DAY_COUNT = 7;
+    private static final int FIRST_DAY_STREAM_INDEX = 1000;
 
     /** Writes one directory for each table, and beside it the policy {@code TABLE.yaml}. */
     public void write(Path directory) throws IOException {
@@ -39,6 +41,35 @@ public record ClinicData(long encounterCount, long seed, Vocabulary vocabulary) 
     /** Adds 1% more events, in the week after the last month. */
     public void writeNewRows(Path directory) throws IOException {
         writeEvents(directory, MONTH_COUNT, NEW_DAY_COUNT, encounterCount, encounterCount + encounterCount / 100);
+    }
+
+    /**
+     * Writes the 1% more events of {@code day}, from 1 for the first after the last month, and 1% more patients. Its
+     * encounters have a label column, so it also writes their policy.
+     */
+    public void writeDay(Path directory, int day) throws IOException {
+        LocalDate date = FIRST_MONTH.plusMonths(MONTH_COUNT).atDay(1).plusDays(day - 1);
+        SplittableRandom random = createRandom(FIRST_DAY_STREAM_INDEX + day);
+        long newPatientCount = Math.ceilDiv(getPatientCount(), 100);
+        long firstPatientIndex = getPatientCount() + (day - 1) * newPatientCount;
+        try (TableWriter writer = new TableWriter(ClinicTable.PATIENTS, directory, "-" + date, random)) {
+            for (long index = 0; index < newPatientCount; index++) {
+                Patient.create(firstPatientIndex + index, seed, vocabulary).writeRow(writer, vocabulary, random);
+            }
+        }
+        long count = Math.ceilDiv(encounterCount, 100);
+        try (EventWriter writer = new EventWriter(directory, "-" + date, vocabulary, random, true)) {
+            for (long index = 0; index < count; index++) {
+                long patientIndex = index % 2 == 0 ? firstPatientIndex + index / 2 : random.nextLong(firstPatientIndex);
+                writer.writeEvents(
+                        encounterCount + (day - 1) * count + index,
+                        Patient.create(patientIndex, seed, vocabulary),
+                        date.atStartOfDay().plusSeconds(86_400 * index / count));
+            }
+        }
+        Files.writeString(
+                directory.resolve(ClinicTable.ENCOUNTERS.getName() + ".yaml"),
+                ClinicTable.ENCOUNTERS.formatPolicy() + "label_column: " + TableWriter.LABEL_COLUMN + "\n");
     }
 
     private void writeFiles(Path directory, int index) {
@@ -68,7 +99,7 @@ public record ClinicData(long encounterCount, long seed, Vocabulary vocabulary) 
         YearMonth month = FIRST_MONTH.plusMonths(monthIndex);
         LocalDateTime start = month.atDay(1).atStartOfDay();
         SplittableRandom random = createRandom(monthIndex);
-        try (EventWriter writer = new EventWriter(directory, "-" + month, vocabulary, random)) {
+        try (EventWriter writer = new EventWriter(directory, "-" + month, vocabulary, random, false)) {
             for (long index = firstIndex; index < endIndex; index++) {
                 double days = (index - firstIndex + random.nextDouble()) * dayCount / (endIndex - firstIndex);
                 // Compresses the hours around noon, which keeps the order.

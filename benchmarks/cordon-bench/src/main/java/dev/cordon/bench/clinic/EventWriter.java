@@ -40,10 +40,12 @@ final class EventWriter implements Closeable {
     private final TableWriter claims;
     private final TableWriter notes;
 
-    EventWriter(Path directory, String suffix, Vocabulary vocabulary, SplittableRandom random) throws IOException {
+    /** @param hasLabels whether the encounters have a label column */
+    EventWriter(Path directory, String suffix, Vocabulary vocabulary, SplittableRandom random, boolean hasLabels)
+            throws IOException {
         this.vocabulary = vocabulary;
         this.random = random;
-        encounters = closer.register(new TableWriter(ClinicTable.ENCOUNTERS, directory, suffix, random));
+        encounters = closer.register(new TableWriter(ClinicTable.ENCOUNTERS, directory, suffix, random, hasLabels));
         diagnoses = closer.register(new TableWriter(ClinicTable.DIAGNOSES, directory, suffix, random));
         medications = closer.register(new TableWriter(ClinicTable.MEDICATIONS, directory, suffix, random));
         labResults = closer.register(new TableWriter(ClinicTable.LAB_RESULTS, directory, suffix, random));

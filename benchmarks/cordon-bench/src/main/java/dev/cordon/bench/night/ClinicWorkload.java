@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The clinic night. Its jars are embedded as resources, so that no job class is on the engine's class path. */
 public record ClinicWorkload(
-        long encounterCount, long seed, @Nullable Path vocabularyDirectory) implements Workload {
+        long encounterCount, long seed, @Nullable Path vocabularyDirectory) implements DailyWorkload {
     /** Surnames that {@code cordon explain} and the ingest list. Most are also words of column names. */
     static final List<String> ALLOWED_WORDS = List.of(
             ("patient payer code days day age heart state city race first last test dose class route cost low high"
@@ -46,6 +46,21 @@ public record ClinicWorkload(
     @Override
     public void generateNewRows(Path dataDirectory) throws IOException {
         createData().writeNewRows(dataDirectory);
+    }
+
+    @Override
+    public void generateDay(Path dataDirectory, int day) throws IOException {
+        createData().writeDay(dataDirectory, day);
+    }
+
+    @Override
+    public String getCorrectedTable() {
+        return ClinicTable.LAB_RESULTS.getName();
+    }
+
+    @Override
+    public OutputDigests computeDigests(Path outputDirectory) throws IOException {
+        return OutputDigests.compute(outputDirectory);
     }
 
     @Override

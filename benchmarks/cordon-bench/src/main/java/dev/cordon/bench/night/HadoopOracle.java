@@ -22,7 +22,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.Stream;
 
 /**
  * Runs the warehouse's jobs on stock Hadoop's local runner, each in a new JVM. A result is cached by the data's
@@ -50,7 +49,7 @@ record HadoopOracle(WarehouseWorkload workload, NightWorkspace workspace, int pa
         if (!missing.isEmpty()) {
             Path work = workspace.getTemporaryDirectory().resolve("hadoop");
             Map<String, String> variables = new HashMap<>(workload.getVariablesOfDay(
-                    linkDays(day, work.resolve("data")).toString(), day));
+                    workspace.linkDays(workload, day, work.resolve("data")).toString(), day));
             variables.put("OUTPUT", work.resolve("out").toString());
             List<Cost> costs = runInParallel(missing.stream()
                     .<Callable<Cost>>map(run -> () -> runJob(run, variables, work.resolve(run.name())))
@@ -77,18 +76,6 @@ record HadoopOracle(WarehouseWorkload workload, NightWorkspace workspace, int pa
         return results;
     }
 
-    /** The directory with only the partitions of {@code day}, or with the history for 0. It is generated on first use. */
-    Path getDayDirectory(int day) throws IOException {
-        Path history = workspace.getDataDirectory();
-        Path directory = day == 0 ? history : history.resolveSibling("day-" + day);
-        if (!Files.exists(directory)) {
-            Path written = Files.createTempDirectory(workspace.getTemporaryDirectory(), "day");
-            workload.generateDay(written, day);
-            Files.move(written, directory);
-        }
-        return directory;
-    }
-
     private Map<Run, Path> findCacheFiles(List<Run> runs, int day) throws IOException {
         Path directory = Files.createDirectories(workspace.getDataDirectory().resolveSibling("hadoop-day-" + day));
         Map<String, String> jarHashes = new HashMap<>();
@@ -111,24 +98,6 @@ record HadoopOracle(WarehouseWorkload workload, NightWorkspace workspace, int pa
 
     private Path getJar(Run run) {
         return workspace.getTemporaryDirectory().resolve(run.jarName());
-    }
-
-    /** Fills {@code target} with hard links to the files of all days up to {@code lastDay}. */
-    private Path linkDays(int lastDay, Path target) throws IOException {
-        for (int day = 0; day <= lastDay; day++) {
-            Path source = getDayDirectory(day);
-            try (Stream<Path> paths = Files.walk(source)) {
-                for (Path path : paths.toList()) {
-                    Path link = target.resolve(source.relativize(path));
-                    if (Files.isDirectory(path)) {
-                        Files.createDirectories(link);
-                    } else {
-                        Files.createLink(link, path);
-                    }
-                }
-            }
-        }
-        return target;
     }
 
     private Cost runJob(Run run, Map<String, String> variables, Path directory) throws IOException {

@@ -107,6 +107,36 @@ public final class NightWorkspace {
         return data;
     }
 
+    /** The history for {@code day} 0, and otherwise that day's files. */
+    Path getDayDirectory(DailyWorkload days, int day) throws IOException {
+        Path history = getDataDirectory();
+        Path dayDirectory = day == 0 ? history : history.resolveSibling("day-" + day);
+        if (!Files.exists(dayDirectory)) {
+            Path written = Files.createTempDirectory(temporaryDirectory, "day");
+            days.generateDay(written, day);
+            Files.move(written, dayDirectory);
+        }
+        return dayDirectory;
+    }
+
+    /** Fills {@code target} with hard links to the files of all days up to {@code lastDay}. */
+    Path linkDays(DailyWorkload days, int lastDay, Path target) throws IOException {
+        for (int day = 0; day <= lastDay; day++) {
+            Path source = getDayDirectory(days, day);
+            try (Stream<Path> paths = Files.walk(source)) {
+                for (Path path : paths.toList()) {
+                    Path link = target.resolve(source.relativize(path));
+                    if (Files.isDirectory(path)) {
+                        Files.createDirectories(link);
+                    } else if (!Files.exists(link)) {
+                        Files.createLink(link, path);
+                    }
+                }
+            }
+        }
+        return target;
+    }
+
     /** The files of {@code table} whose arrival starts the clock, or its other files. */
     List<Path> listFiles(String table, boolean areNew) throws IOException {
         try (Stream<Path> files = Files.list(getDataDirectory().resolve(table))) {
@@ -151,24 +181,42 @@ public final class NightWorkspace {
                 .resolve(name);
         Path cached = Files.exists(published) ? published : directory.resolve(name);
         if (!Files.exists(cached)) {
-            Path data = getDataDirectory();
-            Path output = getScratchDirectory();
-            deleteTree(output);
-            launcher.run(
-                    "batch",
-                    "--reference",
-                    "--parallel",
-                    Math.clamp(
-                            ROWS_IN_REFERENCE_MEMORY / workload.getRowCount(),
-                            1,
-                            Runtime.getRuntime().availableProcessors()),
-                    formatVariables(data, output, hasNewRows),
-                    manifest);
             Path written = temporaryDirectory.resolve("reference.tmp");
-            OutputDigests.compute(output).write(written);
+            runReference(
+                            launcher,
+                            runs,
+                            workload.getVariables(getDataDirectory().toString(), hasNewRows))
+                    .write(written);
             Files.move(written, cached);
-            deleteTree(output);
         }
         return OutputDigests.read(cached);
+    }
+
+    /** The digests of {@code runs} on the history and the days up to {@code day}. They are not cached. */
+    public OutputDigests computeReferenceDigests(Launcher launcher, DailyWorkload days, List<Run> runs, int day)
+            throws IOException {
+        Path data = linkDays(days, day, temporaryDirectory.resolve("days"));
+        OutputDigests digests = runReference(launcher, runs, days.getVariablesOfDay(data.toString(), day));
+        deleteTree(data);
+        return digests;
+    }
+
+    private OutputDigests runReference(Launcher launcher, List<Run> runs, Map<String, String> variables)
+            throws IOException {
+        Path output = getScratchDirectory();
+        deleteTree(output);
+        launcher.run(
+                "batch",
+                "--reference",
+                "--parallel",
+                Math.clamp(
+                        ROWS_IN_REFERENCE_MEMORY / workload.getRowCount(),
+                        1,
+                        Runtime.getRuntime().availableProcessors()),
+                formatVariables(variables, output),
+                writeManifest(runs, true));
+        OutputDigests digests = OutputDigests.compute(output);
+        deleteTree(output);
+        return digests;
     }
 }

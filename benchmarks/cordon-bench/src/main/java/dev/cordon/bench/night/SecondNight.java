@@ -125,16 +125,20 @@ public record SecondNight(
                 .orElseThrow(() -> new IOException("The workload has no text file to correct"));
     }
 
-    /** Lowers the last digit above 1, which leaves any number or date valid. */
     private Path writeAlteredCopy(Path file) throws IOException {
-        byte[] bytes = Files.readAllBytes(file);
+        return Files.write(
+                Files.createDirectories(workspace.getScratchDirectory()).resolve(file.getFileName()),
+                alterLastDigit(Files.readAllBytes(file)));
+    }
+
+    /** Lowers the last digit above 1, which leaves any number or date valid. Returns {@code bytes}. */
+    static byte[] alterLastDigit(byte[] bytes) {
         int index = bytes.length - 1;
         while (bytes[index] < '2' || bytes[index] > '9') {
             index--;
         }
         bytes[index]--;
-        return Files.write(
-                Files.createDirectories(workspace.getScratchDirectory()).resolve(file.getFileName()), bytes);
+        return bytes;
     }
 
     private void replaceFile(Path file, Path content) throws IOException {

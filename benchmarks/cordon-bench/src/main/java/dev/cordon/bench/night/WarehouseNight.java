@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.cordon.bench.night.HadoopOracle.Cost;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
@@ -16,10 +15,10 @@ public final class WarehouseNight {
     private final NightWorkspace workspace;
     private final NightReport report;
     private final HadoopOracle oracle;
-    private final WarehouseCluster cluster;
+    private final DailyCluster cluster;
 
     public WarehouseNight(
-            Launcher launcher,
+            DailyCluster cluster,
             NightWorkspace workspace,
             WarehouseWorkload workload,
             NightReport report,
@@ -28,11 +27,11 @@ public final class WarehouseNight {
         this.workspace = workspace;
         this.report = report;
         oracle = new HadoopOracle(workload, workspace, hadoopJobCount);
-        cluster = new WarehouseCluster(launcher, workspace, workload);
+        this.cluster = cluster;
     }
 
-    /** Runs Hadoop on the history and on the last of {@code nextDayCount} days, so that it never competes with Cordon. */
-    public void runHadoop(int nextDayCount) throws IOException {
+    /** Runs Hadoop on the history and on the last of {@code dayCount} days, so that it never competes with Cordon. */
+    public void runHadoop(int dayCount) throws IOException {
         List<Cost> costs = oracle.getResults(report.runs(), 0).values().stream()
                 .map(HadoopOracle.Result::cost)
                 .toList();
@@ -44,22 +43,18 @@ public final class WarehouseNight {
                 mapSeconds,
                 100 * sum(costs, Cost::librarySeconds) / mapSeconds,
                 100 * sum(costs, Cost::formatSeconds) / mapSeconds);
-        oracle.getResults(report.runs(), nextDayCount);
-    }
-
-    public void loadHistory() throws IOException {
-        cluster.allowWords();
-        report.print("Load: trusted CPU time %.1f s", loadDay(0));
-        if (!cluster.getRefusedTables().isEmpty()) {
-            report.print(
-                    "  Refused by ingest, and stored with fs -put as wholly sensitive: %s",
-                    String.join(", ", cluster.getRefusedTables()));
-        }
+        oracle.getResults(report.runs(), dayCount);
     }
 
     /** A night over the history, without reuse. */
     public NightResult runNight(String placement) throws IOException {
-        NightResult night = runBatch(placement, false, 0, true);
+        Path copy = workspace.getScratchDirectory();
+        OutputDigests expected = getDigests(0);
+        NightResult night = cluster.runBatch(report.runs(), placement, false, 0, copy)
+                .withCheck(
+                        expected.digestsByPath().size(),
+                        workload.computeDigests(copy).findDifferences(expected));
+        NightWorkspace.deleteTree(copy);
         report.printNight(night);
         Map<String, HadoopOracle.Result> hadoopResults = oracle.getResults(report.runs(), 0);
         printRuns(night, hadoopResults);
@@ -70,57 +65,15 @@ public final class WarehouseNight {
         return night;
     }
 
-    /**
-     * Runs a night that fills the cache, and then loads each of {@code dayCount} days and runs its night with reuse. The
-     * first and the last of these nights are checked.
-     */
-    public List<NightResult> runNextDays(String placement, int dayCount) throws IOException {
-        List<NightResult> nights = new ArrayList<>();
-        report.print(
-                "%nPlacement %s, with reuse:%n  %3s %13s %13s %11s %13s  %s",
-                placement, "Day", "Load CPU", "Night CPU", "Reused rows", "Untrusted CPU", "Check");
-        for (int day = 0; day <= dayCount; day++) {
-            double loadSeconds = day == 0 ? 0 : loadDay(day);
-            boolean isChecked = day == 0 || day == dayCount;
-            NightResult night = runBatch(placement, true, day, isChecked);
-            report.print(
-                    "  %3d %11.1f s %11.1f s %10.1f%% %11.1f s  %s",
-                    day,
-                    loadSeconds,
-                    night.trustedCpuSeconds(),
-                    100 * NightResult.computeRowShare(night.jobs(), "rows_reused"),
-                    night.untrustedCpuSeconds(),
-                    !isChecked
-                            ? "not checked"
-                            : night.wrongFiles().isEmpty() ? "equals Hadoop" : "WRONG: " + night.wrongFiles());
-            if (day == dayCount) {
-                report.print(
-                        "  The last day took %.1f s of trusted CPU time with its load:",
-                        loadSeconds + night.trustedCpuSeconds());
-                printRuns(night, oracle.getResults(report.runs(), day));
-            }
-            nights.add(night);
-        }
-        return nights;
+    /** Hadoop's digests for the history and the days up to {@code day}. */
+    public OutputDigests getDigests(int day) throws IOException {
+        return new OutputDigests(oracle.getResults(report.runs(), day).values().stream()
+                .flatMap(result -> result.digestsByPath().entrySet().stream())
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
     }
 
-    private double loadDay(int day) throws IOException {
-        return cluster.loadTables(oracle.getDayDirectory(day), report.untrustedCoreCount() > 0);
-    }
-
-    private NightResult runBatch(String placement, boolean allowsReuse, int day, boolean isChecked) throws IOException {
-        Path copy = workspace.getScratchDirectory();
-        NightResult night = cluster.runBatch(report.runs(), placement, allowsReuse, day, copy);
-        if (isChecked) {
-            OutputDigests expected = new OutputDigests(oracle.getResults(report.runs(), day).values().stream()
-                    .flatMap(result -> result.digestsByPath().entrySet().stream())
-                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
-            night = night.withCheck(
-                    expected.digestsByPath().size(),
-                    workload.computeDigests(copy).findDifferences(expected));
-        }
-        NightWorkspace.deleteTree(copy);
-        return night;
+    public void printLastDay(NightResult night, int day) throws IOException {
+        printRuns(night, oracle.getResults(report.runs(), day));
     }
 
     private void printRuns(NightResult night, Map<String, HadoopOracle.Result> hadoopResults) {

@@ -19,8 +19,7 @@ public record WarehouseWorkload(
         Checkout checkout,
         long encounterCount,
         long seed,
-        @Nullable Path vocabularyDirectory) implements Workload {
-    private static final LocalDate LAST_HISTORY_DATE = LocalDate.of(2026, 12, 31);
+        @Nullable Path vocabularyDirectory) implements DailyWorkload {
     private static final List<String> TEAMS = List.of("revenue", "pharmacy", "informatics");
     private static final List<String> TABLES = List.of(
             "patients encounters charges claims medication_orders observations vitals notes facilities formulary chargemaster"
@@ -55,6 +54,7 @@ public record WarehouseWorkload(
     }
 
     /** Writes the history for {@code day} 0, and otherwise only the partitions of that many days after it. */
+    @Override
     public void generateDay(Path dataDirectory, int day) throws IOException {
         List<Object> arguments =
                 new ArrayList<>(List.of("dev.cordon.warehouse.Generator", dataDirectory, encounterCount, seed, day));
@@ -113,12 +113,14 @@ public record WarehouseWorkload(
         return getVariablesOfDay(dataPath, hasNewRows ? 1 : 0);
     }
 
-    Map<String, String> getVariablesOfDay(String dataPath, int day) {
-        return Map.of("DATA", dataPath, "DATE", LAST_HISTORY_DATE.plusDays(day).toString());
+    @Override
+    public String getCorrectedTable() {
+        return "charges";
     }
 
     /** Digests the decoded records of the files below {@code outputDirectory}. */
-    OutputDigests computeDigests(Path outputDirectory) throws IOException {
+    @Override
+    public OutputDigests computeDigests(Path outputDirectory) throws IOException {
         Path file = outputDirectory.resolveSibling(outputDirectory.getFileName() + ".sha256");
         runTool(
                 List.of("dev.cordon.warehouse.OutputDigester", outputDirectory),

@@ -1,6 +1,12 @@
 package dev.cordon.bench.night;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.cordon.local.LocalCluster;
+import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.files.BlockRemainder;
+import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.transport.Transport;
+import dev.cordon.storage.CatalogClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,52 +18,98 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
- * Loads the warehouse into a cluster and runs its nights, through commands that every release has. Trusted CPU time
+ * Loads a history and its days into a cluster and runs its nights, through commands that every release has. Trusted CPU time
  * includes the client's, which labels local files and runs the drivers.
  */
-final class WarehouseCluster {
+public final class DailyCluster {
+    /** The trusted CPU time of a load. */
+    record LoadCost(double nodeSeconds, double clientSeconds) {
+        double getSeconds() {
+            return nodeSeconds + clientSeconds;
+        }
+    }
+
     private static final int COPY_THREAD_COUNT = 8;
     private static final int STATUS_FAILED = 1;
 
     private final Launcher launcher;
     private final NightWorkspace workspace;
-    private final WarehouseWorkload workload;
+    private final DailyWorkload workload;
     private final String root;
     private final Set<String> ingestedTables = new HashSet<>();
     private final Set<String> refusedTables = new TreeSet<>();
 
-    WarehouseCluster(Launcher launcher, NightWorkspace workspace, WarehouseWorkload workload) {
+    public DailyCluster(Launcher launcher, NightWorkspace workspace, DailyWorkload workload) {
         this.launcher = launcher;
         this.workspace = workspace;
         this.workload = workload;
         root = "/bench/" + workspace.getName();
     }
 
-    /** The tables that {@code ingest} refused, which are stored with {@code fs -put} and so are wholly sensitive. */
-    Set<String> getRefusedTables() {
-        return refusedTables;
-    }
-
-    void allowWords() throws IOException {
+    public void loadHistory(NightReport report) throws IOException {
         launcher.run("policy", "allow", workload.listAllowedWords());
+        report.print(
+                "Load: trusted CPU time %.1f s",
+                loadTables(workspace.getDataDirectory(), Map.of(), report.untrustedCoreCount() > 0)
+                        .getSeconds());
+        if (!refusedTables.isEmpty()) {
+            report.print(
+                    "  Refused by ingest, and stored with fs -put as wholly sensitive: %s",
+                    String.join(", ", refusedTables));
+        }
     }
 
-    /** Loads the tables below {@code directory}, and returns the trusted CPU time in seconds. */
-    double loadTables(Path directory, boolean uploads) throws IOException {
+    /**
+     * Loads the tables below {@code directory}.
+     *
+     * @param corrections the local files that replace loaded ones, by their paths below the data directory
+     */
+    LoadCost loadTables(Path directory, Map<Path, Path> corrections, boolean uploads) throws IOException {
         ClusterUsage before = ClusterUsage.read(launcher);
         double startClientSeconds = Launcher.readChildCpuSeconds();
         for (Map.Entry<String, Path> policy :
                 workload.getPolicies(workspace.getDataDirectory()).entrySet()) {
             Path source = directory.resolve(policy.getKey());
             if (Files.exists(source)) {
-                loadTable(policy.getKey(), policy.getValue(), source);
+                Path ownPolicy = directory.resolve(policy.getValue().getFileName());
+                loadTable(policy.getKey(), Files.exists(ownPolicy) ? ownPolicy : policy.getValue(), source);
             }
+        }
+        for (Map.Entry<Path, Path> file : corrections.entrySet()) {
+            launcher.run(
+                    "ingest",
+                    "--hold",
+                    "--replace",
+                    file.getValue(),
+                    root + "/data/" + file.getKey().getParent());
         }
         if (uploads && !ingestedTables.isEmpty()) {
             launcher.run("release", "--wait", root + "/data");
         }
         double clientSeconds = Launcher.readChildCpuSeconds() - startClientSeconds;
-        return clientSeconds + ClusterUsage.read(launcher).getCpuSecondsSince(before, List.of(), "trusted");
+        return new LoadCost(
+                ClusterUsage.read(launcher).getCpuSecondsSince(before, List.of(), "trusted"), clientSeconds);
+    }
+
+    /** The share of the released files' sanitized bytes that is withdrawn. Only this release's cluster answers. */
+    double readWithdrawnShare() throws IOException {
+        long totalBytes = 0;
+        long withdrawnBytes = 0;
+        try (Transport transport =
+                Transport.open(LocalCluster.open(launcher.clusterDirectory()).getDirectory())) {
+            for (FileEntry file : new CatalogClient(transport.getCoordinator()).listReleasedFiles()) {
+                for (Block block : file.getBlocksList()) {
+                    totalBytes += block.getSanitizedBytes();
+                    if (file.getWithdrawnIdsList().contains(block.getSanitizedId())) {
+                        withdrawnBytes += block.getSanitizedBytes()
+                                - file.getRemaindersByWithdrawnIdOrDefault(
+                                                block.getSanitizedId(), BlockRemainder.getDefaultInstance())
+                                        .getSanitizedBytes();
+                    }
+                }
+            }
+        }
+        return (double) withdrawnBytes / Math.max(1, totalBytes);
     }
 
     private void loadTable(String table, Path policy, Path source) throws IOException {
