@@ -73,7 +73,7 @@ class TokenIndexTest {
     /** The first and last visible columns repeat their fields, and so have dictionary codes. */
     private static MemoryIngest.IngestedFile ingestVisits(Random random, List<Value> values) throws IOException {
         StringBuilder file = new StringBuilder("person\tcode\treference\tnote\tremark\n");
-        for (int row = 0; row < 100; row++) {
+        for (int row = 0, rowCount = random.nextInt(10) == 0 ? 800 : 100; row < rowCount; row++) {
             file.append("S%03d\t%s\t%s\tline %d has %s today\t%s\n"
                     .formatted(
                             random.nextInt(SUBJECT_COUNT),

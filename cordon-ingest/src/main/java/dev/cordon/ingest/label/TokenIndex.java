@@ -32,13 +32,7 @@ public final class TokenIndex {
     private int rowCount;
 
     /** Each row is among {@code pendingRows}, or has postings for all that a search without a match has read. */
-    private record ColumnIndex(List<Postings> searches, BitSet pendingRows) {
-        void reset(int rowCount) {
-            searches.forEach(Postings::erase);
-            searches.clear();
-            pendingRows.set(0, rowCount);
-        }
-    }
+    private record ColumnIndex(List<Postings> searches, BitSet pendingRows) {}
 
     public TokenIndex(IndexMemory memory) {
         this.memory = memory;
@@ -78,7 +72,7 @@ public final class TokenIndex {
             rowCount = sanitized.getRowCount();
             LaterLabels.listSearchedColumns(sanitized, schema)
                     .forEach(column -> indexesByColumn.put(column, new ColumnIndex(new ArrayList<>(), new BitSet())));
-            indexesByColumn.values().forEach(column -> column.reset(rowCount));
+            indexesByColumn.values().forEach(this::resetColumn);
             position = state.getPosition();
         }
         List<Integer> matchingColumns = new ArrayList<>();
@@ -91,18 +85,24 @@ public final class TokenIndex {
             addRowsWithEqualCodes(vector, index.pendingRows());
             if (index.searches().size() == MAX_SEARCHES_PER_COLUMN
                     || index.pendingRows().cardinality() > rowCount / 2) {
-                index.reset(rowCount);
+                resetColumn(index);
             }
             Postings.Recorder recorder = new Postings.Recorder(state.dictionary(), rowCount);
             if (new LaterLabels(sanitized, schema, recorder, originalColumns)
                     .occurInRows(vector, column, index.pendingRows(), recorder::selectRow)) {
-                index.reset(rowCount);
+                resetColumn(index);
                 matchingColumns.add(column);
             } else {
                 addPostings(index, recorder);
             }
         }
         return matchingColumns.stream().sorted().toList();
+    }
+
+    private void resetColumn(ColumnIndex index) {
+        index.searches().forEach(postings -> postings.erase(memory));
+        index.searches().clear();
+        index.pendingRows().set(0, rowCount);
     }
 
     private void addPostings(ColumnIndex index, Postings.Recorder recorder) {
@@ -132,7 +132,7 @@ public final class TokenIndex {
 
     /** Overwrites the postings, which are as sensitive as the block. A later search starts a new index. */
     public synchronized void erase() {
-        indexesByColumn.values().forEach(column -> column.reset(rowCount));
+        indexesByColumn.values().forEach(this::resetColumn);
         indexesByColumn.clear();
         position = null;
     }
