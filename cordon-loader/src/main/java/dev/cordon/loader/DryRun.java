@@ -11,6 +11,18 @@ import java.util.function.LongConsumer;
 
 /** Labels files on this machine, against a dictionary of their own values alone. It needs no cluster. */
 public final class DryRun {
+    private static final class OwnFiles implements ValueScan.WitnessSearch {
+        @Override
+        public List<ValueScan.Witness> findWitnesses(EntrySet candidateKeys) {
+            return List.of();
+        }
+
+        @Override
+        public SegmentBuilder.SegmentConsumer getSuspendedSegments(String witnessHash) {
+            return (_, _) -> {};
+        }
+    }
+
     private DryRun() {}
 
     public static LabelSummary summarizeSources(List<Source> sources, Progress progress) throws IOException {
@@ -20,7 +32,7 @@ public final class DryRun {
         SegmentBuilder.SegmentConsumer segments = (_, entries) -> addEntries(dictionary, entries);
         try (FilePasses passes = new LocalPasses(threadCount, threadCount, segments, null);
                 TaskPool pool = new TaskPool(threadCount)) {
-            List<ScannedFile> files = ValueScan.scanFiles(sources, passes, segments, true, progress);
+            List<ScannedFile> files = ValueScan.scanFiles(sources, passes, segments, new OwnFiles(), true, progress);
             LongConsumer meter = progress.startPass("labeling", sources);
             for (ScannedFile file : files) {
                 Schema schema = file.source().readSchema();

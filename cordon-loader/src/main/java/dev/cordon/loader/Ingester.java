@@ -81,7 +81,7 @@ public final class Ingester implements AutoCloseable {
     public record Rescan(FileEntry before, FileEntry after) {}
 
     /** @param earlierPolicies the policy of each existing file that this operation corrects, by path */
-    private record Scan(List<ScannedFile> files, NewSegments segments, Map<String, Policy> earlierPolicies) {}
+    private record Scan(List<ScannedFile> files, NewSegments segments, DatasetWitnesses witnesses, Map<String, Policy> earlierPolicies) {}
 
     /** Sanitizes against one version of the dictionary, and publishes. */
     private interface RoundAction<T> {
@@ -405,17 +405,22 @@ public final class Ingester implements AutoCloseable {
         NewSegments segments = new NewSegments(storage, writerTag);
         // A correction may change the segments of the existing version.
         segments.chooseBases(sources, existingByPath, storesAllEntries || !earlierPolicies.isEmpty());
-        return new Scan(collectValues(sources, segments, refusesProblems), segments, earlierPolicies);
+        DatasetWitnesses witnesses = new DatasetWitnesses(transport, storage, writerTag, sources, progress);
+        // An upgrade, which refuses no file, publishes none either, and so no segment with a witness.
+        return new Scan(
+                collectValues(sources, segments, refusesProblems ? witnesses : null, refusesProblems),
+                segments,
+                witnesses,
+                earlierPolicies);
     }
 
-    private List<ScannedFile> collectValues(List<Source> sources, NewSegments segments, boolean refusesProblems)
+    private List<ScannedFile> collectValues(List<Source> sources, NewSegments segments, @Nullable DatasetWitnesses witnesses, boolean refusesProblems)
             throws IOException {
         try (FilePasses passes = createPasses(sources, segments)) {
-            return ValueScan.scanFiles(sources, passes, segments, refusesProblems, progress);
+            return ValueScan.scanFiles(sources, passes, segments, witnesses, refusesProblems, progress);
         }
     }
 
-    /** Scans all files again, since the values of a public column depend on the other files of the operation. */
     private PolicyCorrection prepareCorrection(Scan scan, Map<String, FileEntry> existingByPath) throws IOException {
         if (scan.earlierPolicies().isEmpty()) {
             return PolicyCorrection.NONE;
@@ -427,7 +432,7 @@ public final class Ingester implements AutoCloseable {
                 .toList();
         List<ScannedFile> rescanned;
         try {
-            rescanned = collectValues(sources, unlabeled, false);
+            rescanned = collectValues(sources, unlabeled, null, false);
         } catch (ClusterUnavailableException e) {
             throw e;
         } catch (IOException e) {
@@ -467,6 +472,7 @@ public final class Ingester implements AutoCloseable {
         NewSegments.publishSegments(storage, segments);
         workers.mergeDictionary();
         return Publish.newBuilder()
+                .addAllWitnessedSegments(scan.witnesses().listSegments(files))
                 .addAllRequiredSegmentPaths(scan.segments().listRequiredPaths(files))
                 .addAllRequiredSegmentPaths(Lists.transform(correction.remainders(), FileEntry::getPath))
                 .addAllSupersededSegmentPaths(correction.supersededPaths())

@@ -83,7 +83,7 @@ public record InheritedPolicy(Policy policy, String directory, Map<String, Boole
     }
 
     /** A name such as {@code table=wards} may be another dataset, so it counts only if the policy checks a file's columns. */
-    private static String getDataset(String filePath, Policy policy) {
+    static String getDataset(String filePath, Policy policy) {
         boolean checksColumns = policy.format() != Policy.Format.TEXT
                 && policy.hasHeader()
                 && !policy.listRequiredColumns().isEmpty();

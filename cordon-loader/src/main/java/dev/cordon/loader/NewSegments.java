@@ -162,7 +162,7 @@ final class NewSegments implements SegmentBuilder.SegmentConsumer {
         return Objects.requireNonNull(segmentsByPath.get(source.path()));
     }
 
-    /** The segments of the contents and bases of {@code files}, by content hash. */
+    /** The segments of the contents and bases of {@code files}, by content hash, less those that a witness suspends. */
     static Map<String, List<FileEntry>> listSegments(CatalogClient catalog, Collection<FileEntry> files)
             throws IOException {
         Set<String> hashes =
@@ -175,6 +175,7 @@ final class NewSegments implements SegmentBuilder.SegmentConsumer {
         }
         paths.removeIf(path -> !hashes.contains(DictionaryPaths.getContentHash(path)));
         return catalog.findFiles(paths, true).values().stream()
+                .filter(segment -> segment.getWitnessHash().isEmpty())
                 .collect(Collectors.groupingBy(segment -> DictionaryPaths.getContentHash(segment.getPath())));
     }
 

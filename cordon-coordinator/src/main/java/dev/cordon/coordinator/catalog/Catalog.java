@@ -97,6 +97,7 @@ public final class Catalog {
             catalogMillis = Math.max(catalogMillis, record.getCatalogMillis());
             leases.recordTime(namespace.hasLegacyRules() ? 0 : record.getCatalogMillis());
         }
+        new DictionaryFiles(namespace).activateSegments(namespace.getChangedFiles(), catalogMillis);
         List<FileVersion> changedFiles = namespace.drainChangedFiles();
         if (leadership == null) {
             sanitizedBlocks.updateFiles(changedFiles);

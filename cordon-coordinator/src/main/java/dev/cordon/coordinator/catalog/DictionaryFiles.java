@@ -6,6 +6,7 @@ import static dev.cordon.storage.DictionaryPaths.MERGED;
 import static dev.cordon.storage.DictionaryPaths.REMOVED;
 import static dev.cordon.storage.DictionaryPaths.STATE;
 
+import java.util.Collection;
 import dev.cordon.protocol.catalog.ChangeDictionary;
 import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.CommitDictionaryMerge;
@@ -21,14 +22,14 @@ import java.util.stream.Collectors;
 
 /**
  * Keeps the invariant of {@link DictionaryPaths}: the merged file, plus the added segments, less the removed ones,
- * counts each segment of an ingested content exactly once.
+ * counts each segment of an ingested content exactly once, unless it has a witness.
  */
 record DictionaryFiles(Namespace namespace) {
     /** A segment is named by its hash, so one that replaces another only repairs it, and is counted in its place. */
     void addSegment(FileEntry segment, long timeMillis, String user) {
         boolean isMerged = false;
         if (namespace.findNode(segment.getPath()) instanceof FileVersion replaced) {
-            isMerged = namespace.findNode(getLinkPath(replaced, ADDED)) == null;
+            isMerged = !hasWitness(replaced) && namespace.findNode(getLinkPath(replaced, ADDED)) == null;
             eraseSubtree(getLinkPath(replaced, ADDED), timeMillis);
             eraseSubtree(segment.getPath(), timeMillis);
         }
@@ -36,6 +37,41 @@ record DictionaryFiles(Namespace namespace) {
         if (!isMerged) {
             linkSegment(namespace.getFile(segment.getPath()), ADDED, timeMillis);
         }
+    }
+
+    /** Adds the segments whose witness is gone to the dictionary. Ends each log record that has {@code changedFiles}. */
+    void activateSegments(Collection<FileVersion> changedFiles, long timeMillis) {
+        if (changedFiles.stream().noneMatch(file -> hasWitness(file) || (file.isRetired() && file.getMetadata().hasTable()))) {
+            return;
+        }
+        List<FileVersion> segments = namespace
+                .streamCurrentFiles(DictionaryPaths.CONTENTS)
+                .filter(DictionaryFiles::hasWitness)
+                .toList();
+        if (segments.isEmpty()) {
+            return;
+        }
+        Set<String> currentHashes = namespace
+                .streamCurrentFiles(CatalogPaths.ROOT)
+                .map(FileVersion::getMetadata)
+                .filter(FileEntry::hasTable)
+                .map(FileEntry::getContentHash)
+                .collect(Collectors.toSet());
+        for (FileVersion segment : segments) {
+            if (!currentHashes.contains(segment.getMetadata().getWitnessHash())) {
+                // The new version, which names the dictionary's, takes its reference to the blob before the old one ends.
+                FileEntry entry = segment.getEntry();
+                namespace.addFile(entry.toBuilder().clearWitnessHash().build(), timeMillis, entry.getOwner());
+                if (!segment.isPinned()) {
+                    namespace.eraseVersions(List.of(segment), ChangeResult.newBuilder());
+                }
+                linkSegment(namespace.getFile(entry.getPath()), ADDED, timeMillis);
+            }
+        }
+    }
+
+    private static boolean hasWitness(FileVersion segment) {
+        return !segment.getMetadata().getWitnessHash().isEmpty();
     }
 
     /** Whether the addition of {@code file} gave the dictionary a new version. */
@@ -227,7 +263,11 @@ record DictionaryFiles(Namespace namespace) {
         namespace.fenceWriters(namespace.listVersions(MERGED), timeMillis);
     }
 
+    /** A segment with a witness is neither added nor merged, so it needs no link. */
     private void linkSegment(FileVersion segment, String directory, long timeMillis) {
+        if (hasWitness(segment)) {
+            return;
+        }
         FileEntry entry = segment.getEntry();
         namespace.addFile(
                 entry.toBuilder()

@@ -576,6 +576,11 @@ final class Namespace {
         return files;
     }
 
+    /** What {@link #drainChangedFiles} would return. */
+    Collection<FileVersion> getChangedFiles() {
+        return changedFiles;
+    }
+
     long getLastVersion() {
         return lastVersion;
     }

@@ -72,6 +72,10 @@ record Publisher(Namespace namespace, BlockIndex blockIndex) {
                 throw reject(Status.INVALID_ARGUMENT, "%s is published as a file and as a directory", file.getPath());
             }
         }
+        List<FileEntry> witnessedSegments = request.getWitnessedSegmentsList().stream()
+                .filter(segment -> namespace.findNode(segment.getPath()) == null)
+                .toList();
+        witnessedSegments.forEach(this::validateWitnessedSegment);
         obstacles.forEach(path -> namespace.removeSubtree(path, Set.of(), timeMillis));
         addedFiles.forEach(file -> describeHold(file, result));
         if (!replacedDirectory.isEmpty()) {
@@ -92,10 +96,20 @@ record Publisher(Namespace namespace, BlockIndex blockIndex) {
                         new RecoveryHolds(namespace).inheritMark(inheritAttributes(file, request)), timeMillis, user);
             }
         }
+        witnessedSegments.forEach(segment -> dictionary.addSegment(segment, timeMillis, user));
         if (request.getSupersededSegmentPathsCount() > 0) {
             dictionary.removeSupersededSegments(request.getSupersededSegmentPathsList(), addedFiles, timeMillis, user);
         }
         return result.setFileCount(addedFiles.size()).build();
+    }
+
+    private void validateWitnessedSegment(FileEntry segment) {
+        if (!DictionaryPaths.isIn(DictionaryPaths.CONTENTS, segment.getPath())) {
+            throw reject(Status.INVALID_ARGUMENT, "%s is not below %s", segment.getPath(), DictionaryPaths.CONTENTS);
+        }
+        namespace.validateDirectoryPath(getParent(segment.getPath()));
+        validateContentHash(segment);
+        validateBlocks(segment);
     }
 
     /** A relabeling or a release changes no content, so its version keeps the time and the attributes that the file has now. */

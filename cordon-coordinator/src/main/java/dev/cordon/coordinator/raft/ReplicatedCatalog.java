@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.raft;
 
+import java.util.stream.Stream;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -79,11 +80,19 @@ public final class ReplicatedCatalog implements ClusterCatalog {
     public CompletableFuture<LogResult> applyChange(String user, Change change) {
         List<FileEntry> newFiles = change.hasCommitDictionaryMerge()
                 ? List.of(change.getCommitDictionaryMerge().getMerged())
-                : change.getPublish().getFilesList();
+                : Stream.concat(
+                                change.getPublish().getFilesList().stream(),
+                                change.getPublish().getWitnessedSegmentsList().stream())
+                        .toList();
         return replicaCheck.publishChecked(newFiles, findStagedBlocks(newFiles), this::isIndexed, files -> {
             Change.Builder checked = change.toBuilder();
             if (change.hasPublish()) {
-                checked.getPublishBuilder().clearFiles().addAllFiles(files);
+                int fileCount = change.getPublish().getFilesCount();
+                checked.getPublishBuilder()
+                        .clearFiles()
+                        .addAllFiles(files.subList(0, fileCount))
+                        .clearWitnessedSegments()
+                        .addAllWitnessedSegments(files.subList(fileCount, files.size()));
             } else if (change.hasCommitDictionaryMerge()) {
                 checked.getCommitDictionaryMergeBuilder().setMerged(files.getFirst());
             }

@@ -254,6 +254,7 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
         return switch (change.getChangeCase()) {
             case PUBLISH ->
                 !change.getPublish().getStages()
+                        && change.getPublish().getWitnessedSegmentsCount() == 0
                         && areRawFiles(change.getPublish().getFilesList());
             case DECLARE_INGEST -> areRawFiles(change.getDeclareIngest().getFilesList());
             case MAKE_DIRECTORY, SET_MODIFIED_TIME, SET_ATTRIBUTES, DELETE, RENAME, START_RUN, UPDATE_RUN -> true;

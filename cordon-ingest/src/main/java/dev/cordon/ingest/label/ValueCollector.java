@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the dictionary entries of a file, in two passes. The first pass takes the labeled values. Those of a public
  * column are only candidates, which an unlabeled copy in the same column cancels. A copy in the same batch cancels a
- * candidate entirely. One that the second pass finds does so only for public fields and code. The copy must be in the
- * file that has the label, since any other file may be deleted while the label stays.
+ * candidate entirely. One that the second pass finds does so only for public fields and code. A copy in another
+ * file does so only while that file, the witness, exists.
  */
 public final class ValueCollector {
     /** Paired with a {@linkplain #computeColumnKey column's key}, which never enters the dictionary. */
@@ -134,6 +134,17 @@ public final class ValueCollector {
             }
         }
         return entries.build().toArray();
+    }
+
+    /** Returns those of {@code candidates} that are among {@code clearedKeys}, or if not {@code areCleared} the others. */
+    public static long[] filterCandidates(long[] candidates, Dictionary clearedKeys, boolean areCleared) {
+        LongStream.Builder pairs = LongStream.builder();
+        for (int index = 0; index < candidates.length; index += 2) {
+            if ((clearedKeys.getFlags(Entries.getKey(candidates[index])) != 0) == areCleared) {
+                pairs.add(candidates[index]).add(candidates[index + 1]);
+            }
+        }
+        return pairs.build().toArray();
     }
 
     /** Runs both passes over the batches of one file. */

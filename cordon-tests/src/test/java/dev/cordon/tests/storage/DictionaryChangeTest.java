@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
+import com.google.common.collect.Lists;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.loader.Ingester;
@@ -319,22 +321,38 @@ class DictionaryChangeTest {
         assertThat(isInDictionary("Paula Public")).isTrue();
     }
 
-    @Test
-    void anUnlabeledCopyCancelsNoLabelAfterItsFileIsPurged() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"purge, true", "delete, false", "replace, false", "replace, true"})
+    void anUnlabeledCopyCancelsALabelUntilItsFileGoes(String removal, boolean isOneIngest) throws IOException {
         String policy = "{format: csv, label_column: labels, default: public}";
         String header = "contact,visitor,labels\n";
+        String name = "Wilma " + removal + isOneIngest;
+        String dataset = "/witness-" + removal + isOneIngest;
+        List<Source> sources = List.of(
+                createSource(dataset + "/day=1/a", policy, header + name + ",x,\n"),
+                createSource(dataset + "/day=2/a", policy, header + name + ",x,contact\n"));
         try (Ingester ingester = createIngester("", () -> {})) {
-            ingester.ingestFiles(
-                    List.of(
-                            createSource("/witness/1", policy, header + "Wilma Witness,x,\n"),
-                            createSource("/witness/2", policy, header + "Wilma Witness,x,contact\n")),
-                    REPLACE);
+            for (List<Source> batch : Lists.partition(sources, isOneIngest ? 2 : 1)) {
+                ingester.ingestFiles(batch, REPLACE);
+            }
+        }
+        String earlier = dataset + "-visitors/earlier";
+        ingest(earlier, policy, header + "x," + name + ",\n");
+        relabel(dataset + "/day=1", null);
+        assertThat(isSecondFieldWithheld(earlier)).isFalse();
+        assertThat(Ingester.withdrawOutdatedBlocks(cluster.transport, Duration.ofMinutes(1)).getWithdrawnCountsByPathMap())
+                .doesNotContainKey(earlier);
+
+        switch (removal) {
+            case "purge" -> cluster.catalog.purgePath(dataset + "/day=1");
+            case "delete" -> cluster.catalog.deletePath(dataset + "/day=1", true);
+            default -> ingest(dataset + "/day=1/a", policy, header + "y,x,\n");
         }
 
-        cluster.catalog.purgePath("/witness/1");
-
-        ingest("/witness/3", policy, header + "x,Wilma Witness,\n");
-        assertThat(isSecondFieldWithheld("/witness/3")).isTrue();
+        assertThat(Ingester.withdrawOutdatedBlocks(cluster.transport, Duration.ofMinutes(1)).getWithdrawnCountsByPathMap())
+                .containsKey(earlier);
+        ingest(dataset + "-visitors/later", policy, header + "y," + name + ",\n");
+        assertThat(isSecondFieldWithheld(dataset + "-visitors/later")).isTrue();
     }
 
     @Test

@@ -94,11 +94,11 @@ class WorkerIngestTest {
     @Test
     void workersWithholdWhatAClientWould() throws IOException {
         Path table = shared.resolve("table");
-        // One labeled account is unlabeled in the same file, so only the other is withheld from public fields.
+        // One labeled account is unlabeled in another file, so only the other is withheld from public fields.
         writeFile(
                 table.resolve("day=1/a b:c.csv"),
-                HEADER + "Ada Quill,AC100001,none,account\nBo Reed,AC100002,none,account\nGus Orr,AC100001,none,\n");
-        writeFile(table.resolve("day=2/b.csv"), HEADER + "Cy Vance,AC100002,none,\n");
+                HEADER + "Ada Quill,AC100001,none,account\nBo Reed,AC100002,none,account\n");
+        writeFile(table.resolve("day=2/b.csv"), HEADER + "Cy Vance,AC100001,none,\n");
         writeFile(table.resolve("_SUCCESS"), "not a table");
         try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(table.resolve("c.csv.gz")))) {
             output.write((HEADER
@@ -111,9 +111,9 @@ class WorkerIngestTest {
             byWorkers =
                     ingester.ingestFiles(listShared(table, "/workers"), PLAIN).ingested();
             assertThat(ingester.getSummary().formatTable())
-                    .contains("7 rows")
+                    .contains("6 rows")
                     .containsPattern("account .* dictionary 1")
-                    .containsPattern("note .* dictionary 2");
+                    .containsPattern("note .* dictionary 3");
         }
         SourceList local = new SourceList(parsePolicy(), "/client");
         local.addDirectory(table);
