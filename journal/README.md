@@ -19,6 +19,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [ORC, Parquet groups, and library objects as map output](record-output.md)
 - [A Kerberos login that jobs do not share](kerberos-login.md)
 - [The nightly cycle](nightly-cycle.md)
+- [Daily loads: the index, withdrawn columns, kept blocks and witnesses](daily-loads.md)
 
 ## What may cross the link
 

@@ -1,10 +1,9 @@
 package dev.cordon.loader;
 
-import java.util.TreeMap;
-import dev.cordon.ingest.policy.Policy;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.cordon.ingest.label.EntrySet;
+import dev.cordon.ingest.policy.Policy;
 import dev.cordon.loader.SegmentBuilder.SegmentConsumer;
 import dev.cordon.loader.ValueScan.Witness;
 import dev.cordon.protocol.files.Block;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 
@@ -40,7 +40,8 @@ final class DatasetWitnesses implements ValueScan.WitnessSearch {
 
     private record Segment(String path, String witnessHash, Map<String, Block> blobsByName) {}
 
-    DatasetWitnesses(Transport transport, StorageClient storage, String writerTag, List<Source> sources, Progress progress) {
+    DatasetWitnesses(
+            Transport transport, StorageClient storage, String writerTag, List<Source> sources, Progress progress) {
         this.transport = transport;
         this.storage = storage;
         this.writerTag = writerTag;
@@ -58,7 +59,8 @@ final class DatasetWitnesses implements ValueScan.WitnessSearch {
         if (files.isEmpty()) {
             return List.of();
         }
-        try (FilePasses passes = new WorkerPasses(transport, storage.blobs(), writerTag, new NewSegments(storage, writerTag))) {
+        try (FilePasses passes =
+                new WorkerPasses(transport, storage.blobs(), writerTag, new NewSegments(storage, writerTag))) {
             List<long[]> clearedKeys = passes.compareFiles(
                     files,
                     candidateKeys,
@@ -66,7 +68,8 @@ final class DatasetWitnesses implements ValueScan.WitnessSearch {
             return Streams.zip(files.stream().map(ScannedFile::contentHash), clearedKeys.stream(), Witness::create)
                     .toList();
         } catch (IOException e) {
-            progress.reportWarning("the dataset's earlier files exempt no labeled value, since one is unreadable: " + e.getMessage());
+            progress.reportWarning(
+                    "the dataset's earlier files exempt no labeled value, since one is unreadable: " + e.getMessage());
             return List.of();
         }
     }
@@ -74,19 +77,23 @@ final class DatasetWitnesses implements ValueScan.WitnessSearch {
     /** The oldest comes first, since recent files are corrected more often. */
     private List<FileEntry> listLatestFiles() throws IOException {
         Set<String> ownPaths = sources.stream().map(Source::path).collect(Collectors.toSet());
-        long maxBytes = Math.max(MIN_SEARCHED_BYTES, sources.stream().mapToLong(Source::estimatedBytes).sum());
+        long maxBytes = Math.max(
+                MIN_SEARCHED_BYTES,
+                sources.stream().mapToLong(Source::estimatedBytes).sum());
         List<FileEntry> files = new ArrayList<>();
         for (Map.Entry<String, List<Source>> dataset : sources.stream()
                 .collect(Collectors.groupingBy(source -> InheritedPolicy.getDataset(source.path(), source.policy())))
                 .entrySet()) {
-            if (dataset.getKey().isEmpty() || storage.catalog().findStatus(dataset.getKey()).isEmpty()) {
+            if (dataset.getKey().isEmpty()
+                    || storage.catalog().findStatus(dataset.getKey()).isEmpty()) {
                 continue;
             }
             Policy policy = dataset.getValue().getFirst().policy();
             List<FileEntry> latest = storage.catalog().listFiles(dataset.getKey()).stream()
                     .filter(file -> file.hasTable()
                             && !ownPaths.contains(file.getPath())
-                            && InheritedPolicy.getDataset(file.getPath(), policy).equals(dataset.getKey()))
+                            && InheritedPolicy.getDataset(file.getPath(), policy)
+                                    .equals(dataset.getKey()))
                     .sorted(Comparator.comparingLong(FileEntry::getVersion).reversed())
                     .limit(MAX_FILES_PER_DATASET)
                     .toList();
@@ -116,7 +123,12 @@ final class DatasetWitnesses implements ValueScan.WitnessSearch {
             if (hashesByPath.get(segment.path()) instanceof String contentHash) {
                 for (FileEntry entry : NewSegments.createEntries(contentHash, segment.blobsByName())) {
                     String path = entry.getPath() + "-" + segment.witnessHash() + NewSegments.NAME_SUFFIX;
-                    entriesByPath.put(path, entry.toBuilder().setPath(path).setWitnessHash(segment.witnessHash()).build());
+                    entriesByPath.put(
+                            path,
+                            entry.toBuilder()
+                                    .setPath(path)
+                                    .setWitnessHash(segment.witnessHash())
+                                    .build());
                 }
             }
         }

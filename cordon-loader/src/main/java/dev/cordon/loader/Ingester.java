@@ -81,7 +81,11 @@ public final class Ingester implements AutoCloseable {
     public record Rescan(FileEntry before, FileEntry after) {}
 
     /** @param earlierPolicies the policy of each existing file that this operation corrects, by path */
-    private record Scan(List<ScannedFile> files, NewSegments segments, DatasetWitnesses witnesses, Map<String, Policy> earlierPolicies) {}
+    private record Scan(
+            List<ScannedFile> files,
+            NewSegments segments,
+            DatasetWitnesses witnesses,
+            Map<String, Policy> earlierPolicies) {}
 
     /** Sanitizes against one version of the dictionary, and publishes. */
     private interface RoundAction<T> {
@@ -414,7 +418,8 @@ public final class Ingester implements AutoCloseable {
                 earlierPolicies);
     }
 
-    private List<ScannedFile> collectValues(List<Source> sources, NewSegments segments, @Nullable DatasetWitnesses witnesses, boolean refusesProblems)
+    private List<ScannedFile> collectValues(
+            List<Source> sources, NewSegments segments, @Nullable DatasetWitnesses witnesses, boolean refusesProblems)
             throws IOException {
         try (FilePasses passes = createPasses(sources, segments)) {
             return ValueScan.scanFiles(sources, passes, segments, witnesses, refusesProblems, progress);

@@ -1,7 +1,5 @@
 package dev.cordon.loader;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Lists;
 import dev.cordon.ingest.label.EntrySet;
 import dev.cordon.ingest.label.ValueCollector;
@@ -10,8 +8,10 @@ import dev.cordon.loader.SegmentBuilder.SegmentConsumer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The passes of an ingest that validate and hash its files and find their dictionary entries. */
 final class ValueScan {
@@ -84,13 +84,15 @@ final class ValueScan {
     }
 
     /** Repeatedly takes the file that clears most of the candidates that are left. */
-    private static List<Witness> chooseWitnesses(List<long[]> candidateLists, List<Witness> ownFiles, WitnessSearch search)
-            throws IOException {
-        long[] candidates = candidateLists.stream().flatMapToLong(LongStream::of).toArray();
+    private static List<Witness> chooseWitnesses(
+            List<long[]> candidateLists, List<Witness> ownFiles, WitnessSearch search) throws IOException {
+        long[] candidates =
+                candidateLists.stream().flatMapToLong(LongStream::of).toArray();
         if (listEntries(candidates).length == 0) {
             return List.of();
         }
-        List<Witness> files = new ArrayList<>(search.findWitnesses(ValueCollector.collectCandidateKeys(candidateLists)));
+        List<Witness> files =
+                new ArrayList<>(search.findWitnesses(ValueCollector.collectCandidateKeys(candidateLists)));
         files.addAll(ownFiles);
         List<Witness> chosen = new ArrayList<>();
         while (chosen.size() < MAX_WITNESSES) {

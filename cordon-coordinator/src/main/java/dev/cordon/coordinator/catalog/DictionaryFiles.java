@@ -6,7 +6,6 @@ import static dev.cordon.storage.DictionaryPaths.MERGED;
 import static dev.cordon.storage.DictionaryPaths.REMOVED;
 import static dev.cordon.storage.DictionaryPaths.STATE;
 
-import java.util.Collection;
 import dev.cordon.protocol.catalog.ChangeDictionary;
 import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.CommitDictionaryMerge;
@@ -15,6 +14,7 @@ import dev.cordon.protocol.cataloglog.SnapshotHeader;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.storage.DictionaryPaths;
 import io.grpc.Status;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -41,7 +41,9 @@ record DictionaryFiles(Namespace namespace) {
 
     /** Adds the segments whose witness is gone to the dictionary. Ends each log record that has {@code changedFiles}. */
     void activateSegments(Collection<FileVersion> changedFiles, long timeMillis) {
-        if (changedFiles.stream().noneMatch(file -> hasWitness(file) || (file.isRetired() && file.getMetadata().hasTable()))) {
+        if (changedFiles.stream()
+                .noneMatch(file -> hasWitness(file)
+                        || (file.isRetired() && file.getMetadata().hasTable()))) {
             return;
         }
         List<FileVersion> segments = namespace
@@ -59,7 +61,8 @@ record DictionaryFiles(Namespace namespace) {
                 .collect(Collectors.toSet());
         for (FileVersion segment : segments) {
             if (!currentHashes.contains(segment.getMetadata().getWitnessHash())) {
-                // The new version, which names the dictionary's, takes its reference to the blob before the old one ends.
+                // The new version, which names the dictionary's, takes its reference to the blob before the old one
+                // ends.
                 FileEntry entry = segment.getEntry();
                 namespace.addFile(entry.toBuilder().clearWitnessHash().build(), timeMillis, entry.getOwner());
                 if (!segment.isPinned()) {

@@ -1,6 +1,5 @@
 package dev.cordon.coordinator.raft;
 
-import java.util.stream.Stream;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -37,6 +36,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;

@@ -1,12 +1,12 @@
 package dev.cordon.ingest.label;
 
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.nio.file.Path;
 
 /** Allocates from unlinked memory-mapped files, and reuses what is released. Thread-safe. */
 public final class IndexMemory {
@@ -41,7 +41,9 @@ public final class IndexMemory {
     /** Overwrites a segment of {@link #allocate}. */
     synchronized void release(MemorySegment segment) {
         if (segment.byteSize() > 0) {
-            releasedBySize.computeIfAbsent(segment.byteSize(), _ -> new ArrayDeque<>()).push(segment.fill((byte) 0));
+            releasedBySize
+                    .computeIfAbsent(segment.byteSize(), _ -> new ArrayDeque<>())
+                    .push(segment.fill((byte) 0));
         }
     }
 }

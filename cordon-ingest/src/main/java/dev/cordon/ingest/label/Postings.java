@@ -1,9 +1,9 @@
 package dev.cordon.ingest.label;
 
+import static java.lang.foreign.ValueLayout.JAVA_CHAR;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import static java.lang.foreign.ValueLayout.JAVA_CHAR;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;

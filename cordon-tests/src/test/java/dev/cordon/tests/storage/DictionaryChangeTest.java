@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Duration;
 import com.google.common.collect.Lists;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.ingest.policy.PolicyParser;
@@ -25,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -340,7 +340,8 @@ class DictionaryChangeTest {
         ingest(earlier, policy, header + "x," + name + ",\n");
         relabel(dataset + "/day=1", null);
         assertThat(isSecondFieldWithheld(earlier)).isFalse();
-        assertThat(Ingester.withdrawOutdatedBlocks(cluster.transport, Duration.ofMinutes(1)).getWithdrawnCountsByPathMap())
+        assertThat(Ingester.withdrawOutdatedBlocks(cluster.transport, Duration.ofMinutes(1))
+                        .getWithdrawnCountsByPathMap())
                 .doesNotContainKey(earlier);
 
         switch (removal) {
@@ -349,7 +350,8 @@ class DictionaryChangeTest {
             default -> ingest(dataset + "/day=1/a", policy, header + "y,x,\n");
         }
 
-        assertThat(Ingester.withdrawOutdatedBlocks(cluster.transport, Duration.ofMinutes(1)).getWithdrawnCountsByPathMap())
+        assertThat(Ingester.withdrawOutdatedBlocks(cluster.transport, Duration.ofMinutes(1))
+                        .getWithdrawnCountsByPathMap())
                 .containsKey(earlier);
         ingest(dataset + "-visitors/later", policy, header + "y," + name + ",\n");
         assertThat(isSecondFieldWithheld(dataset + "-visitors/later")).isTrue();

@@ -1,0 +1,55 @@
+# Daily loads: the index, withdrawn columns, kept blocks and witnesses
+
+Written by a model. One run of each measurement, on a shared and overloaded machine; all times are CPU seconds.
+
+## The problem
+
+A review of c18c3ae8 loaded the clinic day by day. Every ingest searched the whole history (69 s for 150 rows on 303,000), one matching field withdrew its
+block (a job's share outside fell from 63% to 3.6% by day 10), and `relabel` stored every block again and so lost all cached results.
+
+## The index
+
+| Option | Verdict |
+|---|---|
+| Hash each block's tokens, and look up the new values | Not built. Every matching rule (runs, stems, escapes, subjects) would need a second implementation, and a missed one is a leak. |
+| Record the keys that the search itself reads, with their flags | Chosen. The search of a row is a function of those flags, so the index is right under any rule, also a future one. |
+| The same, with 31 ranges of rows for a key of several rows | Built first. Numbers of 3 to 5 digits are in a few scattered rows and often become own values, so a day searched about a fifth of the history. |
+| One inverted index for each worker | Not built. Once a day changes a thousandth of the keys, it touches a third of the pages anyway. |
+| Persistent files | Not built. They would need a version for the matching code and a place in purges. A restart costs one full search, which every ingest cost before. |
+
+In one process, on clinic days of 1,000 encounters:
+
+| History | Stored blocks | Index and dictionary | Building it | Full search | Ranges | Exact rows | The day's own labeling and index |
+|---|---|---|---|---|---|---|---|
+| 10,000 encounters | 3.4 MB | 15 MB | 0.9 | 0.5 to 1.0 | | 0.05 to 0.23 | 0.4 |
+| 100,000 | 25 MB | 175 MB | 8.9 | 6.3 to 7.5 | 0.7 to 3.1 | 0.45 to 0.81 | 0.45 |
+
+So ten times the history doubles this part of a day's work, and misses the goal of 1.5, which only a load's fixed costs then hide. I had guessed that most blocks
+would need no reading. Nearly every block has some row with a changed key each day, so its columns are still decoded. Building the index adds 30% to the labeling
+and encoding of a first load. Mapped sizes grow in steps of up to 64 MB.
+
+## Withdrawn columns
+
+The pool could delete a column itself, which sends nothing, but needs a new operation in every group's replication. Writing a new original would lose the cached
+results, which its blob ID names, and change the file's version under running commands. Instead the catalog names a *remainder*: the same chunks less those
+columns, under a new sanitized ID. Trusted workers derive it from the original, and the pool sees an ordinary removal and an ordinary upload. The cost is one
+upload of the other columns for each withdrawal.
+
+Withdrawing only the field would keep every job outside, but shows the value to a pool that kept a copy. So a job that computes with a withdrawn column
+stays inside for that block until a `relabel`. Two causes recur every day: new names in old notes, and a record that is labeled `*`, whose payer and facility become
+own values of its subject and withdraw those columns from the blocks with the subject's other records.
+
+`bench night --profile clinic --rows 20000 --days 5` with the real vocabulary, six runs and no witnesses yet, withdrew 13.6% of the sanitized bytes, and mapped 61.9% of the
+rows outside on every night.
+
+## Kept blocks
+
+A worker encodes a block as before, and returns the earlier version's blob if the bytes and the table are equal. A block's cache key still has its offset and its
+splits' lengths, since a mapper can read both. A correction that changes the file's length therefore saves the storage, but not the results.
+
+## Witnesses
+
+An unlabeled copy in another file used to keep a public column's labeled value out of the dictionary for good, even after that file was purged. Letting only the labeling
+file count closed the leak, but then the first day's labels withdrew `provider_id` from all 24 blocks of claims and of diagnoses. A reversible exemption would make the dictionary shrink, and
+each change would rebuild every worker's index. Instead the entries wait in a segment that names its witness, and the catalog adds it in the log record that removes
+the witness. No other witness is sought then, since the catalog cannot read files, and until one was found the value would have to be withheld anyway.
