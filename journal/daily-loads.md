@@ -19,12 +19,14 @@ block (a job's share outside fell from 63% to 3.6% by day 10), and `relabel` sto
 
 In one process, on clinic days of 1,000 encounters:
 
-| History | Stored blocks | Index and dictionary | Building it | Full search | Ranges | Exact rows | The day's own labeling and index |
-|---|---|---|---|---|---|---|---|
-| 10,000 encounters | 3.4 MB | 15 MB | 0.9 | 0.5 to 1.0 | | 0.05 to 0.23 | 0.4 |
-| 100,000 | 25 MB | 175 MB | 8.9 | 6.3 to 7.5 | 0.7 to 3.1 | 0.45 to 0.81 | 0.45 |
+| History | Stored blocks | Index and dictionary | Building it | Full search | Ranges | Exact rows | With a filter | The day's own labeling and index |
+|---|---|---|---|---|---|---|---|---|
+| 10,000 encounters | 3.4 MB | 15 MB | 0.9 | 0.5 to 1.0 | | 0.05 to 0.23 | 0.02 to 0.20, mean 0.08 | 0.41 |
+| 100,000 | 25 MB | 175 MB | 8.9 | 6.3 to 7.5 | 0.7 to 3.1 | 0.45 to 0.81 | 0.16 to 0.56, mean 0.29 | 0.43 |
 
-So ten times the history doubles this part of a day's work, and misses the goal of 1.5, which only a load's fixed costs then hide. I had guessed that most blocks
+A profile of the exact rows showed 60% of the time in dictionary lookups for every posting, so a bit filter of the changed keys now precedes them. The mean of ten days
+then costs 1.46 times as much on the larger history, without any fixed cost of a load. The search still grows with the history, and those days doubled the smaller one, so
+the goal of 1.5 is not shown for a much longer one. I had guessed that most blocks
 would need no reading. Nearly every block has some row with a changed key each day, so its columns are still decoded. Building the index adds 30% to the labeling
 and encoding of a first load. Mapped sizes grow in steps of up to 64 MB.
 

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +28,7 @@ final class Postings {
     private static final int SHIFT_BITS = 5;
     private static final int NO_ROWS = Integer.MIN_VALUE;
     private static final int ALL_ROWS = -1;
-    private static final int BINARY_SEARCH_COST = 16;
+    private static final int BINARY_SEARCH_COST = 32;
 
     private final MemorySegment memory;
     private final int size;
@@ -44,17 +43,16 @@ final class Postings {
      *
      * @param changedKeys all keys that can have, or null if any can
      */
-    void findOutdated(Dictionary dictionary, @Nullable List<long[]> changedKeys, IntConsumer indexes) {
-        if (changedKeys == null
-                || changedKeys.stream().mapToLong(keys -> keys.length).sum() * BINARY_SEARCH_COST > size) {
-            for (int index = 0; index < size; index++) {
-                checkPosting(index, dictionary, indexes);
+    void findOutdated(Dictionary dictionary, @Nullable ChangedKeys changedKeys, IntConsumer indexes) {
+        if (changedKeys != null && changedKeys.keys.length < size / BINARY_SEARCH_COST) {
+            for (long key : changedKeys.keys) {
+                checkPosting(findIndex(key), dictionary, indexes);
             }
             return;
         }
-        for (long[] keys : changedKeys) {
-            for (long key : keys) {
-                checkPosting(findIndex(key), dictionary, indexes);
+        for (int index = 0; index < size; index++) {
+            if (changedKeys == null || changedKeys.mayContain(memory.getAtIndex(JAVA_LONG, index))) {
+                checkPosting(index, dictionary, indexes);
             }
         }
     }

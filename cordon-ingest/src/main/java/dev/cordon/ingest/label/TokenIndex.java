@@ -43,13 +43,13 @@ public final class TokenIndex {
         if (position == null) {
             return true;
         }
-        List<long[]> changedKeys = state.findChangesSince(position);
+        ChangedKeys changedKeys = state.findChangesSince(position);
         boolean hasPendingRows = false;
         for (Map.Entry<Integer, ColumnIndex> column : indexesByColumn.entrySet()) {
             BitSet pendingRows = column.getValue().pendingRows();
             for (Postings postings : column.getValue().searches()) {
                 postings.findOutdated(
-                        state.dictionary(), changedKeys, index -> postings.takeRows(index, rowCount, pendingRows));
+                        state.getDictionary(), changedKeys, index -> postings.takeRows(index, rowCount, pendingRows));
             }
             hasPendingRows |= !pendingRows.isEmpty() && !withdrawnColumns.contains(column.getKey());
         }
@@ -87,7 +87,7 @@ public final class TokenIndex {
                     || index.pendingRows().cardinality() > rowCount / 2) {
                 resetColumn(index);
             }
-            Postings.Recorder recorder = new Postings.Recorder(state.dictionary(), rowCount);
+            Postings.Recorder recorder = new Postings.Recorder(state.getDictionary(), rowCount);
             if (new LaterLabels(sanitized, schema, recorder, originalColumns)
                     .occurInRows(vector, column, index.pendingRows(), recorder::selectRow)) {
                 resetColumn(index);

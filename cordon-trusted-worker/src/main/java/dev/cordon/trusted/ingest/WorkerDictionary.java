@@ -65,7 +65,7 @@ public final class WorkerDictionary {
 
     /** Returns the dictionary that {@code expectedHash} names, or a later one. */
     Dictionary getDictionary(String expectedHash) throws IOException {
-        return getState(expectedHash).dictionary();
+        return getState(expectedHash).getDictionary();
     }
 
     /** As {@link #getDictionary}. */
@@ -77,7 +77,7 @@ public final class WorkerDictionary {
     public Dictionary getDictionarySince(long sinceNanos) throws IOException {
         Snapshot current = getSnapshot(known -> known.listingStartNanos() - sinceNanos > 0);
         verifyUpgraded(current.needsUpgrade());
-        return current.state().dictionary();
+        return current.state().getDictionary();
     }
 
     /** Returns the current dictionary, or empty if nothing was added to it since {@code version}. */
