@@ -34,8 +34,11 @@ reducer and no effects in `setup` or `cleanup` has the same output under any spl
 ## On the warehouse night
 
 Twelve days of 20,000 encounters, on a machine with a load average near 80, so only shares and outputs count. Of the 14 Avro and Parquet runs without heavy libraries, `explain` offloaded 11
-at once; the others have Avro map output or `MultipleInputs`. Those 11, and two of them again with splits of 7,000 bytes, gave the reference's bytes. Two things were not foreseen:
+at once; the others have Avro map output or `MultipleInputs`. Those 11, and two of them again with splits of 7,000 bytes, gave the reference's bytes. Three things were not foreseen:
 
-- A job that falls back to its own reader had its mapper analyzed again with the real Avro. One such analysis had used 25 s of CPU time when it was sampled, and the jar's other jobs waited for it.
+- A job that falls back to its own reader had its mapper analyzed again with the real Avro. One such analysis had used 25 s of CPU time when it was sampled, and the jar's other jobs waited for it. No analysis now sees these libraries.
 - The three runs that write Parquet mapped 0% outside, at 10 to 11 s of trusted CPU time each against 0.1 to 0.6 s for the others. Parquet's committer reads footers in a
   thread pool, which restarted them in a process of their own. `ParquetFooters` now reads those on the committer's thread.
+  They then mapped 100% outside, at 1.3 to 2.6 s on cold workers.
+- The second stage of a join took 99 s of trusted CPU time for 2,430 rows. `StaticState` searched a class's initializer again for each of its fields and calls, and the
+  reducer uses Commons Math. Keeping the answer for each class cut that analysis from 37.7 s to 0.3 s.

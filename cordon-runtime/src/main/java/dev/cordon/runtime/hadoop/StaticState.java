@@ -1,5 +1,7 @@
 package dev.cordon.runtime.hadoop;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Streams;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.bytecode.ClassHierarchy;
@@ -50,6 +52,10 @@ final class StaticState {
     /** Their results are immutable if their arguments are. */
     private static final Pattern IMMUTABLE_FACTORY =
             Pattern.compile("java/util/(List|Set|Map)\\.of|java/util/Comparator\\..*");
+
+    /** Each field and each call of an initializer asks about the whole initializer, which may fill large tables. */
+    private static final Cache<ClassNode, Boolean> ENVIRONMENT_READERS =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
     private StaticState() {}
 
@@ -188,6 +194,10 @@ final class StaticState {
 
     /** Whether the initializer may read the clock, or a job's files or settings, itself or in other code of the job. */
     private static boolean mayReadEnvironment(ClassNode owner) {
+        return ENVIRONMENT_READERS.get(owner, StaticState::searchInitializers);
+    }
+
+    private static boolean searchInitializers(ClassNode owner) {
         boolean isEnum = (owner.access & Opcodes.ACC_ENUM) != 0;
         for (MethodNode method : owner.methods) {
             boolean isInitializer = method.name.equals("<clinit>") || (isEnum && method.name.equals("<init>"));
