@@ -41,6 +41,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [Parsers that read columns](verified-parsers.md)
 - [Unproven code costs nothing until a row reaches it](unproven-code.md)
 - [Mappers with state](replay.md)
+- [Approved and declared libraries](library-mappers.md)
 - [State that does not need whole splits](split-state.md)
 - [Jobs that no longer leave, combine or reuse](lost-offloading.md)
 - [Sharing text work between jobs](shared-text.md)

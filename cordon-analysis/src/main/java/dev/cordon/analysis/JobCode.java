@@ -3,15 +3,18 @@ package dev.cordon.analysis;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.jvm.ConstantPool;
 import dev.cordon.jvm.HadoopClassPath;
 import dev.cordon.protocol.untrusted.ClassFile;
+import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -21,9 +24,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
@@ -39,6 +44,7 @@ public final class JobCode {
     private final Map<String, byte[]> classFiles;
     private final List<Path> jars;
     private final Set<String> untestedPackages;
+    private final LibraryCode libraries;
     private final ClassHierarchy hierarchy;
     /** Sorted. The strings themselves would take nearly as much heap as the class files. */
     private final Supplier<long[]> stringHashes = Suppliers.memoize(this::hashStrings);
@@ -46,14 +52,16 @@ public final class JobCode {
     private final Map<Object, JobCode> variants = new ConcurrentHashMap<>();
 
     public JobCode(Map<String, byte[]> classFiles, List<Path> jars) {
-        this(classFiles, jars, Set.of());
+        this(classFiles, jars, Set.of(), LibraryCode.NONE);
     }
 
-    private JobCode(Map<String, byte[]> classFiles, List<Path> jars, Set<String> untestedPackages) {
+    private JobCode(
+            Map<String, byte[]> classFiles, List<Path> jars, Set<String> untestedPackages, LibraryCode libraries) {
+        this.libraries = libraries;
         this.untestedPackages = untestedPackages;
         this.classFiles = Map.copyOf(classFiles);
         this.jars = List.copyOf(jars);
-        hierarchy = new ClassHierarchy(this.classFiles);
+        hierarchy = new ClassHierarchy(this.classFiles, libraries.classFiles(), libraries::coversClass);
     }
 
     /** Keeps the classes that {@link HadoopClassPath} does not override, and adds those of Hadoop's libraries that they need. */
@@ -61,7 +69,8 @@ public final class JobCode {
         Map<String, byte[]> classFiles = JarClasses.readClassFiles(jars, prefersJobClasses);
         removeIdenticalLibraries(classFiles);
         addProvidedLibraries(classFiles);
-        return new JobCode(classFiles, jars, LibraryVersions.listUntestedPackages(classFiles)).convertRunOverrides();
+        return new JobCode(classFiles, jars, LibraryVersions.listUntestedPackages(classFiles), LibraryCode.NONE)
+                .convertRunOverrides();
     }
 
     /** Returns code that behaves the same, in which the mappers that {@link RunOverrides} accepts can also map by record. */
@@ -69,8 +78,80 @@ public final class JobCode {
         return replaceClasses(RunOverrides.convertOverrides(classFiles));
     }
 
+    /** Returns only the classes of {@code code}, without its artifacts and resources. */
     public static JobCode fromUntrustedCode(UntrustedCode code) {
         return new JobCode(toMap(code.getClassesList()), List.of());
+    }
+
+    /** {@code resolver} gives the contents of each name on the class path that {@code code} does not list. */
+    public static JobCode fromUntrustedCode(UntrustedCode code, Function<String, List<ByteString>> resolver) {
+        return new JobCode(toMap(code.getClassesList()), List.of(), Set.of(), Artifacts.readLibraries(code, resolver));
+    }
+
+    public LibraryCode getLibraries() {
+        return libraries;
+    }
+
+    /** Returns a mask for {@link #separateLibraries}. */
+    public ByteString selectClasses(Predicate<String> isSelected) {
+        List<String> names = listSortedNames();
+        BitSet mask = new BitSet();
+        IntStream.range(0, names.size())
+                .filter(index -> isSelected.test(names.get(index)))
+                .forEach(mask::set);
+        return ByteString.copyFrom(mask.toByteArray());
+    }
+
+    /** Returns the variant in which the classes of {@code mask} are library code. */
+    public JobCode separateLibraries(ByteString mask, boolean isDeclared) {
+        return variants.computeIfAbsent(List.of(LibraryCode.class, mask, isDeclared), _ -> {
+            List<String> names = listSortedNames();
+            Map<String, byte[]> own = new HashMap<>(classFiles);
+            Map<String, byte[]> separated = new HashMap<>();
+            BitSet.valueOf(mask.toByteArray()).stream()
+                    .mapToObj(names::get)
+                    .forEach(name -> separated.put(name, own.remove(name)));
+            return new JobCode(
+                    own, jars, untestedPackages, new LibraryCode(separated, isDeclared, false, Set.of(), null));
+        });
+    }
+
+    /** Returns the variant with {@link LibraryCode#isApproved}. */
+    public JobCode markApproved() {
+        return variants.computeIfAbsent(
+                LibraryCode.class,
+                _ -> new JobCode(
+                        classFiles, jars, untestedPackages, new LibraryCode(Map.of(), false, true, Set.of(), null)));
+    }
+
+    /** Returns the variant with the {@link LibraryCode#exposedClassNames} of a mapper with {@code traits}. */
+    public JobCode exposeClasses(MapperTraits traits) {
+        Set<String> names = listExposedClasses(traits);
+        return names.isEmpty()
+                ? this
+                : variants.computeIfAbsent(
+                        names,
+                        _ -> new JobCode(
+                                classFiles,
+                                jars,
+                                untestedPackages,
+                                new LibraryCode(
+                                        libraries.classFiles(),
+                                        libraries.isDeclared(),
+                                        libraries.isApproved(),
+                                        names,
+                                        libraries.resources())));
+    }
+
+    /** Returns internal names. */
+    public static Set<String> listExposedClasses(MapperTraits traits) {
+        return traits.getExposedClassesList().stream()
+                .map(exposed -> exposed.getClassName().replace('.', '/'))
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    private List<String> listSortedNames() {
+        return classFiles.keySet().stream().sorted().toList();
     }
 
     public static Map<String, byte[]> toMap(List<ClassFile> classes) {
@@ -88,12 +169,13 @@ public final class JobCode {
         replacements.keySet().stream()
                 .filter(name -> name.endsWith("/"))
                 .forEach(prefix -> replaced.keySet().removeIf(name -> name.startsWith(prefix)));
-        return new JobCode(replaced, jars, untestedPackages);
+        return new JobCode(replaced, jars, untestedPackages, libraries);
     }
 
     /** Returns a copy without the classes whose internal names {@code isRemoved} accepts. */
     public JobCode removeClasses(Predicate<String> isRemoved) {
-        return new JobCode(Maps.filterKeys(classFiles, name -> !isRemoved.test(name)), jars, untestedPackages);
+        return new JobCode(
+                Maps.filterKeys(classFiles, name -> !isRemoved.test(name)), jars, untestedPackages, libraries);
     }
 
     /** Whether the class is in the job's own version of a parser library, for which no stand-in or model is tested. */

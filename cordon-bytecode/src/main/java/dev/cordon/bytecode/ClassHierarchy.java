@@ -34,6 +34,8 @@ public final class ClassHierarchy implements Opcodes {
     private static final Map<String, List<String>> LIBRARY_PARENTS = new ConcurrentHashMap<>();
 
     private final Map<String, byte[]> classFiles;
+    private final Map<String, byte[]> libraryClassFiles;
+    private final Predicate<String> isDeclared;
     private final Map<String, Optional<ClassNode>> jobClasses = new ConcurrentHashMap<>();
     private final Map<String, Set<String>> supertypes = new ConcurrentHashMap<>();
     private volatile @Nullable Set<String> extendedTypes;
@@ -41,7 +43,24 @@ public final class ClassHierarchy implements Opcodes {
 
     /** {@code classFiles} are the job's own classes; any other class is library code. */
     public ClassHierarchy(Map<String, byte[]> classFiles) {
+        this(classFiles, Map.of(), _ -> false);
+    }
+
+    /** {@code libraryClassFiles} are library code that the job bundles. */
+    public ClassHierarchy(
+            Map<String, byte[]> classFiles, Map<String, byte[]> libraryClassFiles, Predicate<String> isDeclared) {
         this.classFiles = classFiles;
+        this.libraryClassFiles = libraryClassFiles;
+        this.isDeclared = isDeclared;
+    }
+
+    /** Whether the job's owner has declared a mapper's calls of the class deterministic and independent between records. */
+    public boolean isDeclaredLibrary(String name) {
+        return !isJobClass(name) && isDeclared.test(name);
+    }
+
+    private boolean isBundled(String name) {
+        return isJobClass(name) || libraryClassFiles.containsKey(name);
     }
 
     public boolean isJobClass(String name) {
@@ -72,7 +91,7 @@ public final class ClassHierarchy implements Opcodes {
     public @Nullable ClassNode findClass(@Nullable String name) {
         return name == null
                 ? null
-                : (isJobClass(name) ? jobClasses : LIBRARY_CLASSES)
+                : (isBundled(name) ? jobClasses : LIBRARY_CLASSES)
                         .computeIfAbsent(name, _ -> Optional.ofNullable(readClass(name)))
                         .orElse(null);
     }
@@ -298,7 +317,7 @@ public final class ClassHierarchy implements Opcodes {
 
     /** The superclass and then the interfaces. */
     private List<String> listParents(String name) {
-        return isJobClass(name) ? readParents(name) : LIBRARY_PARENTS.computeIfAbsent(name, this::readParents);
+        return isBundled(name) ? readParents(name) : LIBRARY_PARENTS.computeIfAbsent(name, this::readParents);
     }
 
     private List<String> readParents(String name) {
@@ -312,7 +331,7 @@ public final class ClassHierarchy implements Opcodes {
     }
 
     private @Nullable ClassReader openClass(String name) {
-        if (classFiles.get(name) instanceof byte[] classFile) {
+        if (classFiles.getOrDefault(name, libraryClassFiles.get(name)) instanceof byte[] classFile) {
             return new ClassReader(classFile);
         }
         try (InputStream input = ClassHierarchy.class.getResourceAsStream("/" + name + ".class")) {

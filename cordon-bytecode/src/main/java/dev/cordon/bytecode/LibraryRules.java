@@ -26,6 +26,8 @@ public final class LibraryRules {
         FILE_READ,
         /** Reads files in any other way. */
         LOCAL_READ,
+        /** Opens a resource of the class path. */
+        RESOURCE_READ,
         UNKNOWN
     }
 
@@ -129,10 +131,10 @@ public final class LibraryRules {
                     "org/apache/hadoop/fs/(Local)?FileSystem\\.(get|getLocal|open|exists|close) .*",
                     "org/apache/hadoop/fs/FSDataInputStream\\.(read\\w*|close) .*",
                     "org/apache/hadoop/.*(Context|DistributedCache)\\.get(Local)?CacheFiles .*"),
+            createRule(Effect.RESOURCE_READ, "java/lang/Class(Loader)?\\.(getResourceAsStream|getClassLoader) .*"),
             createRule(
                     Effect.LOCAL_READ,
                     "java/io/File\\.(isDirectory|length|list|listFiles) .*",
-                    "java/lang/Class(Loader)?\\.(getResourceAsStream|getClassLoader) .*",
                     "org/apache/hadoop/fs/(Local)?FileSystem\\.(listStatus|globStatus|getFileStatus|isDirectory|isFile) .*",
                     "org/apache/hadoop/fs/FileStatus\\.(getPath|getLen|isFile|isDirectory) .*",
                     "org/apache/hadoop/.*(Context|DistributedCache)\\.get(Local)?CacheArchives .*"));

@@ -35,6 +35,7 @@ public final class CordonCommand {
             WebCommand.class,
             ClusterCommand.class,
             CatalogCommand.class,
+            CodeCommand.class,
             ExplainCommand.class,
             FsCommand.class,
             IngestCommand.class,

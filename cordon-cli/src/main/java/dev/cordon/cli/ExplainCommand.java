@@ -53,6 +53,9 @@ final class ExplainCommand implements Callable<Integer>, JobListener {
     @Mixin
     ClusterOption cluster = new ClusterOption();
 
+    @Mixin
+    DeclarationOption declaration = new DeclarationOption();
+
     @Option(names = "--batch", paramLabel = "MANIFEST", description = "Explains every job of a manifest.")
     @Nullable
     Path manifestPath;
@@ -75,6 +78,10 @@ final class ExplainCommand implements Callable<Integer>, JobListener {
     public Integer call() throws IOException, InterruptedException {
         if (words.isEmpty() == (manifestPath == null)) {
             throw new ParameterException(command.commandLine(), "Give either JAR CLASS ARGUMENT... or --batch");
+        }
+        if (manifestPath != null && declaration.isDeclared) {
+            throw new ParameterException(
+                    command.commandLine(), "With --batch, give a job 'independent_libraries: true' in the manifest");
         }
         Map<String, DriverResult> results;
         PrintStream standardOutput = System.out;
@@ -127,7 +134,8 @@ final class ExplainCommand implements Callable<Integer>, JobListener {
             }
         }
         try (JobJar jar = new JobJar(Path.of(words.getFirst()))) {
-            Driver driver = Driver.parse(jar, words.subList(1, words.size()), 0);
+            Driver driver = Driver.parse(jar, words.subList(1, words.size()), 0)
+                    .withIndependentLibraries(declaration.isDeclared);
             return Map.of(driver.name(), runner.run(driver));
         }
     }
@@ -161,6 +169,11 @@ final class ExplainCommand implements Callable<Integer>, JobListener {
         explanation
                 .getLabeledWordsList()
                 .forEach(word -> System.out.println("  Labeled:  '" + word.getWord() + "' at " + word.getLocation()));
+        explanation.getUnapprovedCodeList().forEach(code -> System.out.println("  Approve:  " + code));
+        if (explanation.getUnapprovedCodeCount() > 0) {
+            System.out.println(
+                    "            an administrator can approve jars and resources with 'cordon code approve FILE...'");
+        }
         System.out.println();
     }
 
@@ -191,6 +204,7 @@ final class ExplainCommand implements Callable<Integer>, JobListener {
                             "reduce_split_obstacle",
                             explanation.getReduceSplitObstacle().getMessage());
             explanation.getColumnsReadList().forEach(job.putArray("columns_read")::add);
+            explanation.getUnapprovedCodeList().forEach(job.putArray("unapproved_code")::add);
             ArrayNode words = job.putArray("labeled_words");
             explanation
                     .getLabeledWordsList()

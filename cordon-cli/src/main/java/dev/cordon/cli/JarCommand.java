@@ -29,6 +29,9 @@ final class JarCommand implements Callable<Integer> {
     @Mixin
     JobOptions options = new JobOptions();
 
+    @Mixin
+    DeclarationOption declaration = new DeclarationOption();
+
     @Parameters(index = "0", paramLabel = "JAR")
     @SuppressWarnings("NullAway.Init")
     Path jarPath;
@@ -39,7 +42,7 @@ final class JarCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         try (JobJar jar = new JobJar(jarPath)) {
-            Driver driver = Driver.parse(jar, words, 0);
+            Driver driver = Driver.parse(jar, words, 0).withIndependentLibraries(declaration.isDeclared);
             DriverResult result = options.isReference ? DriverRunner.REFERENCE.run(driver) : runOnCluster(driver);
             if (!result.isSuccess()) {
                 System.err.println("cordon: " + result.failure());

@@ -7,6 +7,7 @@ import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.StoreReference;
 import dev.cordon.protocol.task.TaskFailure;
 import dev.cordon.runtime.CombinerRejectedException;
+import dev.cordon.runtime.DeclarationViolatedException;
 import dev.cordon.runtime.HeapShortageException;
 import dev.cordon.runtime.InconsistentOrderException;
 import dev.cordon.runtime.JobFailedException;
@@ -85,6 +86,13 @@ public final class TaskException extends RuntimeException {
             Throwable next = pending.remove();
             if (next instanceof TaskException decided) {
                 return decided;
+            }
+            if (next instanceof DeclarationViolatedException) {
+                return new TaskException(TaskFailure.newBuilder()
+                        .setKind(FailureKind.FAILURE_KIND_NEEDS_SPLITS)
+                        .setMessage(String.valueOf(next.getMessage()))
+                        .setViolatesDeclaration(true)
+                        .build());
             }
             if (next instanceof ProcessRequiredException required) {
                 return new TaskException(TaskFailure.newBuilder()

@@ -154,6 +154,12 @@ final class NightCommand implements Callable<Integer> {
             description = "For warehouse: the jobs that Hadoop runs at once.")
     private int hadoopJobCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
 
+    @Option(
+            names = "--independent-libraries",
+            description =
+                    "For warehouse: approves the bundled libraries, and declares the eligible jobs that call them.")
+    private boolean declaresLibraries;
+
     @Override
     public Integer call() throws IOException {
         if (runsSecondNight && (hasNewRows || runningCluster != null || !killTargets.isEmpty())) {
@@ -269,6 +275,9 @@ final class NightCommand implements Callable<Integer> {
                             : workspace.computeReferenceDigests(launcher, workload, report.runs(), day));
         }
         return runOnNewCluster(launcher, () -> {
+            if (declaresLibraries && workload instanceof WarehouseWorkload jobs) {
+                cluster.declareLibraries(jobs);
+            }
             cluster.loadHistory(report);
             launcher.run("cluster", "set-link", "--rate", linkRate);
             List<NightResult> nights = new ArrayList<>();

@@ -12,14 +12,19 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.AnnotationVisitor;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.Remapper;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.AnnotationNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
@@ -41,11 +46,13 @@ import org.objectweb.asm.tree.TypeInsnNode;
 public final class ClassClosure {
     private final ClassHierarchy hierarchy;
     private final Set<JobMethod> reachedMethods;
+    private final Set<String> exposedNames;
     private final Set<String> classNames = new TreeSet<>();
     private final Set<JobMethod> declaredMethods = new HashSet<>();
     private final Set<String> fields = new HashSet<>();
 
-    private ClassClosure(ClassHierarchy hierarchy, Set<JobMethod> reachedMethods) {
+    private ClassClosure(ClassHierarchy hierarchy, Set<JobMethod> reachedMethods, Set<String> exposedNames) {
+        this.exposedNames = exposedNames;
         this.hierarchy = hierarchy;
         this.reachedMethods = new HashSet<>(reachedMethods);
     }
@@ -53,11 +60,21 @@ public final class ClassClosure {
     /** Returns the class files in name order; equal arguments give equal bytes. */
     public static List<ClassFile> extractClasses(
             ClassHierarchy hierarchy, Set<JobMethod> reachedMethods, Collection<String> rootClassNames) {
-        ClassClosure closure = new ClassClosure(hierarchy, reachedMethods);
+        return extractClasses(hierarchy, reachedMethods, rootClassNames, Set.of());
+    }
+
+    /** The classes with {@code exposedNames} keep all their members, signatures and visible annotations, for reflection. */
+    public static List<ClassFile> extractClasses(
+            ClassHierarchy hierarchy,
+            Set<JobMethod> reachedMethods,
+            Collection<String> rootClassNames,
+            Set<String> exposedNames) {
+        ClassClosure closure = new ClassClosure(hierarchy, reachedMethods, exposedNames);
         // The nodes are shared, and ASM keeps write state in their labels.
         synchronized (hierarchy) {
             rootClassNames.forEach(name -> closure.addClass(name.replace('.', '/')));
             reachedMethods.forEach(closure::addBody);
+            exposedNames.forEach(closure::addMembers);
             closure.addImplicitMethods();
             List<ClassFile> classFiles = new ArrayList<>();
             for (String name : closure.classNames) {
@@ -97,6 +114,30 @@ public final class ClassClosure {
                 addClass(inner.outerName);
             }
         }
+    }
+
+    private void addMembers(String name) {
+        ClassNode node = Objects.requireNonNull(hierarchy.findClass(name));
+        addClass(name);
+        addSignature(node.signature);
+        for (FieldNode field : node.fields) {
+            addField(name, field.name, field.desc);
+            addSignature(field.signature);
+        }
+        for (MethodNode method : node.methods) {
+            addMethod(name, method.name, method.desc);
+            addSignature(method.signature);
+        }
+    }
+
+    private void addSignature(@Nullable String signature) {
+        new Remapper(Opcodes.ASM9) {
+            @Override
+            public String map(String internalName) {
+                addClass(internalName);
+                return internalName;
+            }
+        }.mapSignature(signature, false);
     }
 
     /** Declares the methods that the JVM may select or run although no instruction names them. */
@@ -209,14 +250,23 @@ public final class ClassClosure {
 
     private byte[] writeClass(ClassNode node) {
         ClassWriter writer = new ClassWriter(0);
+        boolean isExposed = exposedNames.contains(node.name);
         writer.visit(
-                node.version, node.access, node.name, null, node.superName, node.interfaces.toArray(String[]::new));
+                node.version,
+                node.access,
+                node.name,
+                isExposed ? node.signature : null,
+                node.superName,
+                node.interfaces.toArray(String[]::new));
         if (node.nestHostClass != null) {
             writer.visitNestHost(node.nestHostClass);
         }
         // Without this attribute, a local or anonymous class has the names of a top-level one.
         if (node.outerClass != null) {
             writer.visitOuterClass(node.outerClass, null, null);
+        }
+        if (isExposed) {
+            copyAnnotations(node.visibleAnnotations, writer::visitAnnotation);
         }
         if (node.nestMembers != null) {
             node.nestMembers.stream().filter(classNames::contains).forEach(writer::visitNestMember);
@@ -226,23 +276,46 @@ public final class ClassClosure {
                 inner.accept(writer);
             }
         }
+        if (isExposed && node.recordComponents != null) {
+            node.recordComponents.forEach(component ->
+                    writer.visitRecordComponent(component.name, component.descriptor, component.signature));
+        }
         for (FieldNode field : node.fields) {
-            if (fields.contains(node.name + "." + field.name)) {
+            if (isExposed) {
+                copyAnnotations(
+                        field.visibleAnnotations,
+                        writer.visitField(field.access, field.name, field.desc, field.signature, field.value)
+                                ::visitAnnotation);
+            } else if (fields.contains(node.name + "." + field.name)) {
                 writer.visitField(field.access, field.name, field.desc, null, field.value);
             }
         }
         for (MethodNode method : node.methods) {
             JobMethod key = new JobMethod(node.name, method);
             if (declaredMethods.contains(key)) {
-                writeMethod(writer, method, reachedMethods.contains(key));
+                writeMethod(writer, method, reachedMethods.contains(key), isExposed);
             }
         }
         return writer.toByteArray();
     }
 
-    private static void writeMethod(ClassWriter writer, MethodNode method, boolean isReached) {
-        MethodVisitor output =
-                writer.visitMethod(method.access & ~Opcodes.ACC_NATIVE, method.name, method.desc, null, null);
+    private static void copyAnnotations(
+            @Nullable List<AnnotationNode> annotations, BiFunction<String, Boolean, AnnotationVisitor> target) {
+        if (annotations != null) {
+            annotations.forEach(annotation -> annotation.accept(target.apply(annotation.desc, true)));
+        }
+    }
+
+    private static void writeMethod(ClassWriter writer, MethodNode method, boolean isReached, boolean isExposed) {
+        MethodVisitor output = writer.visitMethod(
+                method.access & ~Opcodes.ACC_NATIVE,
+                method.name,
+                method.desc,
+                isExposed ? method.signature : null,
+                null);
+        if (isExposed) {
+            copyAnnotations(method.visibleAnnotations, output::visitAnnotation);
+        }
         if ((method.access & Opcodes.ACC_ABSTRACT) != 0) {
             return;
         }

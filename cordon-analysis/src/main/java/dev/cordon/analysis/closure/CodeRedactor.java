@@ -16,10 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
@@ -70,6 +73,11 @@ public final class CodeRedactor {
     private final Aliases aliases = new Aliases();
     private final List<ClassNode> classes = new ArrayList<>();
     private final Function<String, List<String>> labeledWordFinder;
+    private final Predicate<String> isApproved;
+    /** A library may then read any constant, through a field that the job's code only writes. */
+    private final boolean hasExposedClasses;
+
+    private final Map<String, PlacementReason> reflectedNames = new TreeMap<>();
     private final TextFlowBuilder flow;
     private final GeneratedNames names;
     private final List<LabeledConstant> labeledConstants = new ArrayList<>();
@@ -87,7 +95,24 @@ public final class CodeRedactor {
             Map<String, String> settings,
             Function<String, List<String>> labeledWordFinder)
             throws AnalyzerException {
+        this(hierarchy, closure, settings, labeledWordFinder, _ -> false, Set.of());
+    }
+
+    /**
+     * @param isApproved accepts the classes whose names and constants are not checked
+     * @param exposedNames the classes that a library may inspect by reflection
+     */
+    public CodeRedactor(
+            ClassHierarchy hierarchy,
+            List<ClassFile> closure,
+            Map<String, String> settings,
+            Function<String, List<String>> labeledWordFinder,
+            Predicate<String> isApproved,
+            Set<String> exposedNames)
+            throws AnalyzerException {
         this.labeledWordFinder = labeledWordFinder;
+        this.isApproved = isApproved;
+        hasExposedClasses = !exposedNames.isEmpty();
         for (ClassFile classFile : closure) {
             classes.add(new ClassNode());
             new ClassReader(classFile.getBytecode().toByteArray()).accept(classes.getLast(), 0);
@@ -98,14 +123,24 @@ public final class CodeRedactor {
                 .flatMap(method -> Arrays.stream(method.instructions.toArray()))
                 .flatMap(instruction -> findStaticRead(instruction).stream())
                 .collect(Collectors.toSet());
-        removeInitializations((field, _) -> !readFields.contains(field));
+        removeInitializations((field, _) -> !readFields.contains(field) && !exposedNames.contains(field.owner()));
         flow = new TextFlowBuilder(hierarchy, classes);
         names = new GeneratedNames(
                 hierarchy,
                 classes,
                 aliases,
-                !flow.getUses(TextFlowBuilder.CLASS_NAMES).contains(Use.COMPUTATION));
+                !hasExposedClasses && !flow.getUses(TextFlowBuilder.CLASS_NAMES).contains(Use.COMPUTATION));
+        for (ClassNode node : classes) {
+            if (exposedNames.contains(node.name)) {
+                ReflectedTexts.listMemberNames(node).forEach(names::keepMemberName);
+                Stream.concat(ReflectedTexts.listMemberNames(node), ReflectedTexts.listMetadataTexts(node))
+                        .forEach(text -> reflectedNames.putIfAbsent(text, createPosition(node, "", 0)));
+            }
+        }
         removeInitializations((field, statement) -> {
+            if (exposedNames.contains(field.owner()) || isApproved.test(field.owner())) {
+                return false;
+            }
             List<String> words = statement.stream()
                     .filter(instruction -> flow.getUses(instruction).contains(Use.COMPUTATION)
                             || !(instruction instanceof LdcInsnNode ldc && ldc.cst instanceof String))
@@ -114,7 +149,9 @@ public final class CodeRedactor {
             return !words.isEmpty() && wordsByField.put(field, words) == null;
         });
         for (ClassNode node : classes) {
-            node.fields.forEach(field -> checkField(node, field));
+            if (!isApproved.test(node.name)) {
+                node.fields.forEach(field -> checkField(node, field));
+            }
             node.methods.forEach(method -> redactMethod(node, method));
         }
         settings.forEach((name, value) -> {
@@ -142,9 +179,20 @@ public final class CodeRedactor {
         return labeledConstants;
     }
 
-    /** The job's class names that leave, because its code computes with a class's name or an exception's message. */
-    public Set<String> getKeptClassNames() {
-        return names.getKeptClassNames();
+    /**
+     * The job's names that leave, each with its position: those of classes if the code computes with a class's name or an
+     * exception's message, and all that reflection shows of an exposed class.
+     */
+    public Map<String, PlacementReason> listKeptNames() {
+        Map<String, PlacementReason> kept = new TreeMap<>(reflectedNames);
+        names.getKeptClassNames().stream()
+                .filter(isApproved.negate())
+                .forEach(name -> kept.put(
+                        name,
+                        PlacementReason.newBuilder()
+                                .setClassName(name.replace('/', '.'))
+                                .build()));
+        return kept;
     }
 
     /** The text of each alias, by index. */
@@ -224,18 +272,23 @@ public final class CodeRedactor {
         if (isCombiner && method.name.equals("getLayout")) {
             return;
         }
+        boolean isClassApproved = isApproved.test(node.name);
         boolean defersMethod = false;
         int line = 0;
         for (AbstractInsnNode instruction : method.instructions.toArray()) {
             if (instruction instanceof LineNumberNode number) {
                 line = number.line;
                 method.instructions.remove(number);
-            } else if (replaceByAlias(instruction)) {
+            } else if (!hasExposedClasses && replaceByAlias(instruction)) {
                 aliasedInstructions.add(instruction);
             } else {
                 List<String> words = findStaticRead(instruction)
                         .map(wordsByField::get)
-                        .orElseGet(() -> findLabeledWords(CodeConstants.listTexts(instruction)));
+                        .orElseGet(() ->
+                                findLabeledWords(isClassApproved ? List.of() : CodeConstants.listTexts(instruction)));
+                if (isClassApproved) {
+                    CodeConstants.listTexts(instruction).forEach(this::addRemainingText);
+                }
                 if (!words.isEmpty()) {
                     // An abandoned static initializer would leave its class unusable for later rows.
                     boolean keepsJobInside = isCombiner || flow.mayRunInStaticInitializer(node.name, method);
@@ -335,8 +388,12 @@ public final class CodeRedactor {
         return new MethodInsnNode(Opcodes.INVOKESTATIC, DEFERRAL_OWNER, "deferRow", "()V");
     }
 
+    private void addRemainingText(String text) {
+        remainingTexts.add(OPERAND_MARK.split(text, 2)[0]);
+    }
+
     private List<String> findLabeledWords(List<String> texts) {
-        texts.forEach(text -> remainingTexts.add(OPERAND_MARK.split(text, 2)[0]));
+        texts.forEach(this::addRemainingText);
         return texts.stream()
                 .flatMap(text -> labeledWordFinder.apply(text).stream())
                 .distinct()

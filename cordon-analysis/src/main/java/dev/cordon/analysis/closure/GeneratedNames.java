@@ -61,6 +61,10 @@ final class GeneratedNames extends Remapper {
                 && (hierarchy.isJobClass(name) || hierarchy.findClass(name) == null);
     }
 
+    void keepMemberName(String name) {
+        libraryMethodNames.add(name);
+    }
+
     /** The job's classes that were met and not renamed. */
     Set<String> getKeptClassNames() {
         return keptClassNames;

@@ -441,6 +441,9 @@ public final class InputFlow implements Opcodes {
                 && testsEquality(operation.instruction().getNext())) {
             kind = CallKind.UNKNOWN;
         }
+        if (kind == CallKind.UNKNOWN && hierarchy.isDeclaredLibrary(owner)) {
+            collector.addLibraryOperands(operation, flattened, graph);
+        }
         // Numbers and dates call no code of the job.
         Set<Origin> returned = kind == CallKind.ORDERING ? Set.of() : callBack(operation, values, values);
         if (name.equals("ordinal")

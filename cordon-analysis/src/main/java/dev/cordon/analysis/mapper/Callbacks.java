@@ -203,7 +203,9 @@ final class Callbacks {
         Set<JobMethod> overrides = new LinkedHashSet<>();
         Set<String> superclasses = analysis.hierarchy.getSupertypes(analysis.hierarchy.getLibrarySuperclass(type));
         for (String supertype : analysis.hierarchy.getSupertypes(type)) {
-            boolean isCalled = supertype.startsWith("java/") || superclasses.contains(supertype);
+            boolean isCalled = supertype.startsWith("java/")
+                    || superclasses.contains(supertype)
+                    || analysis.declared.coversClass(supertype);
             ClassNode library = isCalled ? analysis.hierarchy.findClass(supertype) : null;
             for (MethodNode declared : library == null ? List.<MethodNode>of() : library.methods) {
                 String name = declared.name;

@@ -58,6 +58,7 @@ final class Findings {
     boolean hasSplitEffects;
     boolean hasMutableStatics;
     boolean reusesFailedParser;
+    boolean readsResources;
 
     /** Some code compares two immutable values by identity, which shows whether they share one object. */
     boolean comparesValueIdentity;
@@ -113,6 +114,8 @@ final class Findings {
         boolean readsFile = effect == Effect.FILE_READ || effect == Effect.LOCAL_READ;
         if (effect == Effect.VOLATILE) {
             rejectObservation(site, call.describe());
+        } else if (effect == Effect.RESOURCE_READ) {
+            readsResources = true;
         } else if (readsFile && site.getPhase() == Phase.SETUP) {
             // Only a direct call can be redirected.
             boolean isDirect = site.instruction instanceof MethodInsnNode direct

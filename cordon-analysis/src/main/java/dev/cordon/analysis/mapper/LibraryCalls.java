@@ -65,6 +65,9 @@ final class LibraryCalls {
             site.isWeak = true;
             return framework.call(site, call);
         }
+        if (effect == Effect.UNKNOWN && analysis.declared.coversClass(call.owner())) {
+            return analysis.declared.call(site, call);
+        }
         if (!analysis.findings.recordEffect(site, call, effect)) {
             return ValueSet.UNKNOWN;
         }
@@ -203,7 +206,7 @@ final class LibraryCalls {
     }
 
     /** Advances each iterator, stream, parser or reader that the call may read from. */
-    private void consumeOperands(Site site, Call call, Set<HeapObject> reached) {
+    void consumeOperands(Site site, Call call, Set<HeapObject> reached) {
         Type[] types = Type.getArgumentTypes(call.descriptor());
         for (int index = 0; index < types.length; index++) {
             if (LibraryAccess.isConsumable(types[index])) {

@@ -73,6 +73,13 @@ public record MapperAnalysis(
                         .setReusesFailedParser(
                                 mappers.stream().anyMatch(mapper -> mapper.traits.getReusesFailedParser()))
                         .setReadsFiles(mappers.stream().anyMatch(mapper -> mapper.traits.getReadsFiles()))
+                        .setReadsResources(mappers.stream().anyMatch(mapper -> mapper.traits.getReadsResources()))
+                        .setCallsDeclaredLibraries(
+                                mappers.stream().anyMatch(mapper -> mapper.traits.getCallsDeclaredLibraries()))
+                        .addAllExposedClasses(mappers.stream()
+                                .flatMap(mapper -> mapper.traits.getExposedClassesList().stream())
+                                .distinct()
+                                .toList())
                         .addAllDelegates(delegates)
                         .build(),
                 new ArrayList<>(),

@@ -61,9 +61,14 @@ public final class MapperAnalyzer {
     }
 
     private MapperAnalysis analyzeMapper(Subject mapper, DatePatterns patterns) {
-        return analyses.computeIfAbsent(
-                Map.entry(mapper, patterns),
-                _ -> new SubjectAnalyzer(hierarchy, mapper, patterns).analyze(EntryPoints::callMapper));
+        return analyses.computeIfAbsent(Map.entry(mapper, patterns), _ -> {
+            SubjectAnalyzer analyzer = new SubjectAnalyzer(hierarchy, mapper, patterns);
+            analyzer.analysis.trustsDeclaration = true;
+            if (code.getLibraries().isApproved()) {
+                analyzer.analysis.maxStepCount = PointsToAnalysis.MAX_APPROVED_STEPS;
+            }
+            return analyzer.analyze(EntryPoints::callMapper);
+        });
     }
 
     /** Separates the mappers of one job into stateless prefixes and what the trusted pool replays. */

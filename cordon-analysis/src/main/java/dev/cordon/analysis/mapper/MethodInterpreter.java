@@ -126,7 +126,12 @@ final class MethodInterpreter extends Interpreter<ValueSet> implements Opcodes {
         return switch (instruction.getOpcode()) {
             case GETFIELD -> readField((FieldInsnNode) instruction, value);
             case PUTSTATIC -> writeField((FieldInsnNode) instruction, null, value);
-            case CHECKCAST -> analysis.types.filter(value, Type.getObjectType(((TypeInsnNode) instruction).desc));
+            case CHECKCAST -> {
+                String type = ((TypeInsnNode) instruction).desc;
+                ValueSet passed = analysis.types.filter(value, Type.getObjectType(type));
+                analysis.declared.checkCast(invocation, instruction, value, passed, type);
+                yield passed;
+            }
             case NEWARRAY, ANEWARRAY -> ValueSet.of(analysis.allocate(invocation.getSite(instruction), "[", "["));
             case ATHROW -> {
                 analysis.addThrown(value);
@@ -256,7 +261,9 @@ final class MethodInterpreter extends Interpreter<ValueSet> implements Opcodes {
         Site site = invocation.getSite(field);
         String owner = analysis.hierarchy.findFieldOwner(field.owner, field.name);
         ValueSet values;
-        if (owner == null) {
+        if (owner == null && !LibraryRules.isConstantField(field) && analysis.declared.coversField(field)) {
+            values = analysis.declared.readField(site, field, receiver);
+        } else if (owner == null) {
             values =
                     ValueSet.UNKNOWN.union(ValueOrigins.markIdentityHash(analysis.hierarchy, Type.getType(field.desc)));
             if (receiver != null || !LibraryRules.isConstantField(field)) {

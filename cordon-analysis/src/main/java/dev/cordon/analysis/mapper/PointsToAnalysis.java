@@ -25,6 +25,8 @@ import org.objectweb.asm.tree.MethodNode;
 final class PointsToAnalysis {
     /** The give-up limit, in interpreted instructions and visited objects. */
     static final int MAX_STEPS = 2_000_000;
+    /** The limit for a mapper whose job bundles an approved library. */
+    static final int MAX_APPROVED_STEPS = 4_000_000;
 
     private static final int MAX_CALL_DEPTH = 96;
     /** From this depth, or this many steps, the further calls of a method share one context, as recursive ones do. */
@@ -68,9 +70,14 @@ final class PointsToAnalysis {
     final DatePatterns datePatterns;
     /** Whether the code will be replayed, and so may use its task. */
     boolean allowsTask;
+    /** Whether the subject is a mapper, for which alone a declaration is tested at run time. */
+    boolean trustsDeclaration;
+
+    int maxStepCount = MAX_STEPS;
 
     final Findings findings = new Findings();
     final LibraryCalls library = new LibraryCalls(this);
+    final DeclaredCalls declared = new DeclaredCalls(this);
     /** The runtime's call of each reached static initializer. */
     final Map<String, Site> initializers = new LinkedHashMap<>();
 
@@ -107,8 +114,8 @@ final class PointsToAnalysis {
 
     void countSteps(int count) {
         stepCount += count;
-        if (stepCount > MAX_STEPS) {
-            throw new GiveUpException("it needs more than " + MAX_STEPS + " steps");
+        if (stepCount > maxStepCount) {
+            throw new GiveUpException("it needs more than " + maxStepCount + " steps");
         }
     }
 

@@ -50,6 +50,7 @@ final class SubjectAnalyzer {
                 throw new GiveUpException("the class is not part of the job");
             }
             analysis.solve(() -> caller.accept(entryPoints));
+            analysis.declared.reviewSites(entryPoints.cleanup);
             otherState.addAll(findings.hiddenState);
             if (findings.reusesFailedParser
                     && findings.reachedMethods.stream().anyMatch(LibraryHazards::setsOtherQuote)) {
@@ -71,10 +72,11 @@ final class SubjectAnalyzer {
         List<PlacementReason> state = new ArrayList<>(otherState);
         carriedState.forEach((location, site) -> state.add(describeState(location, site)));
         boolean deterministic = nondeterminism.isEmpty();
-        MapperTraits traits = (deterministic && state.isEmpty() ? stateTraits : MapperTraits.newBuilder())
+        MapperTraits.Builder traits = (deterministic && state.isEmpty() ? stateTraits : MapperTraits.newBuilder())
                 .setDeterministic(deterministic)
                 .setReusesFailedParser(findings.reusesFailedParser)
                 .setReadsFiles(!findings.fileSites.isEmpty())
+                .setReadsResources(findings.readsResources)
                 .setIndependent(deterministic && state.isEmpty())
                 .setSurvivesDeferral(deterministic && state.isEmpty() && survivesDeferral)
                 .setHasSplitEffects(!deterministic || findings.hasSplitEffects)
@@ -84,10 +86,10 @@ final class SubjectAnalyzer {
                         deterministic
                                 ? ParserMethods.listParsers(
                                         hierarchy, findings.reachedMethods, state.isEmpty() && survivesDeferral)
-                                : List.of())
-                .build();
+                                : List.of());
+        analysis.declared.addTraits(traits);
         return new MapperAnalysis(
-                traits,
+                traits.build(),
                 (deterministic ? state : nondeterminism)
                         .stream().distinct().limit(MAX_REASONS).toList(),
                 findings.reachedMethods,
@@ -166,6 +168,9 @@ final class SubjectAnalyzer {
                                     .allMatch(isOwn.or(location -> !findings.recordWrites.contains(location))))) {
                 findings.rejectOperation(creation, "a ThreadLocal whose initial value depends on when it is computed");
             }
+        }
+        if (entryPoints.mapperObject == null && findings.readsResources) {
+            throw new GiveUpException("it reads a resource");
         }
         if (entryPoints.mapperObject == null) {
             findings.fileSites.keySet().forEach(site -> findings.rejectOperation(site, "a file"));

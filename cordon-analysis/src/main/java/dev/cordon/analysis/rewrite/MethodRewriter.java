@@ -47,6 +47,8 @@ final class MethodRewriter implements Opcodes {
     private final MethodNode method;
     private final InsnList instructions;
     private final MethodFlow flow;
+    /** A library may read their fields by reflection. */
+    private final Set<String> exposedClassNames;
 
     /** Null unless containers may hold placeholders. */
     private final @Nullable ContainerGuards containers;
@@ -60,7 +62,9 @@ final class MethodRewriter implements Opcodes {
             Bridges bridges,
             ClassNode owner,
             MethodNode method,
-            Set<String> builderFields) {
+            Set<String> builderFields,
+            Set<String> exposedClassNames) {
+        this.exposedClassNames = exposedClassNames;
         this.hierarchy = hierarchy;
         this.runtime = runtime;
         this.bridges = bridges;
@@ -151,14 +155,15 @@ final class MethodRewriter implements Opcodes {
 
     private void rewriteFieldAccess(FieldInsnNode field) {
         boolean isStore = field.getOpcode() == PUTFIELD || field.getOpcode() == PUTSTATIC;
-        if (isStore && (runtime.confinesToLocals() || !isJobField(field))) {
+        if (isStore && (runtime.confinesToLocals() || !isHiddenFromLibraries(field))) {
             guardOperands(field, List.of(Type.getType(field.desc)), "materialize");
         }
     }
 
-    private boolean isJobField(FieldInsnNode access) {
+    private boolean isHiddenFromLibraries(FieldInsnNode access) {
         return hierarchy.findField(access.owner, access.name) instanceof JobField field
-                && hierarchy.isJobClass(field.owner());
+                && hierarchy.isJobClass(field.owner())
+                && !exposedClassNames.contains(field.owner());
     }
 
     private void rewriteReferenceComparison(JumpInsnNode jump) {

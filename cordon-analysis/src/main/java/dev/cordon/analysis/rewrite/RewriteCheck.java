@@ -143,7 +143,7 @@ public final class RewriteCheck {
         if (TEXT_BUFFER.matches(target) && !isBoundedByLength(hierarchy, call.instruction())) {
             return TEXT_BUFFER;
         }
-        return hierarchy.isJobClass(call.owner())
+        return hierarchy.isJobClass(call.owner()) || hierarchy.isDeclaredLibrary(call.owner())
                 ? null
                 : CALL_OBSTACLES.stream()
                         .filter(obstacle -> obstacle.matches(target))

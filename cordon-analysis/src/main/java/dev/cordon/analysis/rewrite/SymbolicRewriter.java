@@ -65,21 +65,27 @@ public final class SymbolicRewriter {
 
     private void guardClass(ClassNode node) {
         Bridges bridges = new Bridges(node, runtime);
-        Set<String> builderFields = BuilderFields.findConfinedFields(code, hierarchy, runtime, node);
+        Set<String> exposedNames = code.getLibraries().exposedClassNames();
+        boolean isExposed = exposedNames.contains(node.name);
+        Set<String> builderFields =
+                isExposed ? Set.of() : BuilderFields.findConfinedFields(code, hierarchy, runtime, node);
         for (MethodNode method : List.copyOf(node.methods)) {
             if (method.instructions.size() > 0) {
                 boolean isStatic = (method.access & Opcodes.ACC_STATIC) != 0;
                 HandlerGuards.insertGuards(method, runtime);
                 MissingLoggers.removeCalls(method.instructions, code);
-                new MethodRewriter(hierarchy, runtime, bridges, node, method, builderFields)
+                new MethodRewriter(hierarchy, runtime, bridges, node, method, builderFields, exposedNames)
                         .rewriteMethod(
-                                !isStatic && hierarchy.mayBeCalledByLibrary(method.name, method.desc)
+                                (isExposed && (method.access & Opcodes.ACC_SYNTHETIC) == 0)
+                                                || (!isStatic
+                                                        && hierarchy.mayBeCalledByLibrary(method.name, method.desc))
                                         ? Caller.LIBRARY
                                         : Caller.JOB);
             }
         }
         bridges.getHandleBridges()
-                .forEach((bridge, caller) ->
-                        new MethodRewriter(hierarchy, runtime, bridges, node, bridge, Set.of()).rewriteMethod(caller));
+                .forEach((bridge, caller) -> new MethodRewriter(
+                                hierarchy, runtime, bridges, node, bridge, Set.of(), exposedNames)
+                        .rewriteMethod(caller));
     }
 }

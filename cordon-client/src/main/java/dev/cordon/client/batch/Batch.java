@@ -105,7 +105,14 @@ public final class Batch implements Closeable {
             jar = new JobJar(entry.jar());
             jars.put(entry.jar(), jar);
         }
-        return new Driver(entry.name(), jar, entry.className(), entry.arguments(), entry.priority(), upstreamNames);
+        return new Driver(
+                entry.name(),
+                jar,
+                entry.className(),
+                entry.arguments(),
+                entry.priority(),
+                upstreamNames,
+                entry.hasIndependentLibraries());
     }
 
     private DriverResult runDriver(DriverRunner runner, Manifest.Entry entry) {

@@ -24,7 +24,18 @@ public record Manifest(List<Entry> entries) {
 
     /** {@code after} names the entries that must succeed first. */
     public record Entry(
-            String name, Path jar, String className, List<String> arguments, List<String> after, int priority) {}
+            String name,
+            Path jar,
+            String className,
+            List<String> arguments,
+            List<String> after,
+            int priority,
+            boolean hasIndependentLibraries) {
+        public Entry(
+                String name, Path jar, String className, List<String> arguments, List<String> after, int priority) {
+            this(name, jar, className, arguments, after, priority, false);
+        }
+    }
 
     /** Checks that names are unique, and that {@code after} names other entries without a cycle. */
     public Manifest {
@@ -105,6 +116,7 @@ public record Manifest(List<Entry> entries) {
             List<String> arguments = new ArrayList<>();
             List<String> after = List.of();
             int priority = 0;
+            boolean hasIndependentLibraries = false;
             for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
                 parser.nextToken();
                 switch (key) {
@@ -113,6 +125,7 @@ public record Manifest(List<Entry> entries) {
                     case "class" -> className = readScalar();
                     case "after" -> after = readList();
                     case "priority" -> priority = readPriority();
+                    case "independent_libraries" -> hasIndependentLibraries = readBoolean(key);
                     case "args" -> {
                         for (String argument : readList()) {
                             arguments.add(substituteVariables(argument));
@@ -124,7 +137,21 @@ public record Manifest(List<Entry> entries) {
             if (name.isEmpty() || jar.isEmpty() || className.isEmpty()) {
                 throw new IOException(position + "a job needs name, jar and class");
             }
-            return new Entry(name, file.toAbsolutePath().resolveSibling(jar), className, arguments, after, priority);
+            return new Entry(
+                    name,
+                    file.toAbsolutePath().resolveSibling(jar),
+                    className,
+                    arguments,
+                    after,
+                    priority,
+                    hasIndependentLibraries);
+        }
+
+        private boolean readBoolean(String key) throws IOException {
+            if (!parser.currentToken().isBoolean()) {
+                throw createError(key + " must be true or false");
+            }
+            return parser.getBooleanValue();
         }
 
         private int readPriority() throws IOException {

@@ -20,11 +20,22 @@ import java.util.concurrent.ExecutionException;
  * @param name identifies the driver within its batch
  * @param priority a higher value runs first
  * @param upstreamNames the drivers that it is after, directly or through others
+ * @param hasIndependentLibraries its owner declares the library calls of its mappers deterministic and independent
  */
 public record Driver(
-        String name, JobJar jar, String className, List<String> arguments, int priority, Set<String> upstreamNames) {
+        String name,
+        JobJar jar,
+        String className,
+        List<String> arguments,
+        int priority,
+        Set<String> upstreamNames,
+        boolean hasIndependentLibraries) {
     public Driver(String name, JobJar jar, String className, List<String> arguments, int priority) {
-        this(name, jar, className, arguments, priority, Set.of());
+        this(name, jar, className, arguments, priority, Set.of(), false);
+    }
+
+    public Driver withIndependentLibraries(boolean isDeclared) {
+        return new Driver(name, jar, className, arguments, priority, upstreamNames, isDeclared);
     }
 
     /** As in {@code hadoop jar}, a first word that names no class of the jar is an argument of its Main-Class. */

@@ -204,6 +204,7 @@ final class StagedJob {
                 .setClassBytes(session.getRunner().getUploader().sumClassBytes(spec.getJarPathsList()))
                 .setAllowsReuse(options.allowsReuse())
                 .setPriority(session.getDriver().priority())
+                .setIndependentLibraries(session.getDriver().hasIndependentLibraries())
                 .setDeadlineMillis(options.deadlineMillis())
                 .setTimeoutMillis(options.jobTimeout().toMillis())
                 .build());

@@ -26,6 +26,7 @@ class ManifestTest {
                     class: a.First
                     args: [010, 1.50, no, '/out/${DAY}/${DAY}']
                     priority: -3
+                    independent_libraries: true
                 """);
         assertThat(manifest.entries())
                 .containsExactly(new Manifest.Entry(
@@ -34,13 +35,15 @@ class ManifestTest {
                         "a.First",
                         List.of("010", "1.50", "no", "/out/$1/$1"),
                         List.of(),
-                        -3));
+                        -3,
+                        true));
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             ""                                                              | expected 'jobs:'
             jobs: [{name: a, jar: j, class: c, arg: []}]                    | :1:41: unknown key 'arg'
+            jobs: [{name: a, jar: j, class: c, independent_libraries: 1}]   | independent_libraries must be true or false
             jobs: [{name: a, jar: j}]                                       | needs name, jar and class
             jobs: [{name: a, name: b, jar: j, class: c}]                    | Duplicate field 'name'
             jobs: [{name: a, jar: j, class: c, priority: high}]             | priority must be

@@ -164,6 +164,11 @@ public final class AccessLog extends RecordLog<AccessRecord> {
                 ChangeDictionary words = change.getChangeDictionary();
                 words.getAllowedWordsList().forEach(word -> recordAction(caller, AccessKind.ACCESS_KIND_ALLOW, word));
                 words.getRevokedWordsList().forEach(word -> recordAction(caller, AccessKind.ACCESS_KIND_REVOKE, word));
+                words.getApprovedCodeList()
+                        .forEach(code -> recordAction(
+                                caller, AccessKind.ACCESS_KIND_APPROVE, code.getHash() + " " + code.getFileName()));
+                words.getRevokedCodeHashesList()
+                        .forEach(hash -> recordAction(caller, AccessKind.ACCESS_KIND_UNAPPROVE, hash));
             }
             case MAKE_DIRECTORY,
                     SET_MODIFIED_TIME,

@@ -8,10 +8,12 @@ import static dev.cordon.storage.DictionaryPaths.STATE;
 
 import dev.cordon.protocol.catalog.ChangeDictionary;
 import dev.cordon.protocol.catalog.ChangeResult;
+import dev.cordon.protocol.catalog.CodeApproval;
 import dev.cordon.protocol.catalog.CommitDictionaryMerge;
 import dev.cordon.protocol.cataloglog.RebuildDictionary;
 import dev.cordon.protocol.cataloglog.SnapshotHeader;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.storage.ApprovalPaths;
 import dev.cordon.storage.DictionaryPaths;
 import io.grpc.Status;
 import java.util.Collection;
@@ -143,6 +145,12 @@ record DictionaryFiles(Namespace namespace) {
     void applyChange(ChangeDictionary request, long timeMillis, String user) {
         List<String> allowedPaths = getWordPaths(request.getAllowedWordsList());
         List<String> revokedPaths = getWordPaths(request.getRevokedWordsList());
+        List<String> approvedPaths = request.getApprovedCodeList().stream()
+                .map(DictionaryFiles::getApprovalPath)
+                .toList();
+        List<String> unapprovedPaths = request.getRevokedCodeHashesList().stream()
+                .map(DictionaryFiles::getApprovalDirectory)
+                .toList();
         for (String path : request.getRemovedSegmentPathsList()) {
             if (!DictionaryPaths.isIn(DictionaryPaths.CONTENTS, CatalogPaths.validatePath(path))) {
                 throw reject(Status.INVALID_ARGUMENT, "%s is not below %s", path, DictionaryPaths.CONTENTS);
@@ -153,6 +161,8 @@ record DictionaryFiles(Namespace namespace) {
         }
         allowedPaths.forEach(path -> replaceMarker(path, path, timeMillis, user));
         revokedPaths.forEach(path -> eraseSubtree(path, timeMillis));
+        approvedPaths.forEach(path -> replaceMarker(CatalogPaths.getParent(path), path, timeMillis, user));
+        unapprovedPaths.forEach(path -> eraseSubtree(path, timeMillis));
         Set<String> keptHashes = request.getKeepsRetiredContents() ? listRetiredContents() : Set.of();
         for (String path : request.getRemovedSegmentPathsList()) {
             if (namespace.findNode(path) instanceof FileVersion segment
@@ -187,6 +197,23 @@ record DictionaryFiles(Namespace namespace) {
         return words.stream()
                 .map(word -> CatalogPaths.validatePath(DictionaryPaths.ALLOWED + "/" + word))
                 .toList();
+    }
+
+    private static String getApprovalPath(CodeApproval approval) {
+        if (approval.getFileName().isEmpty() || approval.getFileName().contains("/")) {
+            throw reject(
+                    Status.INVALID_ARGUMENT,
+                    "file_name is '%s', expected a name without a slash",
+                    approval.getFileName());
+        }
+        return CatalogPaths.validatePath(getApprovalDirectory(approval.getHash()) + "/" + approval.getFileName());
+    }
+
+    private static String getApprovalDirectory(String hash) {
+        if (!hash.matches("[0-9a-f]{64}")) {
+            throw reject(Status.INVALID_ARGUMENT, "hash is '%s', expected 64 hexadecimal digits", hash);
+        }
+        return ApprovalPaths.APPROVALS + "/" + hash;
     }
 
     private void replaceMarker(String erasedPath, String path, long timeMillis, String user) {

@@ -2,6 +2,7 @@ package dev.cordon.coordinator.catalog;
 
 import dev.cordon.protocol.catalog.ChangeDictionary;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.storage.ApprovalPaths;
 import dev.cordon.storage.DictionaryPaths;
 import java.util.List;
 import java.util.Set;
@@ -29,6 +30,7 @@ record RecoveryHolds(Namespace namespace) {
         if (settings.isLinkClosedByRecovery()) {
             namespace.setHeld(CatalogPaths.ROOT, true, _ -> true);
             revokeWords(timeMillis);
+            revokeApprovals(timeMillis);
         } else {
             Set<String> policyHashes = streamHeldFiles()
                     .map(file -> file.getMetadata().getTable().getPolicyHash())
@@ -45,6 +47,22 @@ record RecoveryHolds(Namespace namespace) {
         return namespace.listVersions(CatalogPaths.ROOT).stream()
                 .filter(file ->
                         file.getMetadata().hasTable() && file.getMetadata().getHeld());
+    }
+
+    private void revokeApprovals(long timeMillis) {
+        List<String> hashes = namespace
+                .streamCurrentFiles(ApprovalPaths.APPROVALS)
+                .map(file -> ApprovalPaths.getHash(file.getPath()))
+                .toList();
+        if (!hashes.isEmpty()) {
+            new DictionaryFiles(namespace)
+                    .applyChange(
+                            ChangeDictionary.newBuilder()
+                                    .addAllRevokedCodeHashes(hashes)
+                                    .build(),
+                            timeMillis,
+                            "");
+        }
     }
 
     private void revokeWords(long timeMillis) {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.cordon.protocol.catalog.ChangeDictionary;
 import dev.cordon.protocol.catalog.ClusterSetting;
+import dev.cordon.protocol.catalog.CodeApproval;
 import dev.cordon.protocol.catalog.FindFilesRequest;
 import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.storage.ApprovalPaths;
 import dev.cordon.storage.DictionaryPaths;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +57,20 @@ class RecoveryHoldsTest {
         driver.replaceFiles(
                 driver.getFile("/renamed", 0).toBuilder().setHeld(false).build());
         assertThat(describeFile("/renamed")).isEqualTo("held=false unconfirmed=false");
+    }
+
+    @Test
+    void recoveryRevokesApprovals() {
+        String hash = "a".repeat(64);
+        FindFilesRequest request = FindFilesRequest.newBuilder()
+                .addPaths(ApprovalPaths.APPROVALS + "/" + hash + "/model.bin")
+                .build();
+        driver.applyChange(driver.createChange()
+                .setChangeDictionary(ChangeDictionary.newBuilder()
+                        .addApprovedCode(CodeApproval.newBuilder().setHash(hash).setFileName("model.bin"))));
+        assertThat(driver.catalog.findFiles(request)).hasSize(1);
+        recoverCatalog("first");
+        assertThat(driver.catalog.findFiles(request)).isEmpty();
     }
 
     @Test

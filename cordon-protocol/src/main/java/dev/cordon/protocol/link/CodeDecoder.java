@@ -3,6 +3,7 @@ package dev.cordon.protocol.link;
 import dev.cordon.protocol.untrusted.ClassFile;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /** Decodes every definition of one {@link CodeEncoder}, in order. */
@@ -14,7 +15,10 @@ public final class CodeDecoder {
             classTable.clear();
         }
         classTable.addAll(definition.getNewClassesList());
-        UntrustedCode.Builder code = definition.getCodeWithoutClasses().toBuilder();
+        Iterator<Integer> blobIndexes = definition.getBlobIndexesList().iterator();
+        UntrustedCode.Builder code = CodeEncoder.replaceBlobs(
+                definition.getCodeWithoutClasses(),
+                _ -> classTable.get(blobIndexes.next()).getBytecode());
         definition.getClassIndexesList().forEach(index -> code.addClasses(classTable.get(index)));
         return code.build();
     }

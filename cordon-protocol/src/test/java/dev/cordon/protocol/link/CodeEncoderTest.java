@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.cordon.protocol.untrusted.ClassFile;
+import dev.cordon.protocol.untrusted.Resource;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,22 @@ class CodeEncoderTest {
         encoder.encode(1, createCode(1, 2));
         assertThat(encoder.encode(2, createCode(2, 3)).getNewClassesList())
                 .isEqualTo(createCode(3).getClassesList());
+    }
+
+    @Test
+    void sendsEqualArtifactsTablesAndResourcesOnce() {
+        UntrustedCode code = UntrustedCode.newBuilder()
+                .addArtifacts(ByteString.copyFromUtf8("artifact"))
+                .addTables(ByteString.copyFromUtf8("table"))
+                .addResources(Resource.newBuilder().setName("absent"))
+                .addResources(Resource.newBuilder().setName("present").addContents(ByteString.copyFromUtf8("content")))
+                .build();
+        CodeEncoder encoder = new CodeEncoder();
+        CodeDecoder decoder = new CodeDecoder();
+        assertThat(decoder.decode(encoder.encode(1, code))).isEqualTo(code);
+        CodeDefinition second = encoder.encode(2, code);
+        assertThat(second.toByteString().toStringUtf8()).doesNotContain("artifact", "table", "content");
+        assertThat(decoder.decode(second)).isEqualTo(code);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.cordon.runtime.hadoop;
 
+import com.google.common.hash.Hashing;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -103,6 +104,24 @@ public final class TaskCounters {
             }
         }
         return updates;
+    }
+
+    /** Returns a hash of the changes since the {@link #mark}, which does not depend on their order. */
+    public long hashUpdates() {
+        long hash = 0;
+        for (Cell cell : cells) {
+            if (cell.markIndex == markCount) {
+                hash += Hashing.murmur3_128()
+                        .newHasher()
+                        .putUnencodedChars(cell.group)
+                        .putInt(0)
+                        .putUnencodedChars(cell.name)
+                        .putLong(cell.value - cell.markedValue)
+                        .hash()
+                        .asLong();
+            }
+        }
+        return hash;
     }
 
     public void rollBack() {

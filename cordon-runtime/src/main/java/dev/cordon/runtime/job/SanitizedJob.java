@@ -7,8 +7,8 @@ import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.format.BlockView;
-import dev.cordon.protocol.untrusted.ClassFile;
 import dev.cordon.protocol.untrusted.DelegateMapper;
+import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.protocol.untrusted.UntrustedJobSlice;
@@ -26,6 +26,7 @@ import dev.cordon.runtime.map.BlockMapper;
 import dev.cordon.runtime.map.BlockPass;
 import dev.cordon.runtime.map.PlannedConfiguration;
 import dev.cordon.runtime.map.SetupFiles;
+import dev.cordon.runtime.map.Traps;
 import dev.cordon.runtime.shuffle.Shuffle;
 import dev.cordon.runtime.shuffle.SpillSpace;
 import java.io.OutputStream;
@@ -50,7 +51,7 @@ public final class SanitizedJob {
             SanitizedMapResult.newBuilder().setFailed(true).build();
     private static final int MAX_CACHED_CODES = 512;
     /** Jobs with equal classes share one instance, and with it their class loaders and compiled code. */
-    private static final Cache<List<ClassFile>, JobCode> CODES = Caffeine.newBuilder()
+    private static final Cache<UntrustedCode, JobCode> CODES = Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_CODES)
             .executor(Runnable::run)
             .build();
@@ -62,7 +63,9 @@ public final class SanitizedJob {
         HeapGuard.addEviction(SanitizedJob::releaseIdleCode);
     }
 
-    private final List<ClassFile> classes;
+    /** The part of the code that its class loaders depend on. */
+    private final UntrustedCode classPath;
+
     private final Optional<String> environmentDifference;
     private final List<DelegateMapper> delegates;
     private final Supplier<JobRuntime> runtime;
@@ -72,14 +75,22 @@ public final class SanitizedJob {
     private volatile @Nullable JobRuntime loadedRuntime;
     private volatile boolean cancelled;
 
-    private SanitizedJob(UntrustedCode code) {
-        classes = code.getClassesList();
+    private SanitizedJob(UntrustedCode code, @Nullable JobCode ownCode) {
+        classPath = UntrustedCode.newBuilder()
+                .addAllClasses(code.getClassesList())
+                .addAllArtifacts(code.getArtifactsList())
+                .addAllResources(code.getResourcesList())
+                .setMapperTraits(MapperTraits.newBuilder()
+                        .setReadsResources(code.getMapperTraits().getReadsResources())
+                        .setCallsDeclaredLibraries(code.getMapperTraits().getCallsDeclaredLibraries()))
+                .build();
         delegates = code.getMapperTraits().getDelegatesList();
         environmentDifference = ComputeEnvironment.findDifference(code.getEnvironmentMap());
         environmentDifference.ifPresent(
                 part -> LOG.warn("A job is refused, because this worker and the trusted pool differ in {}", part));
         runtime = Suppliers.memoize(() -> {
-            loadedRuntime = createRuntime(code);
+            loadedRuntime =
+                    createRuntime(code, ownCode != null ? ownCode : CODES.get(classPath, SanitizedJob::readCode));
             return loadedRuntime;
         });
         LOADED_JOBS.add(this);
@@ -87,7 +98,19 @@ public final class SanitizedJob {
 
     /** The first block loads the code. All blocks fail if this worker would compute them differently than the trusted pool. */
     public static SanitizedJob load(UntrustedCode code) {
-        return new SanitizedJob(code);
+        return new SanitizedJob(code, null);
+    }
+
+    /** As {@link #load(UntrustedCode)}, with {@code classes} that the caller has read from {@code code}, and later releases. */
+    public static SanitizedJob load(UntrustedCode code, JobCode classes) {
+        return new SanitizedJob(code, classes);
+    }
+
+    /** The job's own class path may have a name that was not sent, so no answer is safe. */
+    private static JobCode readCode(UntrustedCode classPath) {
+        return JobCode.fromUntrustedCode(classPath, _ -> {
+            throw Traps.abandonRun();
+        });
     }
 
     /** Maps one block on the calling platform thread. Any failure gives a result that is marked as failed. */
@@ -131,16 +154,15 @@ public final class SanitizedJob {
     }
 
     private static void releaseIdleCode() {
-        CODES.asMap().forEach((classes, code) -> {
-            if (LOADED_JOBS.stream().noneMatch(job -> job.classes.equals(classes))) {
-                CODES.invalidate(classes);
+        CODES.asMap().forEach((key, code) -> {
+            if (LOADED_JOBS.stream().noneMatch(job -> job.classPath.equals(key))) {
+                CODES.invalidate(key);
                 JobRuntime.releaseCode(code);
             }
         });
     }
 
-    private JobRuntime createRuntime(UntrustedCode untrusted) {
-        JobCode code = CODES.get(untrusted.getClassesList(), _ -> JobCode.fromUntrustedCode(untrusted));
+    private JobRuntime createRuntime(UntrustedCode untrusted, JobCode code) {
         Map<String, String> settings = PlannedConfiguration.listSettings(untrusted);
         LoadedJob job = new LoadedJob(
                 code,

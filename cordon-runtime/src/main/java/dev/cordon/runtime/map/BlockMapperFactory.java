@@ -50,7 +50,7 @@ public final class BlockMapperFactory {
     /** Creates a mapper for one thread at a time. It copies the configuration, so keep it for many blocks. */
     public BlockMapper createMapper() {
 
-        JobCode code = job.code();
+        JobCode code = job.code().exposeClasses(job.mapperTraits());
         JobCode sanitizedCode = LibraryStandIns.replaceLibraries(code);
         boolean sharesClasses = !job.mapperTraits().getHasMutableStatics();
         MapperSource rewritten = createSource(REWRITTEN_CODES, code, Guards.RUNTIME_CLASSES);

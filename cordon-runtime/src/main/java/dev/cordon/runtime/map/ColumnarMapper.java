@@ -6,8 +6,10 @@ import dev.cordon.format.CorruptBlockException;
 import dev.cordon.format.OriginalView;
 import dev.cordon.protocol.residue.Residue;
 import dev.cordon.protocol.untrusted.MapperTraits;
+import dev.cordon.runtime.DeclarationViolatedException;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.JobFailedException;
+import dev.cordon.runtime.SplitsRequiredException;
 import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.map.BlockMapper.BlockContext;
@@ -69,7 +71,8 @@ final class ColumnarMapper implements BlockMapper {
             @Override
             public ByteString finish() {
                 SanitizedRun.Result result = finishRun();
-                usedContainers = result.isLimitedBySensitiveColumn();
+                // A library could reach a container's placeholders through the field of an exposed class.
+                usedContainers = result.isLimitedBySensitiveColumn() && traits.getExposedClassesCount() == 0;
                 if (usedContainers) {
                     result = rerun(scope -> new SanitizedRun(scope, withContainers, traits, output));
                 }
@@ -118,6 +121,9 @@ final class ColumnarMapper implements BlockMapper {
                 try {
                     return finishRun();
                 } catch (JobFailedException e) {
+                    if (traits.getCallsDeclaredLibraries()) {
+                        throw new SplitsRequiredException("the mapper failed, and it calls declared libraries");
+                    }
                     MapSummary summary = beginUnmodified(original, original::readParts, context, output)
                             .finish();
                     rewriteFailed = true;
@@ -294,6 +300,8 @@ final class ColumnarMapper implements BlockMapper {
             return switch (error) {
                 case OutOfMemoryError outOfMemory -> throw outOfMemory;
                 case CorruptBlockException corruption -> throw corruption;
+                case DeclarationViolatedException violation -> throw violation;
+                case SplitsRequiredException refusal -> throw refusal;
                 case InvocationTargetException wrapper -> new JobFailedException("Map", wrapper.getTargetException());
                 default -> new JobFailedException("Map", error);
             };

@@ -16,11 +16,20 @@ final class MapperSource {
     private @Nullable JobConf configuration;
     private @Nullable JobConf mapperConfiguration;
     private @Nullable MapperInstance ready;
+    private @Nullable MapperSource second;
 
     /** {@code loaders} returns a new loader each time if the mapper has mutable static fields. */
     MapperSource(LoadedJob job, Supplier<ClassLoader> loaders) {
         this.job = job;
         this.loaders = loaders;
+    }
+
+    /** The source of the mapper that an {@link OrderCheck} compares with this one's. It has its own class loader. */
+    MapperSource getSecondSource() {
+        if (second == null) {
+            second = new MapperSource(job, loaders);
+        }
+        return second;
     }
 
     MapperTraits getTraits() {
@@ -64,6 +73,7 @@ final class MapperSource {
     }
 
     void discardReadyMapper() {
+        second = null;
         ready = null;
     }
 }

@@ -1,12 +1,16 @@
 package dev.cordon.runtime.map;
 
+import com.google.common.primitives.Ints;
 import dev.cordon.format.ByteOrderMark;
 import dev.cordon.format.FieldBytes;
 import dev.cordon.format.OriginalView;
 import dev.cordon.format.OriginalView.ExcludedRecord;
 import dev.cordon.protocol.residue.Residue;
+import dev.cordon.runtime.DeclarationViolatedException;
 import dev.cordon.runtime.EmissionBatch;
+import dev.cordon.runtime.SplitsRequiredException;
 import dev.cordon.runtime.UnusableResultException;
+import dev.cordon.runtime.hadoop.JobExecution;
 import dev.cordon.runtime.hadoop.OutputBuffer;
 import dev.cordon.runtime.hadoop.TaskCounters;
 import dev.cordon.runtime.input.FragmentReader;
@@ -21,7 +25,9 @@ import dev.cordon.runtime.symbolic.RowScope;
 import dev.cordon.runtime.symbolic.SymbolicText;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Supplier;
 import org.apache.hadoop.mapreduce.TaskCounter;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +47,9 @@ final class OriginalRun implements RowRun<MapSummary> {
     private final OutputBuffer lineBuffer = new OutputBuffer();
     private final long[] splitStarts;
     private final InputAdapter input;
+    /** Null unless the mapper calls declared libraries. */
+    private final @Nullable OrderCheck orderCheck;
+
     private RowRecord record;
     private FragmentReader reader;
     /** Lines that start outside this range of file offsets are skipped. */
@@ -77,6 +86,7 @@ final class OriginalRun implements RowRun<MapSummary> {
         this.runsSplitMethods = runsSplitMethods;
         this.output = output;
         view = (OriginalView) scope.getView();
+        orderCheck = mappers.getTraits().getCallsDeclaredLibraries() ? new OrderCheck(view.getRowCount()) : null;
         mapper = mappers.getReadyMapper();
         emitter = new Emitter(mapper, scope, output, null);
         mapper.setEmitter(emitter);
@@ -99,6 +109,10 @@ final class OriginalRun implements RowRun<MapSummary> {
     }
 
     private MapSummary mapParts(List<byte[]> parts) throws Throwable {
+        if (orderCheck != null) {
+            throw new SplitsRequiredException(
+                    "a block's records cannot be reordered, to test the declaration of independent libraries");
+        }
         long offsetInBlock = 0;
         for (byte[] part : parts) {
             mapFragment(part, part.length, offsetInBlock);
@@ -133,6 +147,9 @@ final class OriginalRun implements RowRun<MapSummary> {
     }
 
     RowRun<MapSummary> selectDeferredRows(Residue untrusted) throws Throwable {
+        if (orderCheck != null && untrusted.getDependsOnOrder()) {
+            throw new DeclarationViolatedException("a block gave other results in reverse order");
+        }
         BitSet deferredRows = DeferredRows.readFrom(untrusted, view.getSanitizedView());
         deferredCount = deferredRows.cardinality();
         if (deferredCount == view.getRowCount()
@@ -267,13 +284,64 @@ final class OriginalRun implements RowRun<MapSummary> {
                 return;
             }
             recordCount++;
+            if (orderCheck != null) {
+                mapper.counters.mark();
+            }
             try {
                 mapper.map(record.getKey(), record.getValue());
             } catch (Exception e) {
                 reader.locateFailure(e, context.offsetInFile() + view.getRowOffset(rowIndex));
                 throw e;
             }
+            if (orderCheck != null) {
+                orderCheck.addRun(rowIndex, emitter, mapper.counters);
+            }
         }
+    }
+
+    /** A second mapper takes the rows that this run has mapped, and a sample of the others, in a shuffled order. */
+    private void checkOrder(OrderCheck check) throws Throwable {
+        Random random = new Random(context.offsetInFile() + context.length());
+        repeatRows(mappers, check, Ints.asList(check.sampleOtherRows(random)));
+        List<Integer> rows = check.beginSecondMapper();
+        Collections.shuffle(rows, random);
+        boolean hasFailed = false;
+        try {
+            repeatRows(mappers.getSecondSource(), check, rows);
+        } catch (Exception _) {
+            JobExecution.checkCancellation();
+            scope.checkReads();
+            hasFailed = true;
+        }
+        if (hasFailed || !rows.stream().allMatch(check::hasSameResults)) {
+            throw new DeclarationViolatedException("rows gave other results in a shuffled order");
+        }
+    }
+
+    /** Maps {@code rows} only for {@code check}. */
+    private void repeatRows(MapperSource source, OrderCheck check, List<Integer> rows) throws Throwable {
+        scope.leaveRow();
+        MapperInstance repeater = source.getReadyMapper();
+        Emitter discarded = new Emitter(repeater, scope, new EmissionBatch(), null);
+        repeater.setEmitter(discarded);
+        repeater.bindParsers(scope, source.getTraits(), context.blobId());
+        RowRecord repeated = input.bindOriginal(scope, repeater.configuration, context.path(), context.offsetInFile());
+        for (int rowIndex : rows) {
+            if (!(input.readsLines() && scope.getShape().mayHaveLineBreak(view, rowIndex))
+                    && !(rowIndex == 0 && isFirstRowAtFileStart() && hasByteOrderMark())) {
+                discarded.beginRow(rowIndex);
+                scope.beginRow(rowIndex);
+                repeated.beginRow();
+                repeater.counters.mark();
+                if (!repeated.isDropped()) {
+                    repeater.map(repeated.getKey(), repeated.getValue());
+                }
+                check.addRun(rowIndex, discarded, repeater.counters);
+                discarded.discardRow();
+            }
+        }
+        repeater.setEmitter(null);
+        repeater.drainCounters(new TaskCounters());
     }
 
     private void mapRowAsLines(int rowIndex) throws Throwable {
@@ -394,6 +462,9 @@ final class OriginalRun implements RowRun<MapSummary> {
         mapper.drainCounters(totals);
         totals.getCounter(TaskCounter.MAP_INPUT_RECORDS).increment(untrustedRecordCount + recordCount);
         totals.getCounter(TaskCounter.MAP_OUTPUT_RECORDS).increment(untrustedEmissionCount + output.getSize());
+        if (orderCheck != null) {
+            checkOrder(orderCheck);
+        }
         if (scope.isAbandoned()) {
             throw RowScope.abandonRun();
         }

@@ -36,6 +36,8 @@ final class SanitizedRun implements RowRun<SanitizedRun.Result> {
     private final BranchWriter branches = new BranchWriter();
     private final TaskCounters totals = new TaskCounters();
     private final InputAdapter input;
+    /** Null unless the mapper calls declared libraries. */
+    private @Nullable OrderCheck orderCheck;
     /** Null for a traced run, which records to its caller's. */
     private @Nullable DateRecorder dates = new DateRecorder();
     /** Set with the first mapper. */
@@ -59,6 +61,7 @@ final class SanitizedRun implements RowRun<SanitizedRun.Result> {
         view = scope.getView();
         deferredRows = new DeferredRows(view);
         late = new LateEmissions(scope);
+        orderCheck = traits.getCallsDeclaredLibraries() ? new OrderCheck(view.getRowCount()) : null;
         input = mappers.selectInput();
         if (!input.mapsRows(view)) {
             deferredRows.addRemainingRows(0);
@@ -76,6 +79,7 @@ final class SanitizedRun implements RowRun<SanitizedRun.Result> {
         deferredRows.addRows(skipped);
         nextRowIndex = deferredRows.findRowToMap(0);
         dates = null;
+        orderCheck = null;
         scope.beginTrace(trace, rows);
         if (input.readsLines()
                 && rows.stream().anyMatch(index -> scope.getShape().mayHaveLineBreak(view, index))) {
@@ -105,9 +109,41 @@ final class SanitizedRun implements RowRun<SanitizedRun.Result> {
     }
 
     @Override
-    public Result finish() {
-        ByteString residue = Residues.encode(createResidue());
-        return new Result(residue, deferredRows.getCount(), deferredRows.isCausedBySensitiveColumn());
+    public Result finish() throws Throwable {
+        Residue residue = createResidue();
+        if (orderCheck != null && !residue.getDefersAllRows() && !mapInReverse(orderCheck)) {
+            residue = residue.toBuilder().setDependsOnOrder(true).build();
+        }
+        return new Result(Residues.encode(residue), deferredRows.getCount(), deferredRows.isCausedBySensitiveColumn());
+    }
+
+    /** Returns whether a second mapper gives the same results. Call once the residue is complete, since this adds to its parts. */
+    private boolean mapInReverse(OrderCheck check) throws Throwable {
+        late.discardCurrentRow();
+        scope.leaveRow();
+        MapperInstance second = mappers.getSecondSource().getReadyMapper();
+        second.bindParsers(scope, traits, "");
+        record = input.bindSanitized(scope, second.configuration);
+        Emitter secondEmitter = new Emitter(second, scope, new EmissionBatch(), late);
+        second.setEmitter(secondEmitter);
+        try (var _ = DateRecorder.install(null)) {
+            for (int rowIndex : check.beginSecondMapper().reversed()) {
+                if (!mapRow(second, secondEmitter, rowIndex) || scope.isAbandoned()) {
+                    throw RowScope.abandonRun();
+                }
+                if (!check.hasSameResults(rowIndex)) {
+                    return false;
+                }
+                secondEmitter.discardRow();
+            }
+            return true;
+        } catch (Exception _) {
+            JobExecution.checkCancellation();
+            return false;
+        } finally {
+            second.setEmitter(null);
+            second.drainCounters(new TaskCounters());
+        }
     }
 
     private MapperInstance openMapper() throws Throwable {
@@ -151,6 +187,9 @@ final class SanitizedRun implements RowRun<SanitizedRun.Result> {
             } else if (!mapRow(current, currentEmitter, rowIndex)) {
                 JobExecution.checkCancellation();
                 currentEmitter.discardRow();
+                if (orderCheck != null) {
+                    orderCheck.removeRow(rowIndex);
+                }
                 current.counters.rollBack();
                 deferredRows.addRow(rowIndex, scope.getDeferringColumnIndex());
                 mustReplaceMapper = !traits.getSurvivesDeferral();
@@ -212,6 +251,9 @@ final class SanitizedRun implements RowRun<SanitizedRun.Result> {
             tests.beginRow(traits.getSurvivesDeferral());
             boolean isMapped = runMapper(mapper, rowIndex);
             if (!isMapped || !tests.hasTests() || tests.tryAssumeAll() || hasSameResults(mapper, emitter, rowIndex)) {
+                if (isMapped && orderCheck != null) {
+                    orderCheck.addRun(rowIndex, emitter, mapper.counters);
+                }
                 return isMapped;
             }
             if (!tests.tryAssumeChangedTest()) {

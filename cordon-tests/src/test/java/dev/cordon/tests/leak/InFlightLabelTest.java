@@ -2,6 +2,7 @@ package dev.cordon.tests.leak;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.pool.BlockUpload;
 import dev.cordon.protocol.pool.CodeRecheckServiceGrpc;
@@ -147,6 +148,28 @@ class InFlightLabelTest {
             ingest("table-names.csv", "names.yaml", "name\nOdalys Thistlewick\n", "--hold");
             assertThat(requests).allMatch(isOutdated);
         }
+    }
+
+    @Test
+    void aRevokedApprovalOutdatesTheCodeThatUsesIt() throws IOException {
+        Files.writeString(directory.resolve("model.bin"), "weights");
+        String hash = Hashing.sha256()
+                .hashBytes(Files.readAllBytes(directory.resolve("model.bin")))
+                .toString();
+        cordon.run("code", "approve", "model.bin").assertSuccess();
+        assertThat(cordon.run("code", "approve", "--list").assertSuccess().output())
+                .contains(hash, "model.bin");
+        RecheckCodeRequest request = RecheckCodeRequest.newBuilder()
+                .setTexts(CheckedTexts.newBuilder().addApprovedHashes(hash))
+                .build();
+        try (Transport coordinator = openDirectory().openNodeTransport("coordinator-1")) {
+            var worker = CodeRecheckServiceGrpc.newBlockingStub(coordinator.getChannel("trusted-1"));
+            assertThat(worker.recheckCode(request).getIsOutdated()).isFalse();
+            cordon.run("code", "approve", "--revoke", hash).assertSuccess();
+            assertThat(worker.recheckCode(request).getIsOutdated()).isTrue();
+        }
+        assertThat(cordon.run("code", "approve", "--list").assertSuccess().output())
+                .isEmpty();
     }
 
     @Test

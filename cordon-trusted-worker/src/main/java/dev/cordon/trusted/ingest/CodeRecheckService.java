@@ -6,19 +6,21 @@ import dev.cordon.protocol.pool.BlockUpload;
 import dev.cordon.protocol.pool.CodeRecheckServiceGrpc;
 import dev.cordon.protocol.pool.RecheckCodeRequest;
 import dev.cordon.protocol.pool.RecheckCodeResponse;
-import dev.cordon.storage.BlobClient;
+import dev.cordon.storage.ApprovalPaths;
+import dev.cordon.storage.StorageClient;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.util.List;
 
-/** Tells the coordinator leader whether a job's sealed code shows a value that was labeled after its plan. */
+/** Tells the coordinator leader whether a job's sealed code shows a value that was labeled after its plan, or has lost an approval. */
 final class CodeRecheckService extends CodeRecheckServiceGrpc.CodeRecheckServiceImplBase {
-    private final BlobClient blobs;
+    private final StorageClient storage;
     private final WorkerDictionary dictionary;
 
-    CodeRecheckService(BlobClient blobs, WorkerDictionary dictionary) {
-        this.blobs = blobs;
+    CodeRecheckService(StorageClient storage, WorkerDictionary dictionary) {
+        this.storage = storage;
         this.dictionary = dictionary;
     }
 
@@ -39,9 +41,14 @@ final class CodeRecheckService extends CodeRecheckServiceGrpc.CodeRecheckService
         if (RecordingDictionary.hasValues(request.getTexts(), dictionary.getDictionarySince(System.nanoTime()))) {
             return true;
         }
+        List<String> approvedHashes = request.getTexts().getApprovedHashesList();
+        if (!approvedHashes.isEmpty()
+                && !ApprovalPaths.listApprovedHashes(storage.catalog()).containsAll(approvedHashes)) {
+            return true;
+        }
         for (BlockUpload table : request.getTableBlocksList()) {
             if (SanitizedBlockService.holdsLaterLabels(
-                    OriginalBlock.open(blobs.readBlob(table.getBlock())), table.getTable(), dictionary)) {
+                    OriginalBlock.open(storage.blobs().readBlob(table.getBlock())), table.getTable(), dictionary)) {
                 return true;
             }
         }

@@ -69,7 +69,8 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
         context.addService(GuardedService.allow(service, Role.ADMINISTRATOR, Role.TRUSTED_WORKER)
                 .withMethodRoles(IngestServiceGrpc.getSelectBlocksMethod(), Role.TRUSTED_WORKER)
                 .withMethodRoles(IngestServiceGrpc.getSearchBlocksMethod(), Role.TRUSTED_WORKER));
-        context.addService(GuardedService.allow(new CodeRecheckService(service.blobs, dictionary), Role.COORDINATOR));
+        context.addService(
+                GuardedService.allow(new CodeRecheckService(context.getStorage(), dictionary), Role.COORDINATOR));
         context.addService(GuardedService.allow(new LoadService(context, service.writer), Role.ADMINISTRATOR));
     }
 

@@ -7,6 +7,7 @@ import dev.cordon.protocol.MapperIndexes;
 import dev.cordon.protocol.TaskSettings;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobSpec;
+import dev.cordon.protocol.task.BlockPlan;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.JobDefinition;
 import dev.cordon.protocol.task.JobPlan;
@@ -108,7 +109,11 @@ public final class JobResources {
         JobPlan plan = definition.getPlan();
         MapStrategy.of(plan).getBlockPlan().getColumnSettingsMap().forEach(configuration::set);
         job = new LoadedJob(code, configuration, plan.getMapperTraits());
-        JobCode mapperCode = code.getVariant(MapStrategy.of(plan).getBlockPlan().getTrappedClassesList());
+        BlockPlan blocks = MapStrategy.of(plan).getBlockPlan();
+        JobCode mapperCode = (blocks.hasDeclaration()
+                        ? code.separateLibraries(blocks.getDeclaration().getLibraryClassMask(), true)
+                        : code)
+                .getVariant(blocks.getTrappedClassesList());
         replay = plan.hasReplay() ? new ReplayStage(job, plan.getReplay(), spec.getSplitsCount()) : null;
         runtime = new JobRuntime(
                 replay == null

@@ -16,7 +16,9 @@ import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.map.BlockMapper.MapSummary;
 import dev.cordon.runtime.map.BlockPass;
 import dev.cordon.runtime.map.Interleaver;
+import dev.cordon.storage.ApprovalPaths;
 import dev.cordon.trusted.TaskException;
+import dev.cordon.trusted.input.ClusterFiles;
 import dev.cordon.trusted.job.Attempt;
 import dev.cordon.trusted.job.JobResources;
 import dev.cordon.trusted.job.JobTable;
@@ -31,9 +33,13 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Maps one block, or completes its untrusted result, for several jobs that share its decoding. */
 public final class BlockMapping extends Task {
+    private static final Logger LOG = LoggerFactory.getLogger(BlockMapping.class);
+
     private final TaskServices services;
     private final MapTask message;
     private final List<SliceWriter> writers;
@@ -258,12 +264,28 @@ public final class BlockMapping extends Task {
                         });
             } catch (RuntimeException | Error e) {
                 end();
+                if (TaskException.classify(e, FailureKind.FAILURE_KIND_JOB)
+                        .getFailure()
+                        .getViolatesDeclaration()) {
+                    suspendDeclaration();
+                }
                 writer.fail(e);
                 if (cached != null
                         && writer.getOutcome().getFailure().getKind() != FailureKind.FAILURE_KIND_TRANSIENT) {
                     cached.markMapped();
                 }
                 return null;
+            }
+        }
+
+        private void suspendDeclaration() {
+            String path = ApprovalPaths.getSuspensionPath(
+                    writer.getJob().getPlan().getBlocks().getDeclaration().getCodeHash());
+            try {
+                services.files().openFileSystem(0).mkdirs(ClusterFiles.qualifyPath(path));
+            } catch (IOException | RuntimeException e) {
+                // This job restarts anyway, and the next one is tested again.
+                LOG.warn("Cannot create {}: {}", path, e.getMessage());
             }
         }
 

@@ -11,6 +11,7 @@ import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.UntrustedTaskResult;
 import dev.cordon.runtime.BatchPool;
 import dev.cordon.runtime.CombinerRejectedException;
+import dev.cordon.runtime.DeclarationViolatedException;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.SplitsRequiredException;
 import dev.cordon.runtime.ThreadCpuTime;
@@ -88,6 +89,10 @@ final class SlicePass {
         }
         boolean isRewritten = untrusted != null
                 || (MapStrategy.of(plan).getBlockPlan().getRewriteMapper() && !delegate.getRunsUnmodified());
+        if (!isRewritten && runtime.getJob().mapperTraits().getCallsDeclaredLibraries()) {
+            throw new SplitsRequiredException(
+                    "only a rewritten mapper's declaration of independent libraries is tested");
+        }
         checksRewrite = isRewritten
                 && (sliceIndex == 0
                         || (task.getOffsetInFile() == 0
@@ -230,6 +235,11 @@ final class SlicePass {
         if (partial == null
                 || !expectedSummary.counters().hasSameValues(summary.counters())
                 || !runtime.getShuffle().matches(sliceIndex, partial, batch, expected)) {
+            // A library's state would also make an honest worker's result differ from this worker's own.
+            if (runtime.getJob().mapperTraits().getCallsDeclaredLibraries()) {
+                throw new DeclarationViolatedException(
+                        "a sampled block gave other results under a new, unmodified mapper");
+            }
             boolean isWorkerFaulty = untrusted != null && isWorkerFaulty(partial);
             if (!isWorkerFaulty
                     && MapStrategy.of(writer.getJob().getPlan()).getBlockPlan().getHasVolatileRows()) {

@@ -18,6 +18,7 @@ import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.Placement;
 import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.protocol.node.Provenance;
+import dev.cordon.protocol.task.Declaration;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.SplitPlan;
 import dev.cordon.protocol.untrusted.DelegateMapper;
@@ -34,6 +35,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -79,7 +82,6 @@ public final class AnalyzingPlanner implements JobPlanner {
     public JobPlan planJob(
             long jobId, JobSpec spec, JobCode code, JobConf configuration, List<FileEntry> inputs, long receivedNanos)
             throws IOException {
-        CodeCheck codeCheck = new CodeCheck(provenance, () -> dictionaries.loadDictionary(receivedNanos));
         JobWiring wiring = new JobWiring(configuration);
         List<MapperInputs> ownMapper = List.of(new MapperInputs(wiring, inputs));
         boolean hasDelegates = wiring.usesMultipleInputs();
@@ -94,8 +96,103 @@ public final class AnalyzingPlanner implements JobPlanner {
             mappers = List.of();
             refusal = Reasons.create("the job's own record reader reads whole splits, because " + e.getMessage(), "");
         }
-        List<PlacementReason> reasons = refusal.stream().toList();
+        List<String> mapperNames = listMapperNames(configuration);
+        ApprovedCode approved = ApprovedCode.match(code, files.listApprovals(), mapperNames);
+        CodeCheck codeCheck = new CodeCheck(provenance, () -> dictionaries.loadDictionary(receivedNanos), approved);
         Request request = new Request(jobId, spec, inputs, hasDelegates, codeCheck);
+        JobPlan plan = spec.getIndependentLibraries()
+                ? planDeclared(
+                        request, spec, code, Declarations.create(spec, code, approved, mapperNames), mappers, ownMapper)
+                : null;
+        return plan != null
+                ? plan
+                : planProven(
+                        request,
+                        spec,
+                        approved.isUsedBy(mapperNames) ? code.markApproved() : code,
+                        mappers,
+                        ownMapper,
+                        refusal.stream().toList());
+    }
+
+    @Override
+    public boolean usesApprovedLibrary(JobCode code, JobConf configuration) throws IOException {
+        List<String> mapperNames = listMapperNames(configuration);
+        return ApprovedCode.match(code, files.listApprovals(), mapperNames).isUsedBy(mapperNames);
+    }
+
+    private static List<String> listMapperNames(JobConf configuration) {
+        JobWiring wiring = new JobWiring(configuration);
+        return Stream.concat(Stream.of(wiring.getMapper()), wiring.listLineMappers().stream())
+                .distinct()
+                .toList();
+    }
+
+    @Override
+    public JobPlan addUnapprovedCode(JobPlan plan, JobCode code, JobConf configuration) throws IOException {
+        if (plan.hasUntrustedCode() && plan.getExplanation().getLabeledWordsCount() == 0) {
+            return plan;
+        }
+        List<String> mapperNames = listMapperNames(configuration);
+        ApprovedCode approved = ApprovedCode.match(code, files.listApprovals(), mapperNames);
+        Set<String> unapproved = new TreeSet<>(plan.getExplanation().getUnapprovedCodeList());
+        unapproved.addAll(approved.listUnapprovedPackages(mapperNames));
+        return plan.toBuilder()
+                .setExplanation(
+                        plan.getExplanation().toBuilder().clearUnapprovedCode().addAllUnapprovedCode(unapproved))
+                .build();
+    }
+
+    /** Returns null if no mapper calls a library. No library is analyzed, also when the job then maps by split. */
+    private @Nullable JobPlan planDeclared(
+            Request request,
+            JobSpec spec,
+            JobCode code,
+            Declaration declaration,
+            List<MapperInputs> mappers,
+            List<MapperInputs> ownMapper)
+            throws IOException {
+        JobCode declared = code.separateLibraries(declaration.getLibraryClassMask(), true);
+        RecordInputs records =
+                mappers.isEmpty() ? RecordInputs.NONE : mappers.getFirst().records();
+        if (analyzeMappers(declared.getVariant(records.getStandIns()), mappers).stream()
+                .noneMatch(mapper -> mapper.traits().getCallsDeclaredLibraries())) {
+            return null;
+        }
+        JobExplanation.Builder explanation = JobExplanation.newBuilder();
+        if (files.isSuspended(declaration.getCodeHash())) {
+            explanation.addReasons(Declarations.describeSuspension(declaration));
+        } else if (spec.getPlacement() != Placement.PLACEMENT_TRUSTED) {
+            TrappedCode traps = insertTraps(declared, records, mappers);
+            JobPlan plan = planMappers(request, declared, traps, mappers, List.of());
+            // Inside, whole splits are exact without the declaration, and are mapped only once.
+            if (plan.hasUntrustedCode()) {
+                return Declarations.addToPlan(plan, declaration);
+            }
+            explanation = plan.getExplanation().toBuilder();
+        }
+        JobCode unproven = code.separateLibraries(declaration.getLibraryClassMask(), false);
+        JobPlan.Builder bySplit = new Draft(
+                        spec, unproven, TrappedCode.NONE, request.inputs(), ownMapper, false, List.of())
+                .complete(request.jobId(), request.codeCheck()).toBuilder();
+        bySplit.getExplanationBuilder()
+                .clearReasons()
+                .addAllReasons(explanation.getReasonsList())
+                .addAllLabeledWords(explanation.getLabeledWordsList())
+                .addAllUnapprovedCode(explanation.getUnapprovedCodeList());
+        return bySplit.build();
+    }
+
+    /** {@code refusal} applies if {@code mappers} is empty. */
+    private JobPlan planProven(
+            Request request,
+            JobSpec spec,
+            JobCode code,
+            List<MapperInputs> mappers,
+            List<MapperInputs> ownMapper,
+            List<PlacementReason> refusal)
+            throws IOException {
+        List<PlacementReason> reasons = refusal;
         RecordInputs records =
                 mappers.isEmpty() ? RecordInputs.NONE : mappers.getFirst().records();
         TrappedCode traps = insertTraps(code, records, mappers);
@@ -107,9 +204,10 @@ public final class AnalyzingPlanner implements JobPlanner {
             }
             reasons = plan.getExplanation().getReasonsList();
         }
-        if (plan == null || hasDelegates || !traps.classes().isEmpty() || plan.hasDateDependence()) {
-            JobPlan.Builder bySplit = new Draft(spec, code, TrappedCode.NONE, inputs, ownMapper, false, List.of())
-                    .complete(jobId, codeCheck).toBuilder();
+        if (plan == null || request.hasDelegates() || !traps.classes().isEmpty() || plan.hasDateDependence()) {
+            JobPlan.Builder bySplit = new Draft(
+                            spec, code, TrappedCode.NONE, request.inputs(), ownMapper, false, List.of())
+                    .complete(request.jobId(), request.codeCheck()).toBuilder();
             bySplit.getExplanationBuilder().clearReasons().addAllReasons(reasons);
             // Only the first plan has analyzed the delegates.
             plan = bySplit.setSplitCacheKey(plan == null ? "" : plan.getSplitCacheKey())
@@ -139,7 +237,11 @@ public final class AnalyzingPlanner implements JobPlanner {
                         code,
                         traps,
                         mappers,
-                        new SideTables(request.jobId(), files, _ -> true),
+                        new SideTables(
+                                request.jobId(),
+                                files,
+                                _ -> true,
+                                request.codeCheck().getApprovedCode()),
                         variant -> analyzeMappers(variant, mappers))
                 : Optional.empty();
         Draft draft = new Draft(
@@ -199,6 +301,7 @@ public final class AnalyzingPlanner implements JobPlanner {
 
     @Override
     public void releaseCode(JobCode code) {
+        ApprovedCode.releaseCode(code);
         analysesByCode.asMap().keySet().removeIf(variant -> variant.getJars().equals(code.getJars()));
     }
 
@@ -359,7 +462,8 @@ public final class AnalyzingPlanner implements JobPlanner {
                         plan,
                         mapperCode,
                         getAnalyses(mapperCode).analyzer().getHierarchy(),
-                        getAnalyses(code).libraryDigest().get(),
+                        CacheKeys.digestClassPath(
+                                getAnalyses(code).libraryDigest().get(), spec, mapper.traits()),
                         wiring,
                         analyses,
                         combiner);

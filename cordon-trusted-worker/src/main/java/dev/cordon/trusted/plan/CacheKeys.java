@@ -14,10 +14,13 @@ import dev.cordon.api.RowInputFormat;
 import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.bytecode.LibraryRules;
 import dev.cordon.jvm.ConstantPool;
+import dev.cordon.jvm.HadoopClassPath;
 import dev.cordon.protocol.MapStrategy;
+import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.untrusted.ClassFile;
 import dev.cordon.protocol.untrusted.DelegateMapper;
+import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.runtime.hadoop.OutputStandIn;
 import dev.cordon.runtime.map.LibraryStandIns;
@@ -53,7 +56,8 @@ final class CacheKeys {
                     "untrusted_code aliased_texts explanation has_own_committer splits_reduce keeps_reduce_key",
                     "mapper_indexes trapped_classes trap_reasons redacted_code column_settings date_dependence columnar_mappers",
                     "deterministic independent survives_deferral has_split_effects has_mutable_statics",
-                    "first_record_flags delegates reuses_failed_parser parsers reads_files")
+                    "first_record_flags delegates reuses_failed_parser parsers reads_files",
+                    "reads_resources calls_declared_libraries exposed_classes")
             .split(" "));
 
     private final Hasher hasher = Hashing.sha256().newHasher().putInt(KEY_VERSION);
@@ -75,6 +79,20 @@ final class CacheKeys {
         }
         CacheKeys digest = new CacheKeys();
         names.forEach(name -> digest.addBytes(Objects.requireNonNull(code.findClassFile(name))));
+        return digest.hasher.hash();
+    }
+
+    /** Adds the job's jars, whose paths name their content, for a mapper that may use anything in them. */
+    static HashCode digestClassPath(HashCode libraryDigest, JobSpec spec, MapperTraits traits) {
+        if (!ClassPathProbe.isNeeded(traits)) {
+            return libraryDigest;
+        }
+        CacheKeys digest = new CacheKeys();
+        digest.addBytes(libraryDigest.asBytes());
+        spec.getJarPathsList().forEach(digest::addText);
+        digest.hasher
+                .putBoolean(traits.getCallsDeclaredLibraries())
+                .putBoolean(HadoopClassPath.prefersJobClasses(spec.getSettingsMap()::get));
         return digest.hasher.hash();
     }
 
@@ -169,7 +187,7 @@ final class CacheKeys {
             return Optional.of("the mapper may observe the clock or randomness");
         }
         if (mappers.stream().anyMatch(mapper -> mapper.setupInputs().needsLocalFiles())) {
-            return Optional.of("the mapper's setup lists directories, or reads archives or resources");
+            return Optional.of("the mapper's setup lists directories, or reads archives");
         }
         return Stream.<MessageOrBuilder>concat(
                         Stream.of(plan, plan.getSplits(), plan.getBlocks()),

@@ -1,5 +1,6 @@
 package dev.cordon.trusted.plan;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -70,11 +71,17 @@ final class CodeCheck {
             "'cordon explain' lists the words; an administrator can declare ordinary ones with 'cordon policy allow'";
 
     private final Provenance provenance;
+    private final ApprovedCode approved;
     private final CallableRaisingIOE<Dictionary> dictionaries;
 
-    CodeCheck(Provenance provenance, CallableRaisingIOE<Dictionary> dictionaries) {
+    CodeCheck(Provenance provenance, CallableRaisingIOE<Dictionary> dictionaries, ApprovedCode approved) {
         this.provenance = provenance;
         this.dictionaries = dictionaries;
+        this.approved = approved;
+    }
+
+    ApprovedCode getApprovedCode() {
+        return approved;
     }
 
     /**
@@ -95,7 +102,8 @@ final class CodeCheck {
             ColumnBinding columns,
             Filters filters,
             List<ByteString> tables,
-            Set<String> tableSanitizedIds) {}
+            Set<String> tableSanitizedIds,
+            Set<String> approvedTableHashes) {}
 
     /**
      * How the job's mappers use their constants and the values of their settings.
@@ -126,7 +134,7 @@ final class CodeCheck {
         }
     }
 
-    private static CodeRedactor redactCode(
+    private CodeRedactor redactCode(
             ClassHierarchy hierarchy,
             JobWiring wiring,
             MapperAnalysis mapper,
@@ -135,8 +143,9 @@ final class CodeCheck {
             @Nullable ClassFile combiner,
             Dictionary dictionary)
             throws AnalyzerException {
+        Set<String> exposedNames = JobCode.listExposedClasses(mapper.traits());
         List<ClassFile> classes = new ArrayList<>(ClassClosure.extractClasses(
-                hierarchy, mapper.reachedMethods(), wiring.getMapStageSettings().values()));
+                hierarchy, mapper.reachedMethods(), wiring.getMapStageSettings().values(), exposedNames));
         if (combiner != null) {
             classes.add(combiner);
         }
@@ -144,7 +153,9 @@ final class CodeCheck {
                 hierarchy,
                 classes,
                 readsSettingsInLibrary(hierarchy, mapper) ? Map.of() : settings,
-                text -> findWords(dictionary, filters, text, settings.containsValue(text)));
+                text -> findWords(dictionary, filters, text, settings.containsValue(text)),
+                approved::isApproved,
+                exposedNames);
     }
 
     /** Hadoop's own mappers are not sent, and so not rewritten: they would take an alias for the setting's value. */
@@ -157,7 +168,12 @@ final class CodeCheck {
 
     /** Adds a reason to {@code explanation} only if the check itself fails. */
     Result sealCode(
-            ClassHierarchy hierarchy, Stage stage, @Nullable ClassFile combiner, JobExplanation.Builder explanation) {
+            ClassHierarchy hierarchy,
+            Stage stage,
+            @Nullable ClassFile combiner,
+            ClassPathProbe classPath,
+            JobExplanation.Builder explanation)
+            throws IOException {
         JobWiring wiring = stage.wiring();
         MapperAnalysis mapper = stage.mapper();
         RecordingDictionary dictionary;
@@ -171,19 +187,16 @@ final class CodeCheck {
             return new Result(JobPlan.getDefaultInstance(), List.of());
         }
         List<LabeledConstant> matches = new ArrayList<>(redactor.getLabeledConstants());
-        for (String name : new TreeSet<>(redactor.getKeptClassNames())) {
-            matches.add(new LabeledConstant(
-                    findWords(
-                            dictionary,
-                            stage.filters(),
-                            CAMEL_CASE.matcher(name).replaceAll(" "),
-                            false),
-                    PlacementReason.newBuilder()
-                            .setClassName(name.replace('/', '.'))
-                            .build(),
-                    true,
-                    ""));
-        }
+        redactor.listKeptNames()
+                .forEach((name, position) -> matches.add(new LabeledConstant(
+                        findWords(
+                                dictionary,
+                                stage.filters(),
+                                CAMEL_CASE.matcher(name).replaceAll(" "),
+                                false),
+                        position,
+                        true,
+                        "")));
         for (String constant : stage.columns().records().listConstants()) {
             matches.add(new LabeledConstant(
                     findWords(dictionary, stage.filters(), constant, true),
@@ -212,9 +225,17 @@ final class CodeCheck {
                 .setMapperTraits((MapperTraits) renameMembers(ParserMethods.removeHashes(mapper.traits()), redactor))
                 .addAllTables(stage.tables())
                 .setReducerDecomposed(combiner != null);
-        code.putAllEnvironment(ComputeEnvironment.describe(JobCode.fromUntrustedCode(code.build())));
+        code.putAllEnvironment(
+                mapper.traits().getCallsDeclaredLibraries()
+                        ? ComputeEnvironment.describeAll()
+                        : ComputeEnvironment.describe(JobCode.fromUntrustedCode(code.build())));
         settings.forEach((name, value) ->
                 code.addSettings(Setting.newBuilder().setName(name).setValue(value)));
+        if (!classPath.completeCode(code, redactor.listAliasedTexts())) {
+            return new Result(JobPlan.getDefaultInstance(), matches);
+        }
+        Set<String> approvedHashes = new TreeSet<>(Sets.union(classPath.getUsedHashes(), stage.approvedTableHashes()));
+        approved.listMatchedHashes().forEach(approvedHashes::add);
         ByteString bytes = code.build().toByteString();
         return new Result(
                 JobPlan.newBuilder()
@@ -223,7 +244,8 @@ final class CodeCheck {
                                 .addAllAliasedTexts(redactor.listAliasedTexts()))
                         .setUntrustedCode(SealedCode.newBuilder()
                                 .setCode(bytes)
-                                .setCheckedTexts(dictionary.getCheckedTexts())
+                                .setCheckedTexts(
+                                        dictionary.getCheckedTexts().toBuilder().addAllApprovedHashes(approvedHashes))
                                 .addAllTableSanitizedIds(stage.tableSanitizedIds())
                                 .setSeal(provenance.seal(Provenance.Kind.CODE, bytes)))
                         .build(),

@@ -9,6 +9,7 @@ import dev.cordon.format.RecordLayout;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.residue.Assumption;
 import dev.cordon.protocol.residue.Residue;
+import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.protocol.untrusted.SanitizedMapResult;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.protocol.untrusted.UntrustedJobSlice;
@@ -44,6 +45,8 @@ public final class MapperProbe {
     private static final int ROW_COUNT = 24;
     private static final int SAMPLED_ROW_COUNT = 512;
     private static final long TIMEOUT_SECONDS = 5;
+    /** A library may take long to load its classes and models. */
+    private static final long LIBRARY_TIMEOUT_SECONDS = 30;
 
     record Outcome(
             BitSet columnsRead,
@@ -56,7 +59,7 @@ public final class MapperProbe {
         }
     }
 
-    record SealedOutcome(int deferredRowCount, List<Assumption> assumptions) {}
+    record SealedOutcome(int deferredRowCount, List<Assumption> assumptions, boolean dependsOnOrder) {}
 
     /** {@code trace} is that of a run on {@code rows} of {@code block}, or null if the mapper failed on the first rows. */
     record Sample(BlockView block, BitSet rows, @Nullable DeferralTrace trace) {}
@@ -81,10 +84,14 @@ public final class MapperProbe {
 
     /** Runs sealed code as an untrusted worker does. Returns nothing if it fails, or maps no row. */
     Optional<SealedOutcome> runSealedCode(UntrustedCode code, int mapperIndex, Block block) throws IOException {
+        return runSealedCode(SanitizedJob.load(code), code.getMapperTraits(), mapperIndex, block);
+    }
+
+    Optional<SealedOutcome> runSealedCode(SanitizedJob job, MapperTraits traits, int mapperIndex, Block block)
+            throws IOException {
         OpenRows rows = takeFirstRows(block);
-        SanitizedJob job = SanitizedJob.load(code);
         Future<?> timeout = CompletableFuture.runAsync(
-                job::cancel, CompletableFuture.delayedExecutor(TIMEOUT_SECONDS, TimeUnit.SECONDS));
+                job::cancel, CompletableFuture.delayedExecutor(getTimeoutSeconds(traits), TimeUnit.SECONDS));
         try {
             SanitizedMapResult result = job.beginBlock(
                             rows.view,
@@ -96,7 +103,9 @@ public final class MapperProbe {
             return residue == null || residue.getDefersAllRows()
                     ? Optional.empty()
                     : Optional.of(new SealedOutcome(
-                            Residues.countDeferredRows(residue, rows.view), residue.getAssumptionsList()));
+                            Residues.countDeferredRows(residue, rows.view),
+                            residue.getAssumptionsList(),
+                            residue.getDependsOnOrder()));
         } finally {
             idleRows.set(rows);
             timeout.cancel(false);
@@ -122,6 +131,10 @@ public final class MapperProbe {
         return new Sample(view, rows, trace.orElse(null));
     }
 
+    private static long getTimeoutSeconds(MapperTraits traits) {
+        return traits.getCallsDeclaredLibraries() ? LIBRARY_TIMEOUT_SECONDS : TIMEOUT_SECONDS;
+    }
+
     private OpenRows takeFirstRows(Block block) throws IOException {
         return idleRows.getAndSet(null) instanceof OpenRows idle && idle.blobId.equals(block.getBlobId())
                 ? idle
@@ -133,11 +146,12 @@ public final class MapperProbe {
         JobExecution execution =
                 new JobExecution(job.configuration().getClassLoader(), OutputStream.nullOutputStream());
         CompletableFuture<Boolean> finished = new CompletableFuture<>();
-        finished.completeOnTimeout(false, TIMEOUT_SECONDS, TimeUnit.SECONDS).thenAccept(inTime -> {
-            if (!inTime) {
-                execution.cancel();
-            }
-        });
+        finished.completeOnTimeout(false, getTimeoutSeconds(job.mapperTraits()), TimeUnit.SECONDS)
+                .thenAccept(inTime -> {
+                    if (!inTime) {
+                        execution.cancel();
+                    }
+                });
         try {
             return Optional.of(execution.call(body));
         } catch (Exception | LinkageError | StackOverflowError | OutOfMemoryError e) {

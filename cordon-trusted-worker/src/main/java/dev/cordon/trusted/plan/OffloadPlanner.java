@@ -38,6 +38,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -110,7 +111,7 @@ final class OffloadPlanner {
         this.codeCheck = codeCheck;
         this.probe = probe;
         this.explanation = explanation;
-        tables = new SideTables(jobId, files, sentTexts::contains);
+        tables = new SideTables(jobId, files, sentTexts::contains, codeCheck.getApprovedCode());
     }
 
     /** Whether the combiner's run-time check failed on the first rows of some mapper. */
@@ -230,6 +231,7 @@ final class OffloadPlanner {
                             columns,
                             filters,
                             List.of(),
+                            Set.of(),
                             Set.of()),
                     firstRows));
         }
@@ -428,7 +430,8 @@ final class OffloadPlanner {
     }
 
     private CodeCheck.Result sealCandidates(
-            List<Candidate> sent, List<DelegateMapper> delegates, @Nullable Decomposed combiner) {
+            List<Candidate> sent, List<DelegateMapper> delegates, @Nullable Decomposed combiner) throws IOException {
+        Map<Integer, Block> probedBlocks = new TreeMap<>();
         List<DelegateMapper> sentDelegates =
                 new ArrayList<>(Collections.nCopies(delegates.size(), DelegateMapper.getDefaultInstance()));
         List<ByteString> sentTables =
@@ -439,6 +442,9 @@ final class OffloadPlanner {
         Set<String> tableSanitizedIds = new TreeSet<>();
         for (Candidate candidate : sent) {
             MapperTraits traits = candidate.stage().mapper().traits();
+            if (ClassPathProbe.isNeeded(traits) && findReleasedBlock(candidate.inputs()) instanceof Block block) {
+                probedBlocks.put(candidate.index(), block);
+            }
             settings.putAll(candidate.stage().settings());
             ownSettings.putAll(candidate.stage().ownSettings());
             computedNames.addAll(candidate.stage().computedNames());
@@ -469,9 +475,23 @@ final class OffloadPlanner {
                         first.columns(),
                         filters,
                         sentTables,
-                        tableSanitizedIds),
+                        tableSanitizedIds,
+                        tables.getApprovedHashes()),
                 combiner == null ? null : combiner.classFile(),
+                new ClassPathProbe(code, codeCheck.getApprovedCode(), probe, probedBlocks, explanation),
                 explanation);
+    }
+
+    private @Nullable Block findReleasedBlock(MapperInputs selected) throws IOException {
+        for (FileEntry file : selected.files()) {
+            if (!file.getHeld()
+                    && file.getBlocksCount() > 0
+                    && file.getBlocks(0).getRowCount() > 0
+                    && files.openReleasedBlock(file, file.getBlocks(0)) != null) {
+                return file.getBlocks(0);
+            }
+        }
+        return null;
     }
 
     private static PlacementReason locateMapper(MapperInputs selected) {

@@ -7,6 +7,7 @@ import dev.cordon.protocol.files.FileEntry;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's storage, as the planner uses it. By default it has no side files. Thread-safe. */
@@ -21,6 +22,16 @@ public interface PlanningFiles {
 
     default InputStream openFile(FileEntry file) throws IOException {
         throw new FileNotFoundException(file.getPath());
+    }
+
+    /** The current approvals. */
+    default List<Approval> listApprovals() throws IOException {
+        return List.of();
+    }
+
+    /** Whether a job has violated the declaration of independent libraries for the code with {@code codeHash}. */
+    default boolean isSuspended(String codeHash) throws IOException {
+        return false;
     }
 
     /** Returns null if the block's sanitized copy may not leave under the current dictionary. */

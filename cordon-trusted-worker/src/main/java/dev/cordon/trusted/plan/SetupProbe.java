@@ -87,7 +87,7 @@ final class SetupProbe {
                         refusal != null
                                 ? "setup reads " + refusal
                                 : inputs.needsLocalFiles()
-                                        ? "setup lists directories, or reads archives or resources"
+                                        ? "setup lists directories, or reads archives"
                                         : "setup fails without the original files and their paths",
                         SUGGESTION)
                 .ifPresent(reasons);
@@ -132,8 +132,11 @@ final class SetupProbe {
     private boolean haveSameState(Object expected, Object actual, JobCode standIns) throws IOException {
         Set<String> staticFields = SetupStates.listStaticFields(mapper, standIns.getHierarchy());
         Predicate<String> isRead = inputs.recordFields()::contains;
-        Predicate<String> isParser = name -> standIns != job.code()
-                && (LibraryRules.hasStandIns(name) || name.startsWith(HadoopClassPath.COMMONS_CSV));
+        // A declared library computes the same model from the same bytes.
+        Predicate<String> isModel = name ->
+                tables.hasOnlyApprovedFiles() && job.code().getHierarchy().isDeclaredLibrary(name);
+        Predicate<String> isParser = isModel.or(name -> standIns != job.code()
+                && (LibraryRules.hasStandIns(name) || name.startsWith(HadoopClassPath.COMMONS_CSV)));
         try {
             if (SetupStates.hasUndescribedState(mapper)) {
                 throw new NotSerializableException("a logger's name, or options of a formatter or of Gson");
@@ -141,8 +144,8 @@ final class SetupProbe {
             return SetupState.readState(expected, staticFields, isRead, isParser)
                             .equals(SetupState.readState(actual, staticFields, isRead, isParser))
                     && (standIns == job.code()
-                            || SetupState.readState(setUpWithPaths(standIns), staticFields, isRead, _ -> false)
-                                    .equals(SetupState.readState(actual, staticFields, isRead, _ -> false)));
+                            || SetupState.readState(setUpWithPaths(standIns), staticFields, isRead, isModel)
+                                    .equals(SetupState.readState(actual, staticFields, isRead, isModel)));
         } catch (NotSerializableException e) {
             refusal = "a file, and the mapper holds what cannot be compared between two runs: " + e.getMessage();
             throw e;

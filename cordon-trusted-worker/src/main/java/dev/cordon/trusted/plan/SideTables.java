@@ -19,6 +19,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,6 +29,8 @@ import java.util.stream.IntStream;
 final class SideTables {
     /** Tables travel with the job's code. */
     private static final int MAX_TOTAL_BYTES = 2 << 20;
+    /** For one approved file. */
+    private static final int MAX_APPROVED_BYTES = 16 << 20;
 
     /** Starts the text of each withheld field. A table that has one never leaves. */
     private static final String FILLER = "0w1t2h3";
@@ -34,6 +38,8 @@ final class SideTables {
     private final long jobId;
     private final PlanningFiles files;
     private final Predicate<String> isSent;
+    private final ApprovedCode approved;
+    private final Set<String> approvedHashes = new TreeSet<>();
     private final Map<String, Integer> indexesByPath = new HashMap<>();
     private final List<FileEntry> entries = new ArrayList<>();
     private final List<ByteString> tables = new ArrayList<>();
@@ -48,7 +54,8 @@ final class SideTables {
     }
 
     /** {@code isSent} accepts the constants and settings that leave anyway. */
-    SideTables(long jobId, PlanningFiles files, Predicate<String> isSent) {
+    SideTables(long jobId, PlanningFiles files, Predicate<String> isSent, ApprovedCode approved) {
+        this.approved = approved;
         this.jobId = jobId;
         this.files = files;
         this.isSent = isSent;
@@ -69,10 +76,10 @@ final class SideTables {
             throw new RefusedException(path + ", which was replaced or deleted after the job was submitted");
         }
         if (!file.hasTable()) {
-            throw new RefusedException(path + ", which has no label policy");
+            return addTable(path, file, readApprovedFile(file));
         }
         long otherBytes = entries.stream()
-                .filter(entry -> !entry.equals(file))
+                .filter(entry -> entry.hasTable() && !entry.equals(file))
                 .mapToLong(FileEntry::getLength)
                 .sum();
         if (file.getLength() + otherBytes > MAX_TOTAL_BYTES) {
@@ -98,7 +105,33 @@ final class SideTables {
                         path + ", whose sanitized copy leaves records out, or is not delimited text");
             }
         }
-        ByteString table = ByteString.copyFrom(text.toByteArray());
+        return addTable(path, file, ByteString.copyFrom(text.toByteArray()));
+    }
+
+    Set<String> getApprovedHashes() {
+        return approvedHashes;
+    }
+
+    /** Whether each table is an approved file, and so has the bytes of its original. */
+    boolean hasOnlyApprovedFiles() {
+        return entries.stream().noneMatch(FileEntry::hasTable);
+    }
+
+    private ByteString readApprovedFile(FileEntry file) throws IOException, RefusedException {
+        if (approved.hasApprovals() && file.getLength() <= MAX_APPROVED_BYTES) {
+            try (InputStream input = files.openFile(file)) {
+                byte[] content = input.readAllBytes();
+                if (approved.findApproval("", content).orElse(null) instanceof String hash) {
+                    approvedHashes.add(hash);
+                    return ByteString.copyFrom(content);
+                }
+            }
+        }
+        throw new RefusedException(file.getPath() + ", which has no label policy, and is no approved file of at most "
+                + MAX_APPROVED_BYTES + " bytes");
+    }
+
+    private int addTable(String path, FileEntry file, ByteString table) {
         int index = IntStream.range(0, tables.size())
                 .filter(known ->
                         entries.get(known).equals(file) && tables.get(known).equals(table))
@@ -129,7 +162,7 @@ final class SideTables {
     }
 
     boolean hasWithheldFields(int index) {
-        return tables.get(index).toStringUtf8().contains(FILLER);
+        return entries.get(index).hasTable() && tables.get(index).toStringUtf8().contains(FILLER);
     }
 
     /** Call when {@code isSent} changes, so that no header keeps a name that only an earlier mapper holds. */

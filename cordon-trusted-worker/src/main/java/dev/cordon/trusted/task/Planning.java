@@ -40,6 +40,7 @@ final class Planning extends Task {
     private final KeptPlan kept;
     private final long receivedNanos = System.nanoTime();
     private final PlanFinished.Builder finished = PlanFinished.newBuilder();
+    private volatile boolean hasLongAnalysis;
 
     /** A restored catalog repeats job IDs, but no {@code submissionId}. */
     record KeptPlan(String submissionId, AtomicReference<@Nullable JobPlan> plan) {}
@@ -78,7 +79,19 @@ final class Planning extends Task {
 
     @Override
     public void prepare() {
-        jars.getCode();
+        try {
+            hasLongAnalysis = planner.usesApprovedLibrary(jars.getCode(), createConfiguration())
+                    || message.getSpec().getIndependentLibraries();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (IllegalArgumentException | IllegalStateException | IndexOutOfBoundsException _) {
+            // A setting or a class file is malformed, which the analysis reports.
+        }
+    }
+
+    @Override
+    public boolean hasLongAnalysis() {
+        return hasLongAnalysis;
     }
 
     @Override
@@ -93,11 +106,13 @@ final class Planning extends Task {
                 ? new JobInput(message.getManifest())
                 : files.loadInput(message.getJobId(), message.getSpec());
         try {
-            JobConf configuration = JobConfigurations.create(
-                    TaskSettings.mergeSettings(message.getSpec()), JobClassLoaders.getSharedLoader(code));
+            JobConf configuration = createConfiguration();
             JobPlan plan = message.getUnanalyzedReason().isEmpty()
                     ? analyzeJob(input, code, configuration)
                     : UnanalyzedPlan.create(code, configuration, message.getUnanalyzedReason());
+            if (message.getJobId() == 0) {
+                plan = planner.addUnapprovedCode(plan, code, configuration);
+            }
             finished.setPlan(JobHosting.addToPlan(plan, message.getSpec(), code, configuration));
             kept.plan.set(finished.getPlan());
         } catch (RuntimeException | LinkageError | StackOverflowError e) {
@@ -105,6 +120,11 @@ final class Planning extends Task {
         } finally {
             finished.setCpuNanos(ThreadCpuTime.readNanos() - startNanos);
         }
+    }
+
+    private JobConf createConfiguration() {
+        return JobConfigurations.create(
+                TaskSettings.mergeSettings(message.getSpec()), JobClassLoaders.getSharedLoader(jars.getCode()));
     }
 
     /** An error of the analysis says nothing about the job, whose own errors recur in its tasks. */

@@ -46,6 +46,8 @@ final class TaskQueue implements AutoCloseable {
 
     /** How much CPU time the analysis of one job may take, and how long with its waits for other analyses. */
     static final Duration ANALYSIS_CPU_TIMEOUT = Duration.ofSeconds(10);
+    /** For a {@link Task#hasLongAnalysis}. */
+    static final Duration LONG_ANALYSIS_CPU_TIMEOUT = Duration.ofSeconds(45);
 
     static final Duration ANALYSIS_TIMEOUT = Duration.ofMinutes(5);
     /** As {@link #STALL_TIMEOUT}, and short enough that the leader knows before it would repeat the analysis elsewhere. */
@@ -242,7 +244,9 @@ final class TaskQueue implements AutoCloseable {
             Thread thread = stepThread;
             long cpuNanos = thread == null || attempt != null ? -1 : ThreadCpuTime.readNanos(thread);
             if (holdsCpuThread && task.findAnalyzedJobId().isPresent()) {
-                return cpuNanos - initialCpuNanos > ANALYSIS_CPU_TIMEOUT.toNanos()
+                return cpuNanos - initialCpuNanos
+                                        > (task.hasLongAnalysis() ? LONG_ANALYSIS_CPU_TIMEOUT : ANALYSIS_CPU_TIMEOUT)
+                                                .toNanos()
                                 || measureRunNanos(nowNanos) > ANALYSIS_TIMEOUT.toNanos()
                         ? new TaskException(FailureKind.FAILURE_KIND_ANALYSIS_TIMEOUT, "its analysis took too long")
                         : null;

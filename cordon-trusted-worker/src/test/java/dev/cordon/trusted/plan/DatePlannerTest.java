@@ -153,7 +153,8 @@ class DatePlannerTest {
                         _ -> {
                             throw new IOException("No block");
                         },
-                        _ -> true),
+                        _ -> true,
+                        ApprovedCode.match(code, List.of(), List.of())),
                 analyze);
     }
 

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import dev.cordon.analysis.Artifacts;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.format.BlockView;
 import dev.cordon.format.OriginalView;
@@ -34,17 +36,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.tools.SimpleJavaFileObject;
 import javax.tools.ToolProvider;
 import org.apache.hadoop.io.DataOutputBuffer;
 import org.apache.hadoop.io.Text;
+import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.lib.input.FileSplit;
 import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
@@ -85,7 +91,11 @@ final class SourceJob implements PlanningFiles {
     private final Path directory;
     private final Map<String, byte[]> classFiles = new HashMap<>();
     private final SequencedMap<String, StoredFile> filesByPath = new LinkedHashMap<>();
+    private final Map<String, String> rawFilesByPath = new HashMap<>();
     private final List<StoredFile> inputs = new ArrayList<>();
+    private final List<Path> jars = new ArrayList<>();
+    private final List<Approval> approvals = new ArrayList<>();
+    private final Set<String> suspendedHashes = new HashSet<>();
     private final List<String> mapperNames = new ArrayList<>();
     private final JobSpec.Builder spec = JobSpec.newBuilder()
             .setAllowsReuse(true)
@@ -129,6 +139,20 @@ final class SourceJob implements PlanningFiles {
 
     /** Adds the class and its nested classes to the job's code, without an input. */
     SourceJob compileMapper(String name, String members, String mapBody) throws IOException {
+        classFiles.putAll(compileSource(name, MAPPER_SOURCE.formatted(name, members, mapBody)));
+        return this;
+    }
+
+    private String getClassPath() {
+        return Stream.concat(
+                        Stream.of(System.getProperty("java.class.path")),
+                        jars.stream().map(Path::toString))
+                .collect(Collectors.joining(":"));
+    }
+
+    /** Returns class files by internal name. */
+    Map<String, byte[]> compileSource(String name, String source) throws IOException {
+        Map<String, byte[]> compiled = new HashMap<>();
         Path output = Files.createTempDirectory(directory, "classes");
         StringWriter messages = new StringWriter();
         boolean succeeded = ToolProvider.getSystemJavaCompiler()
@@ -136,19 +160,69 @@ final class SourceJob implements PlanningFiles {
                         messages,
                         null,
                         null,
-                        List.of("-proc:none", "-nowarn", "-g", "-d", output.toString()),
+                        List.of("-proc:none", "-nowarn", "-g", "-d", output.toString(), "-cp", getClassPath()),
                         null,
-                        List.of(SimpleJavaFileObject.forSource(
-                                URI.create("memory:///" + name + ".java"),
-                                MAPPER_SOURCE.formatted(name, members, mapBody))))
+                        List.of(SimpleJavaFileObject.forSource(URI.create("memory:///" + name + ".java"), source)))
                 .call();
         assertThat(succeeded).as("%s", messages).isTrue();
-        try (Stream<Path> files = Files.list(output)) {
-            for (Path file : files.toList()) {
-                classFiles.put(String.valueOf(file.getFileName()).replace(".class", ""), Files.readAllBytes(file));
+        try (Stream<Path> files = Files.walk(output)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                compiled.put(output.relativize(file).toString().replace(".class", ""), Files.readAllBytes(file));
             }
         }
+        return compiled;
+    }
+
+    /** Adds a jar to the job's class path, and returns its content. */
+    ByteString addJar(Map<String, byte[]> entries) throws IOException {
+        ByteString jar = Artifacts.writeArtifact(new TreeMap<>(entries));
+        jars.add(Files.write(Files.createTempFile(directory, "library", ".jar"), jar.toByteArray()));
+        spec.addJarPaths(Hashing.sha256().hashBytes(jar.toByteArray()).toString());
+        return jar;
+    }
+
+    /** Adds a file without a policy. */
+    SourceJob addRawFile(String path, String content) {
+        rawFilesByPath.put(path, content);
         return this;
+    }
+
+    SourceJob approve(ByteString file) throws IOException {
+        approvals.add(Approval.read(file.newInput()));
+        return this;
+    }
+
+    SourceJob declareLibraries() {
+        spec.setIndependentLibraries(true);
+        return this;
+    }
+
+    SourceJob suspend(String codeHash) {
+        suspendedHashes.add(codeHash);
+        return this;
+    }
+
+    JobCode readCode() throws IOException {
+        JobCode bundled = JobCode.readJars(jars, false);
+        return jars.isEmpty() ? new JobCode(classFiles, List.of()) : bundled.replaceClasses(classFiles);
+    }
+
+    JobConf createConfiguration(JobCode code) {
+        return JobConfigurations.create(
+                spec.clone()
+                        .putSettings(MRJobConfig.MAP_CLASS_ATTR, mapperNames.getFirst())
+                        .getSettingsMap(),
+                JobClassLoaders.getSharedLoader(code));
+    }
+
+    @Override
+    public List<Approval> listApprovals() {
+        return approvals;
+    }
+
+    @Override
+    public boolean isSuspended(String codeHash) {
+        return suspendedHashes.contains(codeHash);
     }
 
     SourceJob addLibraryMapper(String name, String inputPath) {
@@ -185,18 +259,20 @@ final class SourceJob implements PlanningFiles {
                         .putSettings(MRJobConfig.INPUT_FORMAT_CLASS_ATTR, MULTIPLE_INPUTS + "DelegatingInputFormat");
             }
         }
-        JobCode code = new JobCode(classFiles, List.of());
-        return new AnalyzingPlanner(
-                        new Provenance(new byte[Provenance.KEY_BYTES]),
-                        _ -> filesByPath.sequencedValues().getFirst().ingested().dictionary(),
-                        this)
-                .planJob(
-                        0,
-                        job.build(),
-                        code,
-                        JobConfigurations.create(job.getSettingsMap(), JobClassLoaders.getSharedLoader(code)),
-                        inputs.stream().map(StoredFile::entry).toList(),
-                        System.nanoTime());
+        JobCode code = readCode();
+        JobConf configuration = JobConfigurations.create(job.getSettingsMap(), JobClassLoaders.getSharedLoader(code));
+        AnalyzingPlanner planner = new AnalyzingPlanner(
+                new Provenance(new byte[Provenance.KEY_BYTES]),
+                _ -> filesByPath.sequencedValues().getFirst().ingested().dictionary(),
+                this);
+        JobPlan plan = planner.planJob(
+                0,
+                job.build(),
+                code,
+                configuration,
+                inputs.stream().map(StoredFile::entry).toList(),
+                System.nanoTime());
+        return planner.addUnapprovedCode(plan, code, configuration);
     }
 
     /** Returns every byte that leaves with {@code plan}; none if the job stays inside. */
@@ -241,12 +317,20 @@ final class SourceJob implements PlanningFiles {
 
     @Override
     public FileEntry getFile(long jobId, String path) {
-        return getStoredFile(path).entry();
+        return rawFilesByPath.get(path) instanceof String content
+                ? FileEntry.newBuilder()
+                        .setPath(path)
+                        .setLength(content.length())
+                        .build()
+                : getStoredFile(path).entry();
     }
 
     @Override
     public InputStream openFile(FileEntry file) {
-        return new ByteArrayInputStream(getStoredFile(file.getPath()).content().toByteArray());
+        return new ByteArrayInputStream(
+                rawFilesByPath.get(file.getPath()) instanceof String content
+                        ? content.getBytes(UTF_8)
+                        : getStoredFile(file.getPath()).content().toByteArray());
     }
 
     @Override

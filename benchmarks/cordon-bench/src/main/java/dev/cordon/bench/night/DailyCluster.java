@@ -38,6 +38,7 @@ public final class DailyCluster {
     private final String root;
     private final Set<String> ingestedTables = new HashSet<>();
     private final Set<String> refusedTables = new TreeSet<>();
+    private boolean declaresLibraries;
 
     public DailyCluster(Launcher launcher, NightWorkspace workspace, DailyWorkload workload) {
         this.launcher = launcher;
@@ -57,6 +58,12 @@ public final class DailyCluster {
                     "  Refused by ingest, and stored with fs -put as wholly sensitive: %s",
                     String.join(", ", refusedTables));
         }
+    }
+
+    /** Approves the bundled libraries and resources, and declares the eligible library jobs of all later nights. */
+    public void declareLibraries(WarehouseWorkload warehouse) throws IOException {
+        launcher.run("code", "approve", warehouse.listLibraryJars(), warehouse.listOwnResources());
+        declaresLibraries = true;
     }
 
     /**
@@ -138,7 +145,11 @@ public final class DailyCluster {
             throws IOException {
         String output = root + "/out/" + placement + "-" + System.currentTimeMillis();
         launcher.run("fs", "-mkdir", "-p", output);
-        Path manifest = workspace.writeManifest(runs, true);
+        Path manifest = NightWorkspace.writeManifest(
+                runs,
+                true,
+                run -> declaresLibraries && WarehouseWorkload.isEligibleWithLibraries(run),
+                workspace.getTemporaryDirectory());
         ClusterUsage before = ClusterUsage.read(launcher);
         double startClientSeconds = Launcher.readChildCpuSeconds();
         long startNanos = System.nanoTime();

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The night's data and reference digests, which are made on first use and kept for later runs, and its jobs. */
@@ -55,6 +56,12 @@ public final class NightWorkspace {
 
     /** Writes night.yaml, which expects the jars beside it. Unless {@code overlapsJobs}, each run waits for the last. */
     public static Path writeManifest(List<Run> runs, boolean overlapsJobs, Path directory) throws IOException {
+        return writeManifest(runs, overlapsJobs, _ -> false, directory);
+    }
+
+    static Path writeManifest(
+            List<Run> runs, boolean overlapsJobs, Predicate<Run> hasIndependentLibraries, Path directory)
+            throws IOException {
         YAMLMapper yaml = new YAMLMapper();
         ObjectNode manifest = yaml.createObjectNode();
         ArrayNode jobs = manifest.putArray("jobs");
@@ -65,6 +72,9 @@ public final class NightWorkspace {
                     .put("jar", run.jarName())
                     .put("class", run.className());
             run.arguments().forEach(job.putArray("args")::add);
+            if (hasIndependentLibraries.test(run)) {
+                job.put("independent_libraries", true);
+            }
             if (!overlapsJobs && index > 0) {
                 job.putArray("after").add(runs.get(index - 1).name());
             }

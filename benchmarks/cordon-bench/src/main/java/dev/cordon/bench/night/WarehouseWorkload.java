@@ -2,6 +2,7 @@ package dev.cordon.bench.night;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +12,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The warehouse night, whose generator and jobs are the modules below {@code benchmarks/} of a checkout. */
@@ -20,6 +24,8 @@ public record WarehouseWorkload(
         long encounterCount,
         long seed,
         @Nullable Path vocabularyDirectory) implements DailyWorkload {
+    private static final String LIBRARY_LIST = "target/libraries.classpath";
+    private static final String LIBRARY_GROUP = "eligible, libraries";
     private static final List<String> TEAMS = List.of("revenue", "pharmacy", "informatics");
     private static final List<String> TABLES = List.of(
             "patients encounters charges claims medication_orders observations vitals notes facilities formulary chargemaster"
@@ -29,7 +35,12 @@ public record WarehouseWorkload(
     public static WarehouseWorkload create(long encounterCount, long seed, @Nullable Path vocabularyDirectory)
             throws IOException {
         Checkout checkout = Checkout.find();
-        checkout.build("-f", "benchmarks/pom.xml");
+        checkout.build(
+                "-f",
+                "benchmarks/pom.xml",
+                "dependency:build-classpath",
+                "-DincludeScope=runtime",
+                "-Dmdep.outputFile=" + LIBRARY_LIST);
         return new WarehouseWorkload(checkout, encounterCount, seed, vocabularyDirectory);
     }
 
@@ -118,6 +129,31 @@ public record WarehouseWorkload(
         return "charges";
     }
 
+    /** The third-party jars, as Maven has downloaded them, that the teams' jars bundle. */
+    List<String> listLibraryJars() throws IOException {
+        Set<String> jars = new TreeSet<>();
+        for (String team : TEAMS) {
+            jars.addAll(Splitter.on(':')
+                    .trimResults()
+                    .splitToList(Files.readString(checkout.root()
+                            .resolve("benchmarks/warehouse-" + team)
+                            .resolve(LIBRARY_LIST))));
+        }
+        return List.copyOf(jars);
+    }
+
+    /** The resources that the teams have written themselves, such as word lists. */
+    List<Path> listOwnResources() throws IOException {
+        try (Stream<Path> files =
+                Files.walk(checkout.root().resolve("benchmarks/warehouse-informatics/src/main/resources"))) {
+            return files.filter(Files::isRegularFile).sorted().toList();
+        }
+    }
+
+    static boolean isEligibleWithLibraries(Run run) {
+        return run.group().equals(LIBRARY_GROUP);
+    }
+
     /** Digests the decoded records of the files below {@code outputDirectory}. */
     @Override
     public OutputDigests computeDigests(Path outputDirectory) throws IOException {
@@ -157,7 +193,7 @@ public record WarehouseWorkload(
                 ? "notes"
                 : !eligibleTables.containsValue(true)
                         ? "not eligible"
-                        : fields.get(3).equals("none") ? "eligible, plain" : "eligible, libraries";
+                        : fields.get(3).equals("none") ? "eligible, plain" : LIBRARY_GROUP;
         String team = fields.getFirst().substring(0, fields.getFirst().indexOf('_'));
         return new Run(
                 fields.getFirst(),

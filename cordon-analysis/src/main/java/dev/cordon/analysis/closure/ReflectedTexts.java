@@ -1,0 +1,57 @@
+package dev.cordon.analysis.closure;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AnnotationNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/** Lists what reflection shows of a class, apart from its name. */
+final class ReflectedTexts {
+    private ReflectedTexts() {}
+
+    static Stream<String> listMemberNames(ClassNode node) {
+        return Stream.concat(
+                node.fields.stream()
+                        .filter(field -> (field.access & Opcodes.ACC_SYNTHETIC) == 0)
+                        .map(field -> field.name),
+                node.methods.stream()
+                        .filter(method -> (method.access & Opcodes.ACC_SYNTHETIC) == 0 && !method.name.startsWith("<"))
+                        .map(method -> method.name));
+    }
+
+    /** The names of elements and their values in the visible annotations, and the names of type parameters. */
+    static Stream<String> listMetadataTexts(ClassNode node) {
+        List<@Nullable Object> sources = new ArrayList<>();
+        sources.add(node.visibleAnnotations);
+        sources.add(listTypeParameters(node.signature));
+        node.fields.forEach(field -> sources.add(field.visibleAnnotations));
+        for (MethodNode method : node.methods) {
+            sources.add(method.visibleAnnotations);
+            sources.add(listTypeParameters(method.signature));
+        }
+        return listTexts(sources);
+    }
+
+    private static List<String> listTypeParameters(@Nullable String signature) {
+        return Pattern.compile("([^<;:]+):")
+                .matcher(Objects.requireNonNullElse(signature, ""))
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+    }
+
+    private static Stream<String> listTexts(@Nullable Object value) {
+        return switch (value) {
+            case AnnotationNode annotation -> listTexts(annotation.values);
+            case List<?> values -> values.stream().flatMap(ReflectedTexts::listTexts);
+            case String[] enumConstant -> Stream.of(enumConstant[1]);
+            case null, default -> CodeConstants.listTexts(value).stream();
+        };
+    }
+}

@@ -1,0 +1,131 @@
+package dev.cordon.trusted.plan;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import dev.cordon.analysis.JobCode;
+import dev.cordon.analysis.closure.Aliases;
+import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.job.JobExplanation;
+import dev.cordon.protocol.untrusted.MapperTraits;
+import dev.cordon.protocol.untrusted.UntrustedCode;
+import dev.cordon.runtime.job.JobRuntime;
+import dev.cordon.runtime.job.SanitizedJob;
+import dev.cordon.runtime.map.Traps;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds to a job's untrusted code what it needs of the class path: the approved libraries that it refers to, and whatever a run
+ * on the first rows looks up. The names of those are computed from code and rows that leave anyway.
+ */
+final class ClassPathProbe {
+    private static final String SUGGESTION = "'cordon explain' names what an administrator could approve";
+
+    private final JobCode code;
+    private final ApprovedCode approved;
+    private final MapperProbe probe;
+    private final Map<Integer, Block> blocksByMapperIndex;
+    private final JobExplanation.Builder explanation;
+    private final Map<String, List<ByteString>> resources = new TreeMap<>();
+    private final Set<String> usedHashes = new TreeSet<>();
+    private final Set<String> unapproved = new TreeSet<>();
+
+    /** Each of the blocks must be one that may leave. */
+    ClassPathProbe(
+            JobCode code,
+            ApprovedCode approved,
+            MapperProbe probe,
+            Map<Integer, Block> blocksByMapperIndex,
+            JobExplanation.Builder explanation) {
+        this.code = code;
+        this.approved = approved;
+        this.probe = probe;
+        this.blocksByMapperIndex = blocksByMapperIndex;
+        this.explanation = explanation;
+    }
+
+    static boolean isNeeded(MapperTraits traits) {
+        return traits.getReadsResources() || traits.getCallsDeclaredLibraries();
+    }
+
+    /** The approvals of the resources that were added. */
+    Set<String> getUsedHashes() {
+        return usedHashes;
+    }
+
+    /** Returns false, after adding the reason, if {@code untrusted} cannot run with only what is approved. */
+    boolean completeCode(UntrustedCode.Builder untrusted, List<String> aliasedTexts) throws IOException {
+        if (!isNeeded(untrusted.getMapperTraits())) {
+            return true;
+        }
+        Set<String> reached = ApprovedCode.listReachedClasses(code, untrusted.getClassesList());
+        reached.stream()
+                .filter(name -> !approved.isApproved(name))
+                .map(ApprovedCode::describePackage)
+                .forEach(unapproved::add);
+        String failure = null;
+        if (unapproved.isEmpty()) {
+            untrusted.addAllArtifacts(approved.listArtifacts(code, reached));
+            failure = runMappers(untrusted.build(), aliasedTexts);
+        }
+        if (!unapproved.isEmpty()) {
+            explanation.addAllUnapprovedCode(unapproved);
+            Reasons.create("the mapper needs a resource or a library that is not approved", SUGGESTION)
+                    .ifPresent(explanation::addReasons);
+        } else if (failure != null) {
+            Reasons.create(failure, "").ifPresent(explanation::addReasons);
+        }
+        resources.forEach((name, contents) ->
+                untrusted.addResourcesBuilder().setName(name).addAllContents(contents));
+        return unapproved.isEmpty() && failure == null;
+    }
+
+    private @Nullable String runMappers(UntrustedCode untrusted, List<String> aliasedTexts) throws IOException {
+        JobCode classes = JobCode.fromUntrustedCode(untrusted, name -> resolveName(name, aliasedTexts));
+        try {
+            for (Map.Entry<Integer, Block> sample : blocksByMapperIndex.entrySet()) {
+                Optional<MapperProbe.SealedOutcome> outcome = probe.runSealedCode(
+                        SanitizedJob.load(untrusted, classes),
+                        untrusted.getMapperTraits(),
+                        sample.getKey(),
+                        sample.getValue());
+                if (outcome.isEmpty()) {
+                    return "the mapper maps none of its first rows with only the code, settings and resources that may leave";
+                }
+                if (outcome.get().dependsOnOrder()) {
+                    return "the first rows give other results in reverse order, so the declaration of independent libraries does not hold";
+                }
+            }
+            return null;
+        } finally {
+            JobRuntime.releaseCode(classes);
+        }
+    }
+
+    private synchronized List<ByteString> resolveName(String sentName, List<String> aliasedTexts) {
+        String name = Aliases.expandAliases(sentName, aliasedTexts);
+        List<ByteString> contents = new ArrayList<>();
+        try {
+            for (byte[] content : approved.readEntries(name)) {
+                if (!(approved.findApproval(name, content).orElse(null) instanceof String hash)) {
+                    unapproved.add("the resource " + name + ", with the hash "
+                            + Hashing.sha256().hashBytes(content));
+                    throw Traps.abandonRun();
+                }
+                usedHashes.add(hash);
+                contents.add(ByteString.copyFrom(content));
+            }
+        } catch (IOException _) {
+            throw Traps.abandonRun();
+        }
+        resources.put(sentName, contents);
+        return contents;
+    }
+}
