@@ -32,6 +32,11 @@ On the warehouse night, the ORC jobs without heavy libraries still stayed inside
 the analysis refused in one job and timed out on in two. Dropping unread static fields would need the same proof, so the calendar dates got stand-ins over `java.time`. They apply only if they cover every call, since
 a trap would otherwise take the place of a library that the job can declare.
 
+## Parquet output
+
+A warehouse job that wrote Parquet mapped outside and then started again by split: its committer reads the footers in a thread pool, and a job that starts threads gets a process of its own. That one pool now
+runs its tasks on the calling thread.
+
 ## Search arguments
 
 ORC applies one to row groups, not rows. Proving that a rejected row emits nothing would keep the output, but not the count of input records. That needs each file's row groups and

@@ -29,6 +29,12 @@ public final class GuardRewriter {
     /** Any subclass of WritableComparator may be the owner of a call. */
     private static final String DEFINE_DESCRIPTOR = "(Ljava/lang/Class;Lorg/apache/hadoop/io/WritableComparator;)V";
 
+    /**
+     * Parquet's committer reads the output's footers in a thread pool, for which the whole job would restart in a process of
+     * its own. The tasks are independent and their results keep their order, so the calling thread may run them.
+     */
+    private static final String FOOTER_READER = "org/apache/parquet/hadoop/ParquetFileReader.runAllInParallel";
+
     private GuardRewriter() {}
 
     public static byte[] rewriteClass(byte[] bytecode) {
@@ -162,6 +168,12 @@ public final class GuardRewriter {
                 super.visitInsn(Opcodes.POP);
                 super.visitMethodInsn(
                         Opcodes.INVOKESTATIC, GUARD, "inspectComparedClass", "(Ljava/lang/Class;)V", false);
+            }
+            if (name.equals("newFixedThreadPool")
+                    && descriptor.startsWith("(I)")
+                    && (className + "." + methodName).equals(FOOTER_READER)) {
+                super.visitMethodInsn(Opcodes.INVOKESTATIC, GUARD, "createInlineExecutor", descriptor, false);
+                return;
             }
             String exitDescriptor = findExitDescriptor(owner, name);
             if (exitDescriptor != null) {

@@ -1,9 +1,12 @@
 package dev.cordon.runtime.hadoop;
 
+import com.google.common.base.Preconditions;
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.cordon.jvm.ProcessStateGuard;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MutableCallSite;
+import java.util.concurrent.ExecutorService;
 
 /** The methods that {@link GuardRewriter} makes job code call. */
 public final class JobGuard {
@@ -48,6 +51,12 @@ public final class JobGuard {
         if (!(keyClass.getClassLoader() instanceof JobClassLoader)) {
             JobExecution.beforeOperationOfCurrent("WritableComparator.define", ProcessStateGuard.Effect.REPLACES_STATE);
         }
+    }
+
+    /** Replaces {@code Executors.newFixedThreadPool} where the calling thread may run each task. */
+    public static ExecutorService createInlineExecutor(int threadCount) {
+        Preconditions.checkArgument(threadCount > 0);
+        return MoreExecutors.newDirectExecutorService();
     }
 
     public static void addThreadLocal(ThreadLocal<?> variable) {
