@@ -49,6 +49,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [Mapping text jobs in rounds](text-rounds.md)
 - [Skipping positions in regular expression searches](regex-prefilter.md)
 - [Reusing map output between nights](reuse.md)
+- [Caching the splits of unproven mappers](observed-splits.md)
 
 ## Reducers and the shuffle
 

@@ -1,9 +1,14 @@
 package dev.cordon.protocol;
 
 import com.google.common.hash.Hashing;
+import dev.cordon.protocol.date.DateCondition;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.job.JobSpec;
+import dev.cordon.protocol.job.Split;
 import dev.cordon.protocol.task.JobPlan;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The names by which the scheduler and the trusted workers refer to cached map results. */
 public final class CacheNames {
@@ -46,6 +51,27 @@ public final class CacheNames {
                 .putLong(start)
                 .hash()
                 .asLong();
+    }
+
+    /** As {@link #hashSplit}, for a split of no single file. */
+    public static long hashSerializedSplit(Split split) {
+        return Hashing.murmur3_128()
+                .hashBytes(split.getSerialized().toByteArray())
+                .asLong();
+    }
+
+    /** Returns the hash of each submitted setting's value, which is never 0, by the hash of its name. */
+    public static Map<Integer, Integer> hashSettings(JobSpec spec) {
+        Map<Integer, Integer> hashes = new HashMap<>();
+        spec.getSettingsMap()
+                .forEach((name, value) -> hashes.merge(name.hashCode(), 2 * value.hashCode() + 1, Math::max));
+        return hashes;
+    }
+
+    /** {@code settingHashes} are from {@link #hashSettings}. */
+    public static boolean matchesSettings(DateCondition condition, Map<Integer, Integer> settingHashes) {
+        return condition.getSettingHashesMap().entrySet().stream()
+                .allMatch(setting -> setting.getValue().equals(settingHashes.getOrDefault(setting.getKey(), 0)));
     }
 
     /** Names an original block by its {@code blob_id}. */

@@ -71,6 +71,8 @@ final class ReuseDispatcher {
                                     .setJobId(job.id)
                                     .setCacheName(reuse.cacheName)
                                     .setSplitCacheName(reuse.splitCacheName)
+                                    .putAllSettingHashes(
+                                            job.plan.getObservesSplits() ? CacheNames.hashSettings(job.spec) : Map.of())
                                     .addAllDateValues(
                                             job.plan.getDateDependence().getValuesList()));
                 }
@@ -285,7 +287,9 @@ final class ReuseDispatcher {
     private static SlicesByHash indexSplits(ScheduledJob job) {
         return new SlicesByHash(job.spec.getSplitsCount(), index -> {
             Split split = job.spec.getSplits(index);
-            return CacheNames.hashSplit(job.inputs.get(split.getFileIndex()).metadata(), split.getStart());
+            return split.getFileIndex() < 0
+                    ? CacheNames.hashSerializedSplit(split)
+                    : CacheNames.hashSplit(job.inputs.get(split.getFileIndex()).metadata(), split.getStart());
         });
     }
 }

@@ -284,14 +284,24 @@ final class ScheduledJob {
         return (ledger.getUnstoredCount() - reuse.getQueuedCount()) * scan.getMeanLength();
     }
 
+    /** Keeps the first {@code obstacle} that is not empty. */
+    void recordReuseObstacle(String obstacle) {
+        if (report.getReuseObstacle().isEmpty()) {
+            report.setReuseObstacle(obstacle);
+        }
+    }
+
     private String describeReuseObstacle() {
+        if (plan.getObservesSplits() && reuse.isCached()) {
+            return report.getReuseObstacle();
+        }
         if (!spec.getAllowsReuse()) {
             return "it was submitted with --no-reuse";
         }
         return plan.getPartitionCount() > 0
                         && !reuse.isCached()
                         && plan.getReuseObstacle().isEmpty()
-                ? "it is mapped by split, for another reason than its mapper's state"
+                ? "it was restarted under a plan whose results are not cached"
                 : plan.getReuseObstacle();
     }
 

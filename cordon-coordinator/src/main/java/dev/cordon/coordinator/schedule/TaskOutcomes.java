@@ -355,6 +355,7 @@ final class TaskOutcomes {
         if (outcome.hasHeldPartial()) {
             job.merging.estimate.addPartial(outcome.getHeldPartial());
         }
+        job.recordReuseObstacle(outcome.getStatistics().getReuseObstacle());
         job.recordProgress();
         Task.Offload offload = task.offload();
         if (outcome.hasReusedWorkerId()) {

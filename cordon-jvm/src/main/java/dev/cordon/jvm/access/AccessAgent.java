@@ -75,6 +75,25 @@ public final class AccessAgent {
         OBSERVER.shareWithPool();
     }
 
+    public static boolean isInstalled() {
+        return isInstalled;
+    }
+
+    /** Rewritten job code calls this before it reads the clock. */
+    public static void reportClock() {
+        if (OBSERVER.get() instanceof AccessObserver observer && observer.findInputObserver() != null) {
+            dispatchCall(new Object[0], EntryPoints.CLOCK_INDEX);
+        }
+    }
+
+    /** Rewritten job code calls this: see {@link InputObserver#recordRandomDraw}. */
+    public static void reportRandomDraw() {
+        if (OBSERVER.get() instanceof AccessObserver observer
+                && observer.findInputObserver() instanceof InputObserver inputs) {
+            inputs.recordRandomDraw();
+        }
+    }
+
     private static void dispatchCall(Object[] operands, int pointIndex) {
         AccessObserver ownObserver = OBSERVER.get();
         if ((ownObserver != null ? ownObserver : OBSERVER.getPoolValue()) instanceof AccessObserver observer
@@ -124,7 +143,7 @@ public final class AccessAgent {
         List<ClassDefinition> definitions = new ArrayList<>();
         for (String name :
                 EntryPoints.ALL.stream().map(EntryPoint::className).distinct().toList()) {
-            Class<?> type = Class.forName(name.replace('/', '.'), false, ClassLoader.getPlatformClassLoader());
+            Class<?> type = Class.forName(name.replace('/', '.'), false, AccessAgent.class.getClassLoader());
             hookUsers.add(type.getModule());
             try (InputStream input = Objects.requireNonNull(type.getResourceAsStream("/" + name + ".class"))) {
                 definitions.add(new ClassDefinition(type, EntryPointRewriter.rewriteClass(input.readAllBytes())));

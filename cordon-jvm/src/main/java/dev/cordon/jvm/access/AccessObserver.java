@@ -1,11 +1,17 @@
 package dev.cordon.jvm.access;
 
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the accesses of user code, on the thread that makes them. An observer's own accesses are not reported. */
 public interface AccessObserver {
     /** May block, or throw to prevent the access. The access itself may still fail, or find no file. */
     void beforeAccess(Access access);
+
+    /** Null unless the current thread's other inputs are to be reported. */
+    default @Nullable InputObserver findInputObserver() {
+        return null;
+    }
 
     default void afterProcessStart(Process process) {}
 

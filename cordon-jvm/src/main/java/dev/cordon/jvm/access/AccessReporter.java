@@ -12,9 +12,11 @@ import java.util.regex.Pattern;
  * @param requiresUserFrame whether the thread may be the engine's, on which a call by Hadoop's classes alone is not the user's
  */
 record AccessReporter(AccessObserver observer, boolean requiresUserFrame) {
+    private static final String JAVA_HOME = System.getProperty("java.home");
+
     /** Devices, and the files that describe the host or the JDK. */
-    private static final Pattern SYSTEM_PATH = Pattern.compile(
-            "(?s)(/dev(?!/shm)|/proc|/sys|" + Pattern.quote(System.getProperty("java.home")) + ")(/.*)?");
+    private static final Pattern SYSTEM_PATH =
+            Pattern.compile("(?s)(/dev(?!/shm)|/proc|/sys|" + Pattern.quote(JAVA_HOME) + ")(/.*)?");
 
     void reportAccess(Access.Kind kind, Object target) {
         List<StackWalker.StackFrame> callers = listCallers(kind == Access.Kind.START_PROCESS);
@@ -33,6 +35,9 @@ record AccessReporter(AccessObserver observer, boolean requiresUserFrame) {
                         .toString();
             }
             if (SYSTEM_PATH.matcher(name).matches()) {
+                if (!name.startsWith(JAVA_HOME) && !name.equals("/dev/null")) {
+                    reportObstacle("reads a device or a file that describes its host");
+                }
                 return;
             }
         }
@@ -42,6 +47,26 @@ record AccessReporter(AccessObserver observer, boolean requiresUserFrame) {
     private List<StackWalker.StackFrame> listCallers(boolean startsProcess) {
         List<StackWalker.StackFrame> callers = Callers.listUserCallers(startsProcess);
         return requiresUserFrame && callers.stream().noneMatch(Callers::isUserFrame) ? List.of() : callers;
+    }
+
+    boolean observesInputs() {
+        return observer.findInputObserver() != null;
+    }
+
+    void reportInput(InputObserver.Kind kind, Object name) {
+        if (observer.findInputObserver() instanceof InputObserver inputs && name instanceof String text) {
+            inputs.recordInput(kind, text);
+        }
+    }
+
+    void reportObstacle(String action) {
+        if (observer.findInputObserver() instanceof InputObserver inputs) {
+            List<StackWalker.StackFrame> callers = listCallers(false);
+            // A lone frame of Hadoop's is an entry point that the engine has called.
+            if (callers.size() > 1 || callers.stream().anyMatch(Callers::isUserFrame)) {
+                inputs.recordObstacle(action, new CallSite(callers));
+            }
+        }
     }
 
     void reportProcess(Process process) {

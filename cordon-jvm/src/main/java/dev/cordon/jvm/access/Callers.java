@@ -80,6 +80,13 @@ final class Callers {
         return hasUserFrame || hasHadoopFrame ? frames : List.of();
     }
 
+    /** Returns the whole stack's frames of Hadoop and of the user. */
+    static List<StackFrame> listCallersOfEngine() {
+        return WALKER.walk(
+                stack -> stack.filter(frame -> getOrigin(frame) == Origin.USER || getOrigin(frame) == Origin.HADOOP)
+                        .toList());
+    }
+
     private static boolean isSharedWork(StackFrame frame, boolean startsProcess) {
         return getOrigin(frame) == Origin.CLASS_LOADING
                 || frame.getMethodName().equals("<clinit>")

@@ -40,6 +40,10 @@ final class EntryPoints {
 
     static final List<EntryPoint> ALL = listAll();
 
+    /** A point whose handler reports a read of the clock. */
+    static final int CLOCK_INDEX =
+            ALL.stream().map(EntryPoint::className).toList().indexOf("java/time/Clock");
+
     private EntryPoints() {}
 
     private static List<EntryPoint> listAll() {
@@ -47,6 +51,7 @@ final class EntryPoints {
         addStreamPoints(points);
         addChannelPoints(points);
         addNetworkPoints(points);
+        points.addAll(InputPoints.listAll());
         addPoints(
                 points,
                 "jdk/internal/loader/NativeLibraries",

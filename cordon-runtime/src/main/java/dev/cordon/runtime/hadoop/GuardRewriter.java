@@ -68,6 +68,10 @@ public final class GuardRewriter {
         };
     }
 
+    private static boolean isClock(String owner, String name) {
+        return owner.equals("java/lang/System") && (name.equals("currentTimeMillis") || name.equals("nanoTime"));
+    }
+
     private static final class GuardedMethod extends MethodVisitor {
         private final Set<Label> visitedLabels = new HashSet<>();
         private final Set<Label> errorHandlers = new HashSet<>();
@@ -86,6 +90,9 @@ public final class GuardRewriter {
         @Override
         public void visitCode() {
             super.visitCode();
+            if (methodName.equals("next") && className.startsWith("org/apache/commons/math3/random/Well")) {
+                super.visitMethodInsn(Opcodes.INVOKESTATIC, GUARD, "reportRandomDraw", "()V", false);
+            }
             if (methodName.startsWith("lambda$")) {
                 insertPoll();
             }
@@ -175,6 +182,9 @@ public final class GuardRewriter {
                 super.visitMethodInsn(Opcodes.INVOKESTATIC, GUARD, "createInlineExecutor", descriptor, false);
                 return;
             }
+            if (isClock(owner, name)) {
+                insertClockReport();
+            }
             String exitDescriptor = findExitDescriptor(owner, name);
             if (exitDescriptor != null) {
                 super.visitMethodInsn(Opcodes.INVOKESTATIC, GUARD, "exit", exitDescriptor, false);
@@ -192,9 +202,17 @@ public final class GuardRewriter {
                 if (arguments[index] instanceof Handle handle
                         && findExitDescriptor(handle.getOwner(), handle.getName()) instanceof String exitDescriptor) {
                     arguments[index] = new Handle(Opcodes.H_INVOKESTATIC, GUARD, "exit", exitDescriptor, false);
+                } else if (arguments[index] instanceof Handle handle && isClock(handle.getOwner(), handle.getName())) {
+                    // The reference keeps its target, which its serialized form names, so its creation counts as the
+                    // read.
+                    insertClockReport();
                 }
             }
             super.visitInvokeDynamicInsn(name, descriptor, bootstrap, arguments);
+        }
+
+        private void insertClockReport() {
+            super.visitMethodInsn(Opcodes.INVOKESTATIC, GUARD, "reportClock", "()V", false);
         }
 
         private void insertPoll() {

@@ -3,6 +3,7 @@ package dev.cordon.runtime.hadoop;
 import com.google.common.base.Preconditions;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.cordon.jvm.ProcessStateGuard;
+import dev.cordon.jvm.access.AccessAgent;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MutableCallSite;
@@ -25,6 +26,14 @@ public final class JobGuard {
         if (POLLING.getTarget() != POLLING_DISABLED) {
             JobExecution.checkCancellation();
         }
+    }
+
+    public static void reportClock() {
+        AccessAgent.reportClock();
+    }
+
+    public static void reportRandomDraw() {
+        AccessAgent.reportRandomDraw();
     }
 
     public static void exit(int status) {

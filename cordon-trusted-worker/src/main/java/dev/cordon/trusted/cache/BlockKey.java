@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import dev.cordon.protocol.CacheNames;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.job.Split;
 import java.util.List;
 
 /**
@@ -33,6 +34,12 @@ public record BlockKey(HashCode digest, long originalHash, long sanitizedHash) {
                 .hashUnencodedChars(List.of(CacheNames.describeContent(file), start, file.getModifiedMillis())
                         .toString());
         return new BlockKey(digestInputs(content, inputs), hash, hash);
+    }
+
+    /** As {@link #createForSplit}, for a split of no single file. {@code inputs} must identify it. */
+    public static BlockKey createForSerializedSplit(Split split, List<?> inputs) {
+        long hash = CacheNames.hashSerializedSplit(split);
+        return new BlockKey(digestInputs(HashCode.fromLong(hash), inputs), hash, hash);
     }
 
     private static HashCode digestInputs(HashCode content, List<?> inputs) {

@@ -6,10 +6,8 @@ import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
-import com.google.protobuf.ByteString;
 import dev.cordon.protocol.cache.CacheListing;
 import dev.cordon.protocol.date.DateCondition;
-import dev.cordon.runtime.date.DateValues;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -27,6 +25,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +89,7 @@ final class CacheFile {
                 > MAX_MEAN_CONDITIONS_PER_BLOCK * conditions.keySet().size();
     }
 
-    synchronized void listBlocks(CacheListing.Builder listing, List<ByteString> dateValues, Instant now)
+    synchronized void listBlocks(CacheListing.Builder listing, Predicate<DateCondition> isSatisfied, Instant now)
             throws IOException {
         if (deleted) {
             return;
@@ -99,7 +98,7 @@ final class CacheFile {
         Set<Long> listedHashes = new LinkedHashSet<>();
         for (Entry entry : loadIndex().values()) {
             mappedHashes.add(entry.key().sanitizedHash());
-            if (DateValues.satisfyCondition(dateValues, entry.condition())) {
+            if (isSatisfied.test(entry.condition())) {
                 listedHashes.add(entry.key().sanitizedHash());
                 if (entry.length() > 0) {
                     listing.addOriginalHashes(entry.key().originalHash());
@@ -115,13 +114,13 @@ final class CacheFile {
     }
 
     /** Returns null when the payload is missing, empty or damaged. */
-    byte @Nullable [] readPayload(BlockKey key, List<ByteString> dateValues) throws IOException {
+    byte @Nullable [] readPayload(BlockKey key, Predicate<DateCondition> isSatisfied) throws IOException {
         Entry entry;
         synchronized (this) {
             entry = deleted
                     ? null
                     : loadIndex().get(key.digest()).reversed().stream()
-                            .filter(stored -> DateValues.satisfyCondition(dateValues, stored.condition()))
+                            .filter(stored -> isSatisfied.test(stored.condition()))
                             .findFirst()
                             .orElse(null);
             if (entry == null || entry.length() == 0) {

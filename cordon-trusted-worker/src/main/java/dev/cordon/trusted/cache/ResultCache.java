@@ -3,11 +3,13 @@ package dev.cordon.trusted.cache;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import dev.cordon.protocol.CacheNames;
 import dev.cordon.protocol.cache.CacheListing;
 import dev.cordon.protocol.cache.CacheLookup;
 import dev.cordon.protocol.cache.CachedResult;
 import dev.cordon.protocol.catalog.PurgeState;
 import dev.cordon.protocol.date.DateCondition;
+import dev.cordon.runtime.date.DateValues;
 import dev.cordon.runtime.job.ComputeEnvironment;
 import dev.cordon.storage.DurableFiles;
 import java.io.File;
@@ -27,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -93,9 +96,15 @@ public final class ResultCache {
             if (revokedOrigins.addAll(lookup.getRevokedOriginsList())) {
                 DurableFiles.writeText(directory.resolve("revoked"), String.join("\n", revokedOrigins));
             }
-            listBlocks(lookup.getCacheName(), lookup.getDateValuesList(), listing);
+            listBlocks(
+                    lookup.getCacheName(),
+                    condition -> DateValues.satisfyCondition(lookup.getDateValuesList(), condition),
+                    listing);
             CacheListing.Builder splits = CacheListing.newBuilder();
-            listBlocks(lookup.getSplitCacheName(), List.of(), splits);
+            listBlocks(
+                    lookup.getSplitCacheName(),
+                    condition -> CacheNames.matchesSettings(condition, lookup.getSettingHashesMap()),
+                    splits);
             listing.addAllSplitHashes(splits.getOriginalHashesList());
         } catch (IOException e) {
             LOG.warn("Cannot list the cached results of job {}: {}", lookup.getJobId(), e.toString());
@@ -103,7 +112,8 @@ public final class ResultCache {
         return listing.addAllRevokedOrigins(revokedOrigins).build();
     }
 
-    private void listBlocks(String name, List<ByteString> dateValues, CacheListing.Builder listing) throws IOException {
+    private void listBlocks(String name, Predicate<DateCondition> isSatisfied, CacheListing.Builder listing)
+            throws IOException {
         if (name.isEmpty() || revokedOrigins.contains(name)) {
             return;
         }
@@ -113,7 +123,7 @@ public final class ResultCache {
             deleteFile(name);
             filesByName.put(name, new CacheFile(path));
         }
-        Objects.requireNonNull(filesByName.get(name)).listBlocks(listing, dateValues, clock.instant());
+        Objects.requireNonNull(filesByName.get(name)).listBlocks(listing, isSatisfied, clock.instant());
     }
 
     /** Whether the job may read and write results under {@code name}. */
@@ -123,8 +133,15 @@ public final class ResultCache {
 
     /** {@code dateValues} are those of the job's plan. The caller tests the result's own condition. */
     public @Nullable CachedResult findResult(long jobId, String name, BlockKey key, List<ByteString> dateValues) {
+        return findResult(jobId, name, key, condition -> DateValues.satisfyCondition(dateValues, condition));
+    }
+
+    /** Returns the latest result under {@code key} whose condition {@code isSatisfied} accepts. */
+    public @Nullable CachedResult findResult(
+            long jobId, String name, BlockKey key, Predicate<DateCondition> isSatisfied) {
         try {
-            byte[] payload = findFile(jobId, name) instanceof CacheFile file ? file.readPayload(key, dateValues) : null;
+            byte[] payload =
+                    findFile(jobId, name) instanceof CacheFile file ? file.readPayload(key, isSatisfied) : null;
             CachedResult result = payload == null ? null : CachedResult.parseFrom(payload);
             return result == null || revokedOrigins.contains(result.getUntrustedWorkerId()) ? null : result;
         } catch (IOException e) {

@@ -6,6 +6,7 @@ import dev.cordon.jvm.ProcessStateGuard;
 import dev.cordon.jvm.TaskLocal;
 import dev.cordon.protocol.JobPlans;
 import dev.cordon.protocol.MapStrategy;
+import dev.cordon.protocol.cache.ObservedInput;
 import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.catalog.TaskStage;
 import dev.cordon.protocol.task.FailureKind;
@@ -57,6 +58,7 @@ public final class Attempt {
     private volatile String taskId = "";
     private volatile WritePermit writePermit = new WritePermit();
     private volatile LongConsumer externalReadListener = _ -> {};
+    private volatile @Nullable InputRecorder inputRecorder;
     private volatile @Nullable Thread cleanupThread;
     /** The wait for another job is not the task's own lack of progress. */
     private volatile boolean waitsForSideFiles;
@@ -229,6 +231,29 @@ public final class Attempt {
                 && MapStrategy.of(resources.getPlan()).mapsBlocks();
     }
 
+    void setInputRecorder(@Nullable InputRecorder recorder) {
+        inputRecorder = recorder;
+    }
+
+    /** Null unless the current thread's inputs are being recorded. */
+    @Nullable
+    InputRecorder findInputRecorder() {
+        return inputRecorder instanceof InputRecorder recorder && recorder.isRecording() ? recorder : null;
+    }
+
+    void recordClusterRead(ObservedInput.Kind kind, String path) {
+        if (findInputRecorder() instanceof InputRecorder recorder) {
+            recorder.recordClusterRead(kind, path);
+        }
+    }
+
+    /** Keeps the task's result out of the cache, because of the {@code action} that its code has asked for. */
+    void preventReuse(String action) {
+        if (findInputRecorder() instanceof InputRecorder recorder) {
+            recorder.refuseCurrentCall(action);
+        }
+    }
+
     void beforeExternalRead() {
         if (hasReadExternally.compareAndSet(false, true)) {
             job.recordExternalRead();
@@ -290,6 +315,7 @@ public final class Attempt {
         if (Thread.currentThread() == cleanupThread) {
             return;
         }
+        preventReuse("calls " + operation);
         if (!writePermit.isGranted()) {
             requireFinalPlan(operation);
         }
@@ -302,14 +328,18 @@ public final class Attempt {
         JobConf configuration = resources.getJob().configuration();
         if (resources.getSpec().getReduceCount() > 0
                 && !resources.getPlan().getSplits().getSortsInMapTask()
-                && (configuration.get(MRJobConfig.KEY_COMPARATOR) != null
-                        || configuration.getMapOutputKeyClass().getClassLoader() instanceof JobClassLoader)) {
+                && hasOwnSortOrder(configuration)) {
             abort(
                     new TaskException(
                             FailureKind.FAILURE_KIND_INCONSISTENT_ORDER,
                             "the job has its own sort order and writes outside the cluster, so each split is sorted in its map task"));
             execution.recordProgress();
         }
+    }
+
+    static boolean hasOwnSortOrder(JobConf configuration) {
+        return configuration.get(MRJobConfig.KEY_COMPARATOR) != null
+                || configuration.getMapOutputKeyClass().getClassLoader() instanceof JobClassLoader;
     }
 
     /** Returns once the catalog has recorded that this task writes outside the cluster. Throws if it must not. */

@@ -51,6 +51,7 @@ public final class HadoopTask extends TaskReporter {
     /** Hadoop's own, because they are thread-safe and an unanalyzed job may start threads. */
     private final Counters counters = new Counters();
 
+    private final TaskAttemptID id;
     private final TaskAttemptContextImpl context;
     private @Nullable OutputCommitter committer;
     private Map<Counters.Counter, Counters.Counter> liveCounters = Map.of();
@@ -66,7 +67,7 @@ public final class HadoopTask extends TaskReporter {
         this.configuration = configuration;
         boolean isMap = type == TaskType.MAP;
         usesNewApi = isMap ? configuration.getUseNewMapper() : configuration.getUseNewReducer();
-        TaskAttemptID id = describeTask(attempt, configuration, type, taskIndex);
+        id = describeTask(attempt, configuration, type, taskIndex);
         JobSpec spec = attempt.getResources().getSpec();
         // The algorithm 1 keeps a map task's files in _temporary while the reducers run.
         if (isMap
@@ -112,6 +113,11 @@ public final class HadoopTask extends TaskReporter {
 
     public JobConf getConfiguration() {
         return configuration;
+    }
+
+    /** Unlike the context's getter, this does not count as a read by the job. */
+    TaskAttemptID getAttemptId() {
+        return id;
     }
 
     public TaskAttemptContext getContext() {

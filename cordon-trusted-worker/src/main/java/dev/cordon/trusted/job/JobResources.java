@@ -68,6 +68,7 @@ public final class JobResources {
     private final Supplier<PrintedOutput> printedOutput;
     private final Map<JobRuntime, Optional<SetupDigest.Result>> setupDigests = new ConcurrentHashMap<>();
     private final ColumnarSplits columnarSplits;
+    private final LocalInputs localInputs;
 
     private JobResources(TaskServices services, JobDefinition definition, JarCache.Entry jars, Path directory)
             throws IOException {
@@ -100,6 +101,7 @@ public final class JobResources {
         }
         clusterFileSystem = services.files().openFileSystem(definition.getJobId());
         sideFiles = SideFiles.localize(configuration, clusterFileSystem, directory);
+        localInputs = new LocalInputs(code.getJars(), directory, sideFiles);
         try {
             taskTimeoutMillis =
                     configuration.getLong(MRJobConfig.TASK_TIMEOUT, MRJobConfig.DEFAULT_TASK_TIMEOUT_MILLIS);
@@ -213,6 +215,14 @@ public final class JobResources {
     /** The cluster's files, with the versions that the job pinned. */
     ClusterFileSystem getClusterFileSystem() {
         return clusterFileSystem;
+    }
+
+    FileEntry getPinnedFile(String path) throws IOException {
+        return services.files().getPinnedFile(getJobId(), path);
+    }
+
+    LocalInputs getLocalInputs() {
+        return localInputs;
     }
 
     Map<String, String> getUploadsByLocalPath() {

@@ -107,13 +107,7 @@ public final class SplitMapper {
         try (RecordReader<Object, Object> reader = format.createRecordReader(split, taskContext)) {
             var counting =
                     new MapContextImpl<>(
-                            configuration,
-                            taskContext.getTaskAttemptID(),
-                            reader,
-                            output,
-                            task.getCommitter(),
-                            task,
-                            split) {
+                            configuration, task.getAttemptId(), reader, output, task.getCommitter(), task, split) {
                         @Override
                         public boolean nextKeyValue() throws IOException, InterruptedException {
                             return reader.nextKeyValue() && countInputRecord();

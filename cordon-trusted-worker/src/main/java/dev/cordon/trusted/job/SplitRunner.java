@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.TaskCounter;
 import org.apache.hadoop.mapreduce.TaskType;
+import org.apache.hadoop.mapreduce.counters.GenericCounter;
 import org.apache.hadoop.util.functional.FunctionRaisingIOE;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class SplitRunner {
     private final StoreKind storeKind;
     private final FunctionRaisingIOE<Shuffle, Shuffle.MapOutputBuffer> buffers;
     private final Consumer<EmissionBatch> observer;
+    private @Nullable ObservedSplit observed;
 
     /** Feeds a mapper its records. */
     public interface MapperRun {
@@ -51,6 +53,17 @@ public final class SplitRunner {
         this.observer = observer;
     }
 
+    /** As {@link #mapSplit()}, but restores or records the result if {@code observedSplit} is given. */
+    public TaskCounters mapSplit(@Nullable ObservedSplit observedSplit) throws Exception {
+        observed = observedSplit;
+        attempt.setInputRecorder(observedSplit == null ? null : observedSplit.getRecorder());
+        try {
+            return mapSplit();
+        } finally {
+            attempt.setInputRecorder(null);
+        }
+    }
+
     /** Maps what the job's own input format reads. */
     public TaskCounters mapSplit() throws Exception {
         return runTask(
@@ -67,17 +80,17 @@ public final class SplitRunner {
                 Shuffle shuffle = job.findStoreShuffle(storeKind);
                 if (shuffle == null) {
                     try (RecordSink sink = task.openOutput(TaskCounter.MAP_OUTPUT_RECORDS)) {
-                        run.run(new SplitMapper(task, job.getSpec(), split), task, sink);
+                        writeOutput(
+                                task,
+                                sink,
+                                output -> run.run(new SplitMapper(task, job.getSpec(), split), task, output));
                         sink.markComplete();
                     }
                 } else {
-                    try (BatchCollector collector = new BatchCollector(configuration, shuffle)) {
-                        run.run(
-                                new SplitMapper(task, job.getSpec(), split),
-                                task,
-                                task.createSink(TaskCounter.MAP_OUTPUT_RECORDS, collector, () -> {}));
-                        collector.flushBatch();
-                    }
+                    collectOutput(
+                            task,
+                            shuffle,
+                            output -> run.run(new SplitMapper(task, job.getSpec(), split), task, output));
                 }
             });
         } finally {
@@ -85,8 +98,60 @@ public final class SplitRunner {
         }
     }
 
+    private interface Mapping {
+        void mapInto(RecordSink output) throws Exception;
+    }
+
+    private void writeOutput(HadoopTask task, RecordSink sink, Mapping mapping) throws Exception {
+        if (observed instanceof ObservedSplit split) {
+            if (ObservedSplit.printsOutput(task)) {
+                split.startRecording(task);
+                PrintedEmissions printed = new PrintedEmissions(task.getConfiguration(), sink, split);
+                split.restoreOrMap(task, printed, () -> {
+                    mapping.mapInto(new RecordSink(attempt, new GenericCounter(), printed, () -> {}));
+                    printed.captureBatch();
+                });
+                return;
+            }
+            split.refuse("it has no reducer, and another output format than TextOutputFormat");
+        }
+        mapping.mapInto(sink);
+    }
+
+    private void collectOutput(HadoopTask task, Shuffle shuffle, Mapping mapping) throws Exception {
+        if (observed != null
+                && attempt.getResources().getPlan().getSplits().getSortsInMapTask()
+                && Attempt.hasOwnSortOrder(task.getConfiguration())) {
+            observed.refuse("its comparator may depend on its mapper's state");
+        }
+        if (observed != null) {
+            // The partitioner is created with the collector, and may read inputs too.
+            observed.startRecording(task);
+        }
+        try (BatchCollector collector = new BatchCollector(task.getConfiguration(), shuffle)) {
+            HadoopTask.Step step = () -> {
+                mapping.mapInto(task.createSink(TaskCounter.MAP_OUTPUT_RECORDS, collector, () -> {}));
+                collector.flushBatch();
+                if (collector.sortedEmissions != null) {
+                    collector.sortedEmissions.captureBatch();
+                }
+            };
+            if (observed == null) {
+                step.run();
+            } else {
+                observed.restoreOrMap(
+                        task,
+                        collector.sortedEmissions instanceof ObservedSplit.BatchOutput sorted ? sorted : collector,
+                        step);
+                if (observed.isReused() && collector.sorter != null) {
+                    collector.flushBatch();
+                }
+            }
+        }
+    }
+
     /** Passes the split's emissions to the store in batches. */
-    private final class BatchCollector implements RecordSink.Consumer, Closeable {
+    private final class BatchCollector implements RecordSink.Consumer, ObservedSplit.BatchOutput, Closeable {
         private final Shuffle shuffle;
         private final EmissionCodec keys;
         private final EmissionCodec values;
@@ -96,6 +161,7 @@ public final class SplitRunner {
 
         private final int @Nullable [] partitions;
         private final EmissionBatch batch = new EmissionBatch();
+        private final @Nullable SortedEmissions sortedEmissions;
         private long emissionCount;
 
         BatchCollector(JobConf configuration, Shuffle shuffle) {
@@ -107,6 +173,7 @@ public final class SplitRunner {
                     ? new StatefulSorter(
                             configuration, sliceIndex, attempt.getResources().getSpillSpace())
                     : null;
+            sortedEmissions = sorter != null && observed != null ? new SortedEmissions(sorter, observed) : null;
             partitions = sorter != null || partitioner.dependsOnKeyEntryOnly() ? null : new int[MAX_BATCH_EMISSIONS];
         }
 
@@ -130,11 +197,66 @@ public final class SplitRunner {
             batch.clear();
             long keyEntry = keys.encode(key, batch.getKeys());
             long valueEntry = values.encode(value, batch.getValues());
-            if (target.addRecord(
-                    partition,
-                    new EntryRef().set(keys.getKind(), keyEntry, batch.getKeys()),
-                    new EntryRef().set(values.getKind(), valueEntry, batch.getValues()))) {
+            EntryRef keyRef = new EntryRef().set(keys.getKind(), keyEntry, batch.getKeys());
+            EntryRef valueRef = new EntryRef().set(values.getKind(), valueEntry, batch.getValues());
+            if (sortedEmissions != null) {
+                sortedEmissions.addEmission(partition, keyRef, valueRef);
+            }
+            if (target.addRecord(partition, keyRef, valueRef)) {
                 flushBatch();
+            }
+        }
+
+        /** Keeps the emissions that the sorter gets one by one, and gives it those of a cached result. */
+        private final class SortedEmissions implements ObservedSplit.BatchOutput {
+            private final StatefulSorter target;
+            private final ObservedSplit split;
+            private final EmissionBatch kept = new EmissionBatch();
+            private final int[] keptPartitions = new int[MAX_BATCH_EMISSIONS];
+
+            SortedEmissions(StatefulSorter target, ObservedSplit split) {
+                this.target = target;
+                this.split = split;
+            }
+
+            void addEmission(int partition, EntryRef key, EntryRef value) throws IOException {
+                keptPartitions[kept.getSize()] = partition;
+                kept.add(
+                        kept.getSize(),
+                        key.addTo(keys.getKind(), kept.getKeys()),
+                        value.addTo(values.getKind(), kept.getValues()));
+                if (kept.getSize() == MAX_BATCH_EMISSIONS || kept.getSymbolByteCount() > MAX_BATCH_SYMBOL_BYTES) {
+                    captureBatch();
+                }
+            }
+
+            void captureBatch() throws IOException {
+                split.captureBatch(this);
+                kept.clear();
+            }
+
+            @Override
+            public EmissionBatch getBatch() {
+                return kept;
+            }
+
+            @Override
+            public int[] getPartitions() {
+                return keptPartitions;
+            }
+
+            @Override
+            public void flushBatch() throws IOException {
+                for (int index = 0; index < kept.getSize(); index++) {
+                    if (target.addRecord(
+                            keptPartitions[index],
+                            new EntryRef().set(keys.getKind(), kept.getKeys().getEntries()[index], kept.getKeys()),
+                            new EntryRef()
+                                    .set(values.getKind(), kept.getValues().getEntries()[index], kept.getValues()))) {
+                        BatchCollector.this.flushBatch();
+                    }
+                }
+                kept.clear();
             }
         }
 
@@ -145,8 +267,22 @@ public final class SplitRunner {
             }
         }
 
-        void flushBatch() {
+        @Override
+        public EmissionBatch getBatch() {
+            return batch;
+        }
+
+        @Override
+        public int @Nullable [] getPartitions() {
+            return partitions;
+        }
+
+        @Override
+        public void flushBatch() {
             try {
+                if (observed != null && sorter == null) {
+                    observed.captureBatch(this);
+                }
                 observer.accept(batch);
                 if (sorter != null) {
                     buffers.apply(shuffle).addSortedRuns(sorter);

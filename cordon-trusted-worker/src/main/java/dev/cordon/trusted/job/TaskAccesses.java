@@ -6,6 +6,7 @@ import dev.cordon.jvm.ProcessStateGuard.Effect;
 import dev.cordon.jvm.access.Access;
 import dev.cordon.jvm.access.AccessAgent;
 import dev.cordon.jvm.access.AccessObserver;
+import dev.cordon.jvm.access.InputObserver;
 import dev.cordon.runtime.hadoop.JobExecution;
 import java.io.File;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rule for what an attempt's code accesses. A change outside its own directories, a connection or a subprocess takes the write
@@ -70,7 +72,16 @@ final class TaskAccesses implements AccessObserver {
     }
 
     @Override
+    public @Nullable InputObserver findInputObserver() {
+        return attempt.findInputRecorder();
+    }
+
+    @Override
     public void beforeAccess(Access access) {
+        if (attempt.findInputRecorder() instanceof InputRecorder recorder
+                && !(access.kind().hasPath() && CLASS_PATH.stream().anyMatch(access.getPath()::equals))) {
+            recorder.recordAccess(access);
+        }
         switch (access.kind()) {
             case INSPECT_FILE, READ_FILE -> beforeRead(access);
             case WRITE_FILE -> beforeChange(access);

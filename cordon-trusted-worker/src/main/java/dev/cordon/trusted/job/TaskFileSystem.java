@@ -2,6 +2,7 @@ package dev.cordon.trusted.job;
 
 import dev.cordon.api.RowLayout;
 import dev.cordon.jvm.OpenFiles;
+import dev.cordon.protocol.cache.ObservedInput.Kind;
 import dev.cordon.protocol.catalog.SetAttributes;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.files.OutputKind;
@@ -63,6 +64,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
             // An instance belongs to the attempt that created it.
             "fs." + ClusterFiles.ROOT.getScheme() + ".impl.disable.cache",
             "true");
+    private static final String CHANGES_CLUSTER = "changes a file of the cluster";
     private static final int WRITE_BUFFER_BYTES = 32 << 10;
 
     private Attempt attempt;
@@ -98,6 +100,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
 
     @Override
     public FSDataInputStream open(Path path, int bufferSize) throws IOException {
+        attempt.recordClusterRead(Kind.CLUSTER_CONTENT, getAbsolutePath(path));
         java.nio.file.Path local = findLocalPath(path);
         recordLookup(path);
         return barrier.guardInput(barrier.call(() -> {
@@ -121,6 +124,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
     protected CompletableFuture<FSDataInputStream> openFileWithOptions(Path path, OpenFileParameters parameters)
             throws IOException {
         if (parameters.getMandatoryKeys().contains(RowLayout.CONVERTED) && cluster instanceof CordonFileSystem files) {
+            attempt.recordClusterRead(Kind.CLUSTER_CONTENT, getAbsolutePath(path));
             return CompletableFuture.completedFuture(
                     barrier.guardInput(barrier.call(() -> files.openConverted(makeQualified(path)))));
         }
@@ -129,6 +133,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
 
     @Override
     public FSDataOutputStream createOutput(Path path, boolean overwrite, PathAttributes attributes) throws IOException {
+        attempt.preventReuse(CHANGES_CLUSTER);
         java.nio.file.Path local = findLocalPath(path);
         if (local == null) {
             return bufferOutput(
@@ -149,6 +154,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
 
     @Override
     public FSDataOutputStream append(Path path, int bufferSize, Progressable progress) throws IOException {
+        attempt.preventReuse(CHANGES_CLUSTER);
         java.nio.file.Path local = findLocalPath(path);
         if (local == null) {
             throw new PathIOException(path.toString(), "A task can append only to its own output files");
@@ -198,6 +204,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
 
     @Override
     public boolean rename(Path source, Path target) throws IOException {
+        attempt.preventReuse(CHANGES_CLUSTER);
         java.nio.file.Path localSource = findLocalPath(source);
         java.nio.file.Path localTarget = findLocalPath(target);
         if (localSource == null && localTarget == null) {
@@ -371,6 +378,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
 
     @Override
     public boolean delete(Path path, boolean recursive) throws IOException {
+        attempt.preventReuse(CHANGES_CLUSTER);
         java.nio.file.Path local = findLocalPath(path);
         if (local == null) {
             if (findOutputSuffix(path) != null) {
@@ -400,6 +408,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
 
     @Override
     public boolean deleteOnExit(Path path) throws IOException {
+        attempt.preventReuse(CHANGES_CLUSTER);
         boolean exists = exists(path);
         if (exists) {
             openFiles.deleteOnExit(this, path);
@@ -420,6 +429,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
 
     @Override
     public void makeDirectory(Path path, PathAttributes attributes) throws IOException {
+        attempt.preventReuse(CHANGES_CLUSTER);
         java.nio.file.Path local = findLocalPath(path);
         if (local == null) {
             barrier.run(() -> cluster.makeDirectory(makeQualified(path), attributes));
@@ -437,6 +447,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
 
     @Override
     public void setTimes(Path path, long modifiedMillis, long accessedMillis) throws IOException {
+        attempt.preventReuse(CHANGES_CLUSTER);
         SetAttributes.Builder change = SetAttributes.newBuilder();
         if (modifiedMillis >= 0) {
             change.getUpdatesBuilder().setModifiedMillis(modifiedMillis);
@@ -464,6 +475,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
     @Override
     public Map<String, byte[]> getXAttrs(Path path) throws IOException {
         attempt.beforeExternalRead();
+        attempt.preventReuse("reads extended attributes");
         return super.getXAttrs(path);
     }
 
@@ -480,6 +492,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
     /** A published file in the output directory is changed in the catalog, since a copy would lose its table. */
     @Override
     public void changeAttributes(Path path, SetAttributes change) throws IOException {
+        attempt.preventReuse(CHANGES_CLUSTER);
         java.nio.file.Path local = findLocalPath(path);
         if (local == null || Objects.requireNonNull(output).isPublishedFile(getAbsolutePath(path))) {
             createOutputAncestor(path);
@@ -505,6 +518,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
 
     @Override
     public FileStatus[] listStatus(Path path) throws IOException {
+        attempt.recordClusterRead(Kind.CLUSTER_LISTING, getAbsolutePath(path));
         java.nio.file.Path local = findLocalPath(path);
         if (local == null) {
             return listClusterPath(path);
@@ -554,7 +568,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
     }
 
     /** Job code often drops the scheme of a cache file's URI. A cluster file at that path takes precedence over the upload. */
-    private Path resolveUpload(Path path) throws IOException {
+    Path resolveUpload(Path path) throws IOException {
         return attempt.getResources().findUpload(getAbsolutePath(path)) instanceof String upload
                         && !cluster.exists(makeQualified(path))
                 ? ClusterFiles.qualifyPath(upload)
@@ -593,6 +607,7 @@ public final class TaskFileSystem extends ClusterFileSystem {
 
     @Override
     public FileStatus getFileStatus(Path path) throws IOException {
+        attempt.recordClusterRead(Kind.CLUSTER_STATUS, getAbsolutePath(path));
         java.nio.file.Path local = findLocalPath(path);
         recordLookup(path);
         FileStatus status = local == null ? getClusterStatus(path) : findOutputStatus(path, local);
@@ -600,6 +615,10 @@ public final class TaskFileSystem extends ClusterFileSystem {
             throw new FileNotFoundException(path + " does not exist");
         }
         return status;
+    }
+
+    boolean overlapsOutput(Path path) {
+        return findLocalPath(path) != null || findOutputSuffix(path) != null;
     }
 
     private void recordLookup(Path path) {

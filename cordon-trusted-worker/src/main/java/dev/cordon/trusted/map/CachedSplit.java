@@ -51,7 +51,7 @@ final class CachedSplit {
     static @Nullable CachedSplit find(ResultCache cache, JobResources job, MapTask task, SliceWriter writer) {
         JobPlan plan = writer.getJob().getPlan();
         String cacheName = CacheNames.getSplitCacheName(plan);
-        if (cacheName.isEmpty() || !cache.isOpen(job.getJobId(), cacheName)) {
+        if (cacheName.isEmpty() || plan.getObservesSplits() || !cache.isOpen(job.getJobId(), cacheName)) {
             return null;
         }
         Split split = job.getSpec().getSplits(writer.getSlice().getSliceIndex());

@@ -21,6 +21,7 @@ import dev.cordon.trusted.job.AttemptOutput;
 import dev.cordon.trusted.job.AttemptOutput.PendingFileRule;
 import dev.cordon.trusted.job.JobResources;
 import dev.cordon.trusted.job.JobTable;
+import dev.cordon.trusted.job.ObservedSplit;
 import dev.cordon.trusted.job.ReplayStage;
 import dev.cordon.trusted.job.SplitRunner;
 import dev.cordon.trusted.job.Task;
@@ -48,6 +49,7 @@ public final class SplitMapping extends Task {
     private @Nullable AttemptOutput output;
     private @Nullable TaskCounters counters;
     private @Nullable CachedSplit cached;
+    private @Nullable ObservedSplit observed;
     private boolean isReused;
     private long cpuNanos;
     private volatile @Nullable ExternalWrite finishedWrite;
@@ -109,7 +111,11 @@ public final class SplitMapping extends Task {
                     .setRowsMappedTrusted(isReused ? 0 : rowCount)
                     .setRowsReused(isReused ? rowCount : 0)
                     .setCpuNanos(cpuNanos + traces.getCpuNanos())
+                    .setReuseObstacle(observed == null ? "" : observed.getObstacle())
                     .build();
+            if (observed != null) {
+                observed.saveResult(cpuNanos);
+            }
             if (cached != null && !isReused) {
                 cached.saveResult(counters, cpuNanos);
             }
@@ -175,10 +181,17 @@ public final class SplitMapping extends Task {
                     writer.openBuffer(job.getRuntime().getShuffle())
                             .addBatch(writer.getSlice().getSliceIndex(), batch);
                 });
+        observed =
+                ObservedSplit.find(services.cache(), attempt, writer.getSlice().getSliceIndex());
         if (columnarCounters != null) {
+            if (observed != null) {
+                observed.refuse("its splits are mapped from their columns, where no inputs are recorded");
+            }
             return columnarCounters;
         }
-        return createRunner(attempt).mapSplit();
+        TaskCounters mapped = createRunner(attempt).mapSplit(observed);
+        isReused = observed != null && observed.isReused();
+        return mapped;
     }
 
     private TaskCounters replaySplit(Attempt attempt) throws Exception {

@@ -21,6 +21,7 @@ import dev.cordon.trusted.job.Task;
 import dev.cordon.trusted.job.TaskServices;
 import dev.cordon.trusted.plan.JobHosting;
 import dev.cordon.trusted.plan.JobPlanner;
+import dev.cordon.trusted.plan.ObservedSplitKeys;
 import dev.cordon.trusted.plan.UnanalyzedPlan;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -113,7 +114,10 @@ final class Planning extends Task {
             if (message.getJobId() == 0) {
                 plan = planner.addUnapprovedCode(plan, code, configuration);
             }
-            finished.setPlan(JobHosting.addToPlan(plan, message.getSpec(), code, configuration));
+            finished.setPlan(ObservedSplitKeys.addKey(
+                    JobHosting.addToPlan(plan, message.getSpec(), code, configuration),
+                    message.getSpec(),
+                    configuration));
             kept.plan.set(finished.getPlan());
         } catch (RuntimeException | LinkageError | StackOverflowError e) {
             throw TaskException.classify(e, FailureKind.FAILURE_KIND_JOB);

@@ -1,0 +1,41 @@
+# Caching the splits of unproven mappers
+
+The developers and testers of this project are models.
+
+## Problem
+
+On the [warehouse night](warehouse-night.md), no row left the trusted pool and the next day reused none. Libraries and the formats' readers took 76% of
+Hadoop's map CPU time, and the cache had a key only for mappers that the analysis could prove.
+
+## Rejected: proving independence at run time
+
+A prototype agent put read and write barriers into the job, its libraries and the JDK. On ten library mappers it cost 1.7 to 13 times the CPU time, with a
+median of 4.7. Only five had rows with disjoint reads and writes after a warm-up, and only three of those used no identity hash: the three that static analysis
+accepts when it has enough time. Lucene, OpenNLP and a Guava cache change shared state in every row. `ClassValue`, field handles and compiled intrinsics each
+bypassed the barriers and gave wrong rows until they were handled, and class initializers and weak references stayed unproven.
+
+## Rejected: mapping whole splits outside, in order
+
+This needs no proof about library state, but one row whose withheld field reaches a library abandons the split. For 90% of the splits of 11,000 rows to
+survive, under 0.001% of rows may be withheld. The benchmark withholds 4% of notes and 1.5% of other fields, which leaves an estimated 0 of the ten jobs.
+Seven small simulations of its rules gave wrong answers, and its fresh class loaders cost a median of 3.8 times the CPU time.
+
+Both sets of figures come from earlier prototypes, in single runs on a busy machine.
+
+## Decision
+
+The split runs inside, unmodified, and the [agent](outside-effects.md) records what it reads. A hit is one legal execution on tonight's inputs.
+
+| Question | Choice | Why |
+|---|---|---|
+| Settings | Instrument `Configuration` itself | A recording subclass misses the copies that readers make. |
+| The clock | Its callers: call sites in a job's classes, listed methods in shared ones | The two native methods are intrinsics. |
+| What is kept | Raw emissions, compressed | They then depend on no reducer or derived combiner. |
+| One mapper with several settings | A result lists hashes of the settings that it read, and the lookup has the job's | Otherwise a worker with another run's result would attract the task, and miss. |
+| Commons Math | A clock seed counts only once a Well generator gives a number | Each distribution creates one, even if it only computes probabilities. |
+| Audited calls | By name | Class hashes would need a list for each library version. A modified library under the same names is trusted. |
+
+## Not done
+
+Each task of an unproven mapper still loads and compiles its libraries again, so a miss costs as much as before. One loader for several tasks needs a rule for
+library statics that name a job's classes, such as Avro's class cache.
