@@ -35,6 +35,15 @@ The split runs inside, unmodified, and the [agent](outside-effects.md) records w
 | Commons Math | A clock seed counts only once a Well generator gives a number | Each distribution creates one, even if it only computes probabilities. |
 | Audited calls | By name | Class hashes would need a list for each library version. A modified library under the same names is trusted. |
 
+## Measurements
+
+Eleven of the warehouse night's 37 classes, on three daily partitions stored with `fs -put`: one run each, with a load average near 70. With all splits
+cached under the same date, nine jobs reused every row, and each took at most 0.2 s of map CPU time, against up to 3.9 s under `--no-reuse`. Their output files were equal.
+The other two were not cached: `DrugSpend` has an Avro key with its own comparator, and `LengthOfStay` restarts in a process of its own, since a library creates a thread pool.
+That job alone takes 7 to 8 s, so the total fell only from 18.7 to 9.6 s. A mapper that reads the date, such as `ClaimAging`, misses on each new date.
+
+The first runs cached nothing. The engine's own task context read the attempt's ID and the credentials, and an unanalyzed plan sorts in its map tasks, which the first version excluded.
+
 ## Not done
 
 Each task of an unproven mapper still loads and compiles its libraries again, so a miss costs as much as before. One loader for several tasks needs a rule for
