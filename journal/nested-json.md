@@ -29,3 +29,6 @@ Letting `default: public` cover nested values was the first plan. An envelope su
 
 Of the four job classes that read the table, two bind nested classes, one of them through an `ObjectReader`, and one parses the line's bytes. All three forms are replaced for the untrusted
 pool only. `nested.txt` compares each form with the real libraries on records whose members are absent, renamed or of another type.
+
+On seven days of the table, two of the four classes mapped over 99% of their rows outside at once, and one, which is not eligible, stays inside. The last stayed inside
+until a further change, because the index in `at("/code/coding/0/code")` counted as a possible operand of a filter.

@@ -60,7 +60,7 @@ enum CallKind {
     static boolean selectsElement(String name, int argumentCount) {
         return argumentCount == 0
                 ? Patterns.matches(name, "getFirst|getLast")
-                : Patterns.matches(name, "(get|opt)(?!Bytes|Chars).*|path|at|required|elementAt|findText");
+                : Patterns.matches(name, "(get|opt)(?!Bytes|Chars).*|path|at|required|at|required|elementAt|findText");
     }
 
     /** Whether the call puts several values into one container. */

@@ -110,7 +110,7 @@ final class HarmlessCalls {
             createRule(SELECTION, JSON, "as(Text|Int|Long|Double)|read(Tree|Value)|parse(String)?"),
             createRule(SELECTION, BINDING_MODELS, "readTree"),
             createRule(SELECTION, IO + "|" + WRITABLE, "read\\w*|getBytes"),
-            createRule(LOOKUP, COLLECTION + "|" + JSON, "get|getOrDefault|getProperty|path|has|hasNonNull"),
+            createRule(LOOKUP, COLLECTION + "|" + JSON, "get|getOrDefault|getProperty|path|at|required|has|hasNonNull"),
             createRule(LOOKUP, "java/lang/Enum", "valueOf"),
             createRule(REPLACEMENT, STRING + "|" + STRING_UTILITY, "replace\\w*"),
             createRule(TRANSFER, ".*", "toString"),

@@ -60,6 +60,9 @@ final class FilterSearch implements InputFlow.Schema {
     private static final Pattern SYNTAX = Pattern.compile(
             "\\\\[pP]\\{\\w+}|\\\\u\\p{XDigit}{4}|\\\\.|\\{[\\d,]+}|\\(\\?(<\\w+>|[a-zA-Z-]+[:)])|[aA]-[zZfF]|0-9|%[\\d.,$-]*[sdfn]");
 
+    /** Its small indexes spell no value. */
+    private static final Pattern JSON_POINTER = Pattern.compile("(?:/[A-Za-z]\\w*+(?:/\\d(?!\\w))?+)++");
+
     private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}]+");
     private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
     private static final Splitter NAME_SEPARATOR =
@@ -430,7 +433,8 @@ final class FilterSearch implements InputFlow.Schema {
     }
 
     private static List<String> listWords(String text) {
-        return WORD.matcher(SYNTAX.matcher(text).replaceAll(" ").toLowerCase(Locale.ROOT))
+        String spelling = JSON_POINTER.matcher(text).matches() ? text.replaceAll("/\\d+", "") : text;
+        return WORD.matcher(SYNTAX.matcher(spelling).replaceAll(" ").toLowerCase(Locale.ROOT))
                 .results()
                 .map(MatchResult::group)
                 .toList();

@@ -258,6 +258,59 @@ class FilterPrecisionTest {
         assertThat(SourceJob.readSentText(planBeanFilter(member))).doesNotContain("OPRQ7");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"tree.at(\"/site/units/0/ward\").asText()", "tree.path(\"ward\").asText()"})
+    void filterOnAPublicNestedMemberLeaves(String member) throws Exception {
+        assertThat(job.mapOutside(planNestedFilter(member), 0).counts()).containsOnlyKeys("ICU");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "tree.at(\"/patient/ward\").asText()",
+                "tree.path(\"patient\").path(\"ward\").asText()",
+                "tree.has(\"site\") ? \"\" : tree.at(\"/patient/ward\").asText()",
+                "JSON.readValue(line.toString(), Visit.class).patient.ward",
+                "tree.has(\"site\") ? \"\" : JSON.readValue(line.toString(), Visit.class).patient.ward"
+            })
+    void operandStaysInsideIfANestedMemberMayBeSensitive(String member) throws Exception {
+        assertThat(SourceJob.readSentText(planNestedFilter(member))).doesNotContain("OPRQ7");
+    }
+
+    private JobPlan planNestedFilter(String member) throws Exception {
+        String members = """
+                @com.fasterxml.jackson.annotation.JsonIgnoreProperties(ignoreUnknown = true)
+                public static class Visit {
+                    public Patient patient;
+                }
+
+                @com.fasterxml.jackson.annotation.JsonIgnoreProperties(ignoreUnknown = true)
+                public static class Patient {
+                    public String ward;
+                }
+
+                public static class TreeMapper extends Mapper<LongWritable, Text, Text, Text> {
+                    static final com.fasterxml.jackson.databind.ObjectMapper JSON =
+                            new com.fasterxml.jackson.databind.ObjectMapper();
+
+                    protected void map(LongWritable offset, Text line, Context context) throws IOException {
+                        var tree = JSON.readTree(line.getBytes(), 0, line.getLength());
+                        if (!"OPRQ7".equals(%s)) {
+                            context.getCounter("report", tree.at("/site/units/0/ward").asText()).increment(1);
+                        }
+                    }
+                }
+                """.formatted(member);
+        String record = "{'patient':{'ward':'OPRZ2.4'},'ward':'ICU','site':{'units':[{'ward':'ICU'}]}}\n";
+        return job.addFile(
+                        "/events",
+                        "{format: jsonl, columns: {patient.ward: sensitive, ward: public, site: public}}",
+                        record.replace('\'', '"').repeat(30))
+                .compileMapper("M0", members, "")
+                .addLibraryMapper("M0$TreeMapper", "/events")
+                .plan();
+    }
+
     private JobPlan planBeanFilter(String member) throws Exception {
         String members = """
                 public static class Visit {
