@@ -3,7 +3,7 @@
 A profile of c18c3ae8 showed that about half of a trusted worker's CPU time on a cold night went to checks, and not to rows: planning,
 the comparison of each job's first block, and the verification of parsers. The developer was a model.
 
-`Worklist` and `SampledComparison` were measured in a build of their own, and are not yet part of the engine.
+The sampled comparison was measured in a build of its own, and is not part of the engine.
 
 ## Method
 

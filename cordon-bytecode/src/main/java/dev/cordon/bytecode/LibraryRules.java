@@ -209,7 +209,7 @@ public final class LibraryRules {
                 || type.equals("org/apache/hadoop/mapreduce/Mapper")
                 || type.equals("org/apache/hadoop/mapred/MapReduceBase")
                 || type.equals("org/apache/hadoop/mapreduce/Partitioner")
-                || type.matches("org/apache/hadoop/mapred.*/HashPartitioner")
+                || (type.startsWith("org/apache/hadoop/mapred") && type.endsWith("/HashPartitioner"))
                 || type.equals("org/apache/hadoop/conf/Configured")
                 || type.startsWith("org/apache/hadoop/mapreduce/lib/map/")
                 || (type.startsWith("org/apache/hadoop/mapred/lib/") && type.endsWith("Mapper"));

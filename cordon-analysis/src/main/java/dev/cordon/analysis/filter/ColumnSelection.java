@@ -42,24 +42,27 @@ record ColumnSelection(InputFlow.Schema schema) {
 
     /** Whether the row decides at which index the result of a call has an element of its first operand. */
     static boolean shiftsElements(Operation operation, String owner, String name, List<Set<Origin>> arguments) {
-        if (name.matches("copyOfRange|subList|skip")) {
+        if (Patterns.matches(name, "copyOfRange|subList|skip")) {
             return !arguments.isEmpty()
                     && (arguments.getFirst().contains(Marker.ROW_DEPENDENT)
                             || Operation.isLoopCounter(operation.operands().get(1)));
         }
-        return (owner.equals("java/util/stream/Stream") && name.matches("filter|sorted|distinct|dropWhile|flatMap"))
-                || (owner.endsWith("/ArrayUtils") && name.matches("remove.*|insert|addFirst"))
-                || (owner.endsWith("Set") && name.matches("toArray|stream"));
+        return (owner.equals("java/util/stream/Stream")
+                        && Patterns.matches(name, "filter|sorted|distinct|dropWhile|flatMap"))
+                || (owner.endsWith("/ArrayUtils") && Patterns.matches(name, "remove.*|insert|addFirst"))
+                || (owner.endsWith("Set") && Patterns.matches(name, "toArray|stream"));
     }
 
     /** Whether a call may put another column at an index of its first operand. */
     static boolean movesElements(String owner, String name, List<Set<Origin>> values) {
-        if (name.matches("reverse|sort|parallelSort|shuffle|rotate|shift|swap|removeIf|removeAll|retainAll")) {
+        if (Patterns.matches(
+                name, "reverse|sort|parallelSort|shuffle|rotate|shift|swap|removeIf|removeAll|retainAll")) {
             return true;
         }
-        return owner.matches(
+        return Patterns.matches(
+                        owner,
                         "java/util/(concurrent/)?(\\w*(List|Queue|Deque|Iterator|Collections?)|Stack|Vector|Arrays)")
-                && (name.matches("(remove|poll).*|pop|copy")
+                && (Patterns.matches(name, "(remove|poll).*|pop|copy")
                         || (name.equals("fill") && Origins.hasInput(values.getLast())));
     }
 
@@ -101,7 +104,7 @@ record ColumnSelection(InputFlow.Schema schema) {
         return (values.size() == 2 || (values.size() == 3 && owner.equals(PARQUET_GROUP)))
                 && !selectInput(values.getFirst()).isEmpty()
                 && (owner.equals("dev/cordon/api/Row")
-                        || (owner.matches("dev/cordon/runtime/avro/\\w+Record") && name.startsWith("get"))
+                        || (Patterns.matches(owner, "dev/cordon/runtime/avro/\\w+Record") && name.startsWith("get"))
                         || (owner.equals(PARQUET_GROUP) && name.startsWith("get"))
                         || (owner.equals(ORC_STRUCT)
                                 && name.equals("getFieldValue")

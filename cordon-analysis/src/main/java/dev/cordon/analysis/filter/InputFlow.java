@@ -136,7 +136,7 @@ public final class InputFlow implements Opcodes {
     }
 
     /** {@code isProbed} accepts the instructions that have run. */
-    public static Result analyzeMethods(
+    static Result analyzeMethods(
             ClassHierarchy hierarchy, MapperAnalysis mapper, Schema schema, Predicate<AbstractInsnNode> isProbed)
             throws AnalyzerException {
         InputFlow flow = new InputFlow(hierarchy, mapper, schema, isProbed);
@@ -153,11 +153,8 @@ public final class InputFlow implements Opcodes {
     }
 
     private void propagateOrigins() {
-        do {
-            // Only the last pass sees all that a map holds.
-            collector.clearOperands();
-            operations.forEach(this::applyOperation);
-        } while (graph.takeChanged());
+        // Only the last pass sees all that a map holds.
+        Worklist.propagateOrigins(graph, operations, collector::clearOperands, this::applyOperation);
     }
 
     /** Every mapper passes both constants and fields through these bundled classes, so their calls count as a library's. */
@@ -363,7 +360,7 @@ public final class InputFlow implements Opcodes {
                 parts.add(markUnprobed(dynamic, Set.of(new Constant(text))));
             }
         }
-        if (!dynamic.name.matches("makeConcat\\w*|toString|hashCode")) {
+        if (!Patterns.matches(dynamic.name, "makeConcat\\w*|toString|hashCode")) {
             collector.addOperands(operation, parts.stream().map(graph::flatten).toList(), CallKind.UNKNOWN, false);
             return Set.of(Marker.COMPUTED);
         }
@@ -414,7 +411,7 @@ public final class InputFlow implements Opcodes {
         }
         graph.addIndirectContent(owner, name, values);
         if (owner.equals("org/apache/hadoop/io/Text")
-                && name.matches("set|append|readFields")
+                && Patterns.matches(name, "set|append|readFields")
                 && values.getFirst().contains(Marker.LINE)) {
             lineWrites.add(operation);
         }
@@ -432,7 +429,7 @@ public final class InputFlow implements Opcodes {
             member.addAll(flattened.getFirst());
             return removeObjects(member);
         }
-        if (name.matches("parse.*|equals|startsWith|compareTo")) {
+        if (Patterns.matches(name, "parse.*|equals|startsWith|compareTo")) {
             flattened.forEach(value -> value.forEach(origin -> testedOrigins.add(unwrap(origin))));
         }
         CallKind kind = HarmlessCalls.classifyCall(owner, name);
@@ -451,7 +448,7 @@ public final class InputFlow implements Opcodes {
                 && values.getFirst().stream().anyMatch(Unprobed.class::isInstance)) {
             return Set.of(new Unprobed(Marker.COMPUTED));
         }
-        if (kind == CallKind.OUTPUT && name.matches("write|collect") && values.size() > 2) {
+        if (kind == CallKind.OUTPUT && Patterns.matches(name, "write|collect") && values.size() > 2) {
             outputs.addCall(operation, values.get(1), values.get(2));
         }
         if (kind == CallKind.OUTPUT || kind == CallKind.INDEPENDENT || values.isEmpty()) {
@@ -460,7 +457,7 @@ public final class InputFlow implements Opcodes {
         if (columns.splitsLine(owner, name, values)) {
             return graph.addRecordContainer(operation.instruction(), Set.of(Marker.FIELDS));
         }
-        if (name.matches("arraycopy|reset") && values.size() > 1) {
+        if (Patterns.matches(name, "arraycopy|reset") && values.size() > 1) {
             boolean isCopy = name.equals("arraycopy");
             graph.addContent(values.get(isCopy ? 2 : 0), isCopy ? flattened.getFirst() : selectInput(flattened.get(1)));
             if (isCopy && !ColumnSelection.isSameConstant(values.get(1), values.get(3))) {
@@ -471,7 +468,7 @@ public final class InputFlow implements Opcodes {
             graph.markReordered(values.getFirst());
         }
         // The result holds only those constants of a stream's earlier elements that the lambda returns.
-        boolean mapsElements = name.matches("(flatM|m)ap(To\\w+)?")
+        boolean mapsElements = Patterns.matches(name, "(flatM|m)ap(To\\w+)?")
                 && values.getLast().stream().anyMatch(Origins::isLambda);
         Set<Origin> first = mapsElements ? selectInput(flattened.getFirst()) : flattened.getFirst();
         boolean collectsElements = CallKind.collectsElements(owner, name, values.size());
@@ -505,8 +502,8 @@ public final class InputFlow implements Opcodes {
             }
             case COMBINATION -> {
                 sources.addAll(arguments);
-                if (name.matches("<init>|append.*")
-                        || (name.matches("set.*|add") && CallKind.mayMutateOperands(owner, name))) {
+                if (Patterns.matches(name, "<init>|append.*")
+                        || (Patterns.matches(name, "set.*|add") && CallKind.mayMutateOperands(owner, name))) {
                     arguments.forEach(argument -> graph.addContent(values.getFirst(), argument));
                 }
             }
@@ -518,7 +515,7 @@ public final class InputFlow implements Opcodes {
                 sources.addAll(arguments);
                 collector.addOperands(
                         operation,
-                        Arithmetic.selectOperands(flattened, name.matches("add|subtract")),
+                        Arithmetic.selectOperands(flattened, Patterns.matches(name, "add|subtract")),
                         CallKind.UNKNOWN,
                         true);
             }
@@ -551,7 +548,8 @@ public final class InputFlow implements Opcodes {
                     return Set.of(Marker.COMPUTED);
                 }
                 // An index or the sign of a comparison holds no argument.
-                boolean returnsInt = method.getDesc().endsWith(")I") && name.matches("compare.*|.*[iI]ndexOf|find");
+                boolean returnsInt =
+                        method.getDesc().endsWith(")I") && Patterns.matches(name, "compare.*|.*[iI]ndexOf|find");
                 arguments.forEach(argument -> sources.add(
                         returnsInt
                                 ? selectInput(argument)
@@ -569,7 +567,7 @@ public final class InputFlow implements Opcodes {
             result = ColumnSelection.applySelector(
                     operation, markElement(result), arguments.isEmpty() ? Set.of() : arguments.getFirst());
             result.add(Marker.ELEMENT);
-        } else if (name.matches("next(Token)?|group") && !operation.isInLoop()) {
+        } else if (Patterns.matches(name, "next(Token)?|group") && !operation.isInLoop()) {
             if (result.contains(Marker.MULTI_COLUMN)
                     && selectDependences(arguments).contains(Marker.ROW_DEPENDENT)) {
                 result.add(Marker.ROW_SELECTED);
@@ -584,7 +582,7 @@ public final class InputFlow implements Opcodes {
         if (kind == CallKind.LOOKUP && !arguments.isEmpty()) {
             result = new HashSet<>(Origins.addSelector(result, arguments.getFirst()));
         }
-        if (values.size() == 1 && name.matches("toString|trim|strip|to\\w+Case|valueOf|parseInt|intValue")) {
+        if (values.size() == 1 && Patterns.matches(name, "toString|trim|strip|to\\w+Case|valueOf|parseInt|intValue")) {
             // These keep a line a line, and an index an index.
             result = new HashSet<>(flattened.getFirst());
             result.addAll(returned);
@@ -599,7 +597,7 @@ public final class InputFlow implements Opcodes {
     }
 
     private boolean isSmallNumber(Origin origin) {
-        return Origins.findText(origin, columns.schema()) instanceof String text && text.matches("\\d{0,2}");
+        return Origins.findText(origin, columns.schema()) instanceof String text && Patterns.matches(text, "\\d{0,2}");
     }
 
     private void addKey(Operation operation, Set<Origin> container, Set<Origin> key) {
@@ -680,7 +678,7 @@ public final class InputFlow implements Opcodes {
             if (kind == CallKind.KEYED_STORE) {
                 addKey(operation, captured, arguments);
             }
-        } else if (kind == CallKind.OUTPUT && method.getName().matches("write|collect")) {
+        } else if (kind == CallKind.OUTPUT && Patterns.matches(method.getName(), "write|collect")) {
             outputs.addCall(operation, arguments, arguments);
         } else if (kind.compareTo(CallKind.LOOKUP) >= 0) {
             collector.addOperands(operation, List.of(graph.flatten(captured), arguments), kind, false);

@@ -11,14 +11,17 @@ import dev.cordon.analysis.filter.Origin.Marker;
 import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.bytecode.JobMethod;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -40,10 +43,30 @@ final class OriginGraph implements Opcodes {
 
     record Capture(AbstractInsnNode lambda) {}
 
+    /** The nodes that an action has read, and the graph's version when it began. */
+    record Reads(List<NodeState> nodes, long version) {
+        static final Reads NONE = new Reads(List.of(), 0);
+
+        boolean areOutdated() {
+            for (NodeState node : nodes) {
+                if (node.version > version) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    static final class NodeState {
+        private Set<Origin> origins = Set.of();
+        /** The graph's version after this node's last change. */
+        private long version;
+    }
+
     private final ClassHierarchy hierarchy;
     private final Set<JobMethod> laterMethods;
     /** The keys are instructions, slots, contents, captures, and the names of fields and of enums. */
-    private final Map<Object, Set<Origin>> originsByNode = new HashMap<>();
+    private final Map<Object, NodeState> statesByNode = new HashMap<>();
     /** The operations that give each parameter, result or field its value, each with the index of that operand. */
     private final Map<Object, Map<Operation, Integer>> assignmentsByNode = new HashMap<>();
 
@@ -51,7 +74,8 @@ final class OriginGraph implements Opcodes {
     /** The containers that are proven to hold the record's fields in order. */
     private final Set<Origin> recordContainers = new HashSet<>();
 
-    private boolean hasChanged;
+    private long version;
+    private @Nullable Reads currentReads;
 
     /** {@code laterMethods} are those that may run outside setup. */
     OriginGraph(ClassHierarchy hierarchy, Set<JobMethod> laterMethods) {
@@ -59,11 +83,17 @@ final class OriginGraph implements Opcodes {
         this.laterMethods = laterMethods;
     }
 
-    /** Returns whether a node has got an origin since the last call. */
-    boolean takeChanged() {
-        boolean hadChanged = hasChanged;
-        hasChanged = false;
-        return hadChanged;
+    /** Grows whenever a node gets an origin. */
+    long getVersion() {
+        return version;
+    }
+
+    Reads recordReads(Runnable action) {
+        Reads reads = new Reads(new ArrayList<>(), version);
+        currentReads = reads;
+        action.run();
+        currentReads = null;
+        return reads;
     }
 
     /** Returns {@code value} and all that its objects hold, those of the job's classes included. */
@@ -146,7 +176,7 @@ final class OriginGraph implements Opcodes {
         }
         if (CallKind.wrapsOutput(owner, name)) {
             addContent(values.get(1), values.getFirst());
-        } else if (name.matches("read(Fully|NBytes|Fields)?")) {
+        } else if (Patterns.matches(name, "read(Fully|NBytes|Fields)?")) {
             List<Set<Origin>> streamAndBuffer = values.subList(0, 2);
             copyOperands(
                     streamAndBuffer, streamAndBuffer.stream().map(this::flatten).toList());
@@ -245,15 +275,26 @@ final class OriginGraph implements Opcodes {
     /** Returns {@code value} and all that its objects hold. */
     Set<Origin> flatten(Set<Origin> value) {
         Set<Origin> origins = new HashSet<>(value);
-        for (Deque<Origin> pending = new ArrayDeque<>(value); !pending.isEmpty(); ) {
+        Deque<Origin> pending = new ArrayDeque<>(value);
+        boolean isElement = value.contains(Marker.ELEMENT);
+        Consumer<Origin> visitor = held -> {
+            if ((held != Marker.MULTI_COLUMN || !isElement) && origins.add(held)) {
+                pending.add(held);
+            }
+        };
+        while (!pending.isEmpty()) {
             Origin origin = pending.remove();
             if (unwrap(origin) instanceof Allocation(AbstractInsnNode allocation)) {
                 Set<Origin> keys = getOrigins(new Keys(unwrap(origin)));
-                inheritMark(origin, Sets.union(getOrigins(new Content(allocation)), markElement(keys))).stream()
-                        .flatMap(content -> content == Marker.FIELDS ? Origins.ANY_COLUMN.stream() : Stream.of(content))
-                        .filter(content -> content != Marker.MULTI_COLUMN || !value.contains(Marker.ELEMENT))
-                        .filter(origins::add)
-                        .forEach(pending::add);
+                Set<Origin> content = getOrigins(new Content(allocation));
+                for (Origin held :
+                        inheritMark(origin, keys.isEmpty() ? content : Sets.union(content, markElement(keys)))) {
+                    if (held == Marker.FIELDS) {
+                        Origins.ANY_COLUMN.forEach(visitor);
+                    } else {
+                        visitor.accept(held);
+                    }
+                }
             }
         }
         return origins;
@@ -301,13 +342,23 @@ final class OriginGraph implements Opcodes {
     }
 
     Set<Origin> getOrigins(Object node) {
-        return originsByNode.getOrDefault(node, Set.of());
+        NodeState state = statesByNode.computeIfAbsent(node, _ -> new NodeState());
+        if (currentReads != null) {
+            currentReads.nodes().add(state);
+        }
+        return state.origins;
     }
 
     void addOrigins(Object node, Set<Origin> origins) {
-        if (!origins.isEmpty() && origins != originsByNode.get(node)) {
-            hasChanged |=
-                    originsByNode.computeIfAbsent(node, _ -> new HashSet<>()).addAll(origins);
+        if (origins.isEmpty()) {
+            return;
+        }
+        NodeState state = statesByNode.computeIfAbsent(node, _ -> new NodeState());
+        if (state.origins.isEmpty()) {
+            state.origins = new HashSet<>();
+        }
+        if (origins != state.origins && state.origins.addAll(origins)) {
+            state.version = ++version;
         }
     }
 }
