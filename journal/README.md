@@ -11,6 +11,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [Second headers, domains and null markers](column-domains.md)
 - [The dictionary's size](dictionary-scale.md)
 - [The ingest pipeline](ingest-pipeline.md)
+- [The speed of labeling](labeling-speed.md)
 - [Reading sources on the workers](worker-loading.md)
 - [Block boundaries and pages](block-boundaries.md)
 - [Converted files](converted-files.md)
