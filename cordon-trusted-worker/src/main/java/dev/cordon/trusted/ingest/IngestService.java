@@ -24,7 +24,6 @@ import dev.cordon.protocol.ingest.WithdrawOutdatedBlocksRequest;
 import dev.cordon.protocol.ingest.WithdrawOutdatedBlocksResponse;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.GuardedService;
-import dev.cordon.storage.BlobClient;
 import dev.cordon.trusted.WorkerContext;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -37,7 +36,6 @@ import java.util.concurrent.Semaphore;
 public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase {
     private static final int REQUESTS_PER_THREAD = 8;
 
-    private final BlobClient blobs;
     private final BlockSearch search;
     private final DictionaryMerger merger;
     private final BlockWithdrawal withdrawal;
@@ -55,7 +53,6 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
     }
 
     private IngestService(WorkerContext context, WorkerDictionary dictionary) {
-        blobs = context.getStorage().blobs();
         merger = new DictionaryMerger(context.getStorage(), dictionary.getDirectory());
         withdrawal = new BlockWithdrawal(context);
         writer = new LocalBlockWriter(context, dictionary);
