@@ -253,7 +253,6 @@ final class MethodInterpreter extends Interpreter<ValueSet> implements Opcodes {
 
     @Override
     public ValueSet merge(ValueSet existing, ValueSet incoming) {
-        AnalysisCancellation.throwIfCancelled();
         return existing.union(incoming).withSize(Math.min(existing.size(), incoming.size()));
     }
 

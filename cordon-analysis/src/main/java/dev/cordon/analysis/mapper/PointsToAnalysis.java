@@ -113,6 +113,7 @@ final class PointsToAnalysis {
     }
 
     void countSteps(int count) {
+        AnalysisCancellation.throwIfCancelled();
         stepCount += count;
         if (stepCount > maxStepCount) {
             throw new GiveUpException("it needs more than " + maxStepCount + " steps");
