@@ -101,8 +101,12 @@ final class DictionaryUpgrade {
         processRemainingFiles(files, CHECKED_VERSION_SETTING, step -> withdrawBlocks(step, indexHash));
         // The log of an earlier release has the same change, so replaying it must not write this release's marker.
         catalog.changeDictionary(ChangeDictionary.newBuilder().setMarkComplete(true));
+        // Concurrent commands each publish the marker, and only files with a content hash can be identical.
         catalog.publishFiles(
-                List.of(FileEntry.newBuilder().setPath(DictionaryPaths.COMPLETE).build()),
+                List.of(FileEntry.newBuilder()
+                        .setPath(DictionaryPaths.COMPLETE)
+                        .setContentHash(Hashing.sha256().hashBytes(new byte[0]).toString())
+                        .build()),
                 ExistingFileRule.EXISTING_FILE_RULE_SKIP_IDENTICAL);
         // A new revision makes the workers list the state again.
         catalog.changeDictionary(ChangeDictionary.newBuilder());
