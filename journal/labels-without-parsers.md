@@ -168,3 +168,25 @@ A searched decimal loses its zeros after the second place, a year of two digits 
 labels its date only for `scan` fields and its subject: a million serial numbers from 10,000,000 would otherwise withhold every public date in October.
 
 The nights' shares of fields did not move: wide 1.615%, narrow 1.698%, and the clinic with the real vocabulary 0.720%.
+
+### Independent test
+
+The tester is a model that did not write these rules or the later speed changes, and its judgments are model-labelled. It ran them in process against c18c3ae8 and 11fab462.
+
+| Find | Correction |
+|---|---|
+| One Python list such as `[True, False]` in a sensitive column made the constant `true` a labeled value, unlike in both earlier versions | `True` is a name only in markup. Elsewhere it counts for `scan` fields and its subject. |
+| Two subjects' notes without capitals, or with `drevany@example.org`, cancelled the label of `Kin: Drevany` | Neither shows that a word is ordinary. Two subjects' `Mrs drevany` still does. |
+| A number before a date hid it, as in `98.6 3/4/1961` or `room 12 March 14, 1961`; 11fab462 had this too | A date with a full year or two equal separators replaces the match that it overlaps |
+
+Of the 24,576 inputs above, no field that the release withheld is lost by this. In 79, all with the surname True in a nested notation, the release matched the constant `True`, and the code check no longer does.
+Keeping every overlapping reading of a date was tried first. Their combinations exceeded the limit of spellings, and withheld 13% of long generated texts of vital signs; the rule above withholds none.
+
+A `null` of a Sqoop export matched no constant. It does withhold a public field such as `{"a": null}`, as documented.
+A capitalized phrase between semicolons in sensitive prose, such as `; Stable;`, is a labeled value for code too. It has the form of a name, so that stays.
+
+On 30,000 generated dates, decimals and misdecoded names, the byte tests changed 20 verdicts: 14 decimals within lists, as intended, and 6 dates such as `12,4th.03.1961`, which had been found only through another spelling.
+The warehouse's shares did not move. All its notes are withheld because its patients really are named Her, Will and Isa; the last matches `is a`, since matching ignores spaces.
+
+As second reader: the test that replaces the script for a heading's name has its input and ten more, in two kinds of column, but does not inspect a worker. The changed rows of `SpellingTest` withhold more.
+`NullMarkerTest` lost a note that the new rule withholds, and asserts that instead.

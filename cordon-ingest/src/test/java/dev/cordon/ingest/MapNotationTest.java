@@ -270,8 +270,8 @@ class MapNotationTest {
         assertThat(format.isOtherNoteWithheld(format.generateRows(100, 8, value), "neck is supple"))
                 .isFalse();
         assertThat(format.isOtherNoteWithheld(
-                        format.generateRows(100, 1, value) + format.formatRow("P200", "{}", "ER", "it is supple"),
-                        "neck is supple"))
+                        format.generateRows(100, 1, value) + format.formatRow("P200", "{}", "ER", "It is supple"),
+                        "Neck is supple"))
                 .isFalse();
         assertThat(List.of(
                         format.generateRows(100, 6, value),
@@ -280,6 +280,36 @@ class MapNotationTest {
                         .isTrue());
         assertThat(collectDictionary(format.parseRows(format.generateRows(100, 1, value)))
                         .findValuesInConstant("Supple"))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"saw mrs drevany", "Wrote to drevany@example.org"})
+    void lowerCaseTextOrMailAddressDoesNotMakeNameOrdinary(String note) throws IOException {
+        Format format = Format.CSV;
+        String rows = format.generateRows(100, 1, format.encodeString(PROSE + "Kin: Drevany."))
+                + format.formatRow("P200", "{}", "ER", note)
+                + format.formatRow("P201", "{}", "ER", note);
+
+        assertThat(format.isOtherNoteWithheld(rows, "Mrs Drevany called")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[True, False, None]",
+                "{'flags': [True, False]}",
+                "{\"active\": \"True\", \"x\": 1}",
+                "('Orr', True, 3)",
+                "True|False",
+                "Map(active -> True)"
+            })
+    void literalWithinValueIsLabeledInNotesButNotInCode(String value) throws IOException {
+        String policy = "{format: csv, subject: id, columns: {note: scan}}";
+        String rows = "id,flags,note\nP100,\"%s\",\nP200,,Ms True called\n".formatted(value.replace("\"", "\"\""));
+
+        assertThat(isLastRowWithheld(parseFile(policy, rows))).isTrue();
+        assertThat(collectDictionary(parseFile(policy, rows)).findValuesInConstant("true,null"))
                 .isEmpty();
     }
 

@@ -30,7 +30,9 @@ final class FrequentWords {
     private static final int MIN_LOWER_CASE_SUBJECT_COUNT = 2;
 
     private static final int MAX_WORD_TOKENS = 3;
-    private static final Pattern LOWER_CASE_WORD = Pattern.compile(" (\\p{Ll}++)");
+
+    /** Not the start of a mail address, a host name or a user name. */
+    private static final Pattern LOWER_CASE_WORD = Pattern.compile(" (\\p{Ll}++)(?![@_\\d]|\\.\\p{Ll})");
 
     private final Map<Long, long[]> entriesByKey = new HashMap<>();
     private final EntrySet firstTokenKeys = new EntrySet();
@@ -71,12 +73,19 @@ final class FrequentWords {
         entriesByKey.values().forEach(entries -> LongStream.of(entries).forEach(consumer));
     }
 
+    /** A text without any capital has its names in lower case too, so it shows nothing about a word. */
+    private static Set<String> listLowerCaseWords(String text) {
+        return text.codePoints().noneMatch(Character::isUpperCase)
+                ? Set.of()
+                : LOWER_CASE_WORD
+                        .matcher(text)
+                        .results()
+                        .map(word -> word.group(1))
+                        .collect(Collectors.toSet());
+    }
+
     private void countWords(NormalizedText text, long subjectKey) {
-        Supplier<Set<String>> lowerCaseWords = Suppliers.memoize(() -> LOWER_CASE_WORD
-                .matcher(text.getSpelling())
-                .results()
-                .map(word -> word.group(1))
-                .collect(Collectors.toSet()));
+        Supplier<Set<String>> lowerCaseWords = Suppliers.memoize(() -> listLowerCaseWords(text.getSpelling()));
         for (int token = 0; token < text.getTokenCount(); token++) {
             int start = text.getTokenStart(token);
             if (firstTokenKeys.getFlags(text.computeKey(start, text.getLength(token, token + 1))) == 0) {

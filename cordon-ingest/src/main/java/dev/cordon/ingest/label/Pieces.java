@@ -380,9 +380,10 @@ final class Pieces {
         String before = words.getSeparator(range.first());
         String after = words.getSeparator(range.end());
         boolean isKey = origin == Origin.ITEM && KEY_SUFFIX.matcher(after).lookingAt();
-        // No notation spells a literal as Null. Python's True counts as one only as the unquoted value of a key.
-        if (isKeyword(text) && !text.equals("Null") && (!text.equals("True") || isValueOfKey(before))) {
-            addKeyword(text, before.endsWith("\"") || before.endsWith("'"), isKey);
+        // No notation spells a literal as Null. Python's True, a constant of most programs, is a name only in markup.
+        if (isKeyword(text) && !text.equals("Null") && !(text.equals("True") && isInMarkup(before, after))) {
+            boolean isItem = origin == Origin.ITEM && text.equals("True") && !isValueOfKey(before);
+            addKeyword(text, isItem || before.endsWith("\"") || before.endsWith("'"), isKey);
         } else if (text.equals("Patient") && after.equals("/")) {
             // The prefix of a FHIR reference is a word of most notes.
             return;
@@ -406,14 +407,20 @@ final class Pieces {
         return text.length() <= "false".length() && KEYWORDS.contains(text.toLowerCase(Locale.ROOT));
     }
 
+    private static boolean isInMarkup(String before, String after) {
+        return (before.endsWith(">") && after.startsWith("<"))
+                || (before.endsWith("]") && after.startsWith("["))
+                || after.startsWith("]]>");
+    }
+
     private static boolean isValueOfKey(String separator) {
         String operator = separator.strip();
         return operator.endsWith(":") || operator.endsWith("=");
     }
 
     /** Unless it is in lower case and unquoted, a keyword may be a surname. */
-    private void addKeyword(String text, boolean isQuoted, boolean isKey) {
-        if (isQuoted) {
+    private void addKeyword(String text, boolean countsInPublicFields, boolean isKey) {
+        if (countsInPublicFields) {
             addText(text, isKey ? Origin.KEY : Origin.GUESS);
         }
         if (!KEYWORDS.contains(text)) {

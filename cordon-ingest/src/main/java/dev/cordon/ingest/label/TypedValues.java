@@ -39,6 +39,7 @@ final class TypedValues {
     /** Three numbers with two equal separators, unlike a range such as {@code 10-12.50}. */
     private static final Pattern SHORT_DATE = Pattern.compile("\\d++([-/.])\\d++\\1|.*/");
 
+    private static final Pattern EQUAL_SEPARATORS = Pattern.compile("\\w++([-/.])\\w++\\1");
     private static final Pattern ISO_TEXT = Pattern.compile("\\d{4}-\\d\\d-\\d\\d(?: \\d\\d:.*)?");
     private static final Pattern ISO_TIMESTAMP =
             Pattern.compile("(?<date>\\d{4}-\\d\\d-\\d\\d)[T ](?<time>\\d\\d:\\d\\d:\\d\\d)Z?");
@@ -185,7 +186,10 @@ final class TypedValues {
         return spellings;
     }
 
-    /** Tries {@link #DATE} only where a number or the name of a month starts. */
+    /**
+     * Tries {@link #DATE} only where a number or the name of a month starts. A match may start with the number before a date, as in
+     * {@code 98.6 3/4/1961}, so a date that ends with a full year or has {@link #EQUAL_SEPARATORS} replaces a match that it overlaps.
+     */
     private static List<MatchResult> findDates(String text) {
         List<MatchResult> dates = new ArrayList<>();
         Matcher date = DATE.matcher(text).useTransparentBounds(true);
@@ -195,8 +199,19 @@ final class TypedValues {
                     ? !AsciiClasses.isDigit(previous)
                     : !AsciiClasses.isLetter(previous) && startsMonth(text, index);
             if (mayStart && date.region(index, text.length()).lookingAt()) {
-                dates.add(date.toMatchResult());
-                index = date.end() - 1;
+                String group = date.group();
+                boolean isValid = ISO_TEXT.matcher(group).matches()
+                        || !formatDate(date, false, "19").equals(group);
+                boolean isCertain = isValid
+                        && (date.group("third").length() == 4
+                                || EQUAL_SEPARATORS.matcher(group).lookingAt());
+                if (isCertain && !dates.isEmpty() && dates.getLast().end() > index) {
+                    dates.removeLast();
+                }
+                if (isValid && (dates.isEmpty() || dates.getLast().end() <= index)) {
+                    dates.add(date.toMatchResult());
+                }
+                index = isCertain ? date.end() - 1 : index;
             }
         }
         return dates;
