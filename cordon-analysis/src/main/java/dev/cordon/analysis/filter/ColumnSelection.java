@@ -22,6 +22,10 @@ import org.objectweb.asm.tree.TypeInsnNode;
 record ColumnSelection(InputFlow.Schema schema) {
     private static final String PARQUET_GROUP = "dev/cordon/runtime/parquet/Group";
     private static final String ORC_STRUCT = "dev/cordon/runtime/orc/OrcStruct";
+    private static final String MUTABLE_MEMBER =
+            "org/apache/hadoop/io/\\w+|dev/cordon/runtime/orc/(Orc\\w+|\\w+Writable)"
+                    + "|java/util/(\\w*(List|Map|Collections?|Iterator)|Map\\$Entry)";
+
     /** Returns the one of {@code elements} that {@code selector}, the second operand of {@code operation}, selects. */
     static Set<Origin> applySelector(Operation operation, Set<Origin> elements, Set<Origin> selector) {
         Set<Origin> element = new HashSet<>(elements);
@@ -110,6 +114,20 @@ record ColumnSelection(InputFlow.Schema schema) {
                                 && name.equals("getFieldValue")
                                 && values.getFirst().stream().noneMatch(ColumnSelection::isOwnStruct))
                         || (owner.endsWith("/CSVRecord") && name.equals("get")));
+    }
+
+    /** Whether the members of a record of the class {@code owner} are objects that the mapper can change. */
+    static boolean hasMutableMembers(String owner) {
+        return owner.equals(ORC_STRUCT);
+    }
+
+    /** Whether a call may store its arguments in the record or in a member of it, which is no allocation. */
+    static boolean mayChangeMember(String owner, String name, Set<Origin> receiver) {
+        return Patterns.matches(owner, MUTABLE_MEMBER)
+                && Patterns.matches(name, "(set|add|put|replace|compute)\\w*|append|merge|readFields")
+                && receiver.contains(Marker.ROW_DEPENDENT)
+                && (receiver.contains(Marker.LINE) || receiver.contains(Marker.COMPUTED))
+                && receiver.stream().noneMatch(ColumnSelection::isOwnStruct);
     }
 
     /** A struct that the mapper has created may hold any column at any position. */

@@ -420,7 +420,7 @@ public final class InputFlow implements Opcodes {
         }
         List<Set<Origin>> flattened = values.stream().map(graph::flatten).toList();
         if (ColumnSelection.selectsColumn(owner, name, flattened)) {
-            return columns.selectMember(operation, values);
+            return Sets.union(columns.selectMember(operation, values), graph.getMemberWrites(owner));
         }
         if (ColumnSelection.readsBoundMember(owner, name, flattened)) {
             Set<Origin> member = new HashSet<>(columns.selectColumn(Sets.union(values.get(2), values.get(3))));

@@ -63,6 +63,9 @@ final class OriginGraph implements Opcodes {
         private long version;
     }
 
+    /** The node of all values that the mapper stores in its input record. */
+    private static final Object MEMBER_WRITES = new Object();
+
     private final ClassHierarchy hierarchy;
     private final Set<JobMethod> laterMethods;
     /** The keys are instructions, slots, contents, captures, and the names of fields and of enums. */
@@ -169,10 +172,16 @@ final class OriginGraph implements Opcodes {
         return usesCounter ? Sets.union(result, Set.of(Marker.ROW_DEPENDENT)) : result;
     }
 
-    /** Records what a library call puts into an exception, the target of a stack trace, a wrapped output or a buffer. */
+    /** Records what a library call puts into the record, an exception, the target of a stack trace, a wrapped output or a buffer. */
     void addIndirectContent(String owner, String name, List<Set<Origin>> values) {
         if (values.size() < 2) {
             return;
+        }
+        if (ColumnSelection.mayChangeMember(owner, name, values.getFirst())) {
+            Set<Origin> stored =
+                    derive(values.stream().skip(1).map(this::flatten).toList());
+            addOrigins(MEMBER_WRITES, Origins.removeObjects(stored));
+            addOrigins(MEMBER_WRITES, Origins.hasInput(stored) ? Origins.UNKNOWN_COLUMN : Set.of());
         }
         if (CallKind.wrapsOutput(owner, name)) {
             addContent(values.get(1), values.getFirst());
@@ -188,6 +197,11 @@ final class OriginGraph implements Opcodes {
                 && values.stream().map(this::flatten).anyMatch(Origins::hasInput)) {
             addContent(values.getFirst(), Origins.UNKNOWN_COLUMN);
         }
+    }
+
+    /** Returns what the mapper may have stored in any member of an input record of the class {@code owner}. */
+    Set<Origin> getMemberWrites(String owner) {
+        return ColumnSelection.hasMutableMembers(owner) ? getOrigins(MEMBER_WRITES) : Set.of();
     }
 
     void assignOperand(Object node, Operation operation, int operandIndex, Set<Origin> value) {
