@@ -2,11 +2,18 @@ package dev.cordon.runtime.joda;
 
 import dev.cordon.runtime.symbolic.RowScope;
 import java.io.Serializable;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Stands in for the class of the same name. */
 public final class Days implements Comparable<Days>, Serializable {
     private static final long serialVersionUID = 1L;
+
+    /** Joda-Time has one instance for each of these counts. */
+    private static final List<Days> SHARED_INSTANCES =
+            IntStream.rangeClosed(0, 7).mapToObj(Days::new).toList();
+
     private final int count;
 
     private Days(int count) {
@@ -14,7 +21,8 @@ public final class Days implements Comparable<Days>, Serializable {
     }
 
     public static Days daysBetween(ReadablePartial start, ReadablePartial end) {
-        return new Days((int) (LocalDate.getEpochDay(end) - LocalDate.getEpochDay(start)));
+        int count = (int) (LocalDate.getEpochDay(end) - LocalDate.getEpochDay(start));
+        return count >= 0 && count < SHARED_INSTANCES.size() ? SHARED_INSTANCES.get(count) : new Days(count);
     }
 
     public int getDays() {

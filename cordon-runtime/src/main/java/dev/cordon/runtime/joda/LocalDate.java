@@ -35,27 +35,27 @@ public final class LocalDate implements ReadablePartial, Serializable {
     }
 
     public LocalDate plusDays(int count) {
-        return new LocalDate(date.plusDays(count));
+        return withDate(date.plusDays(count));
     }
 
     public LocalDate minusDays(int count) {
-        return new LocalDate(date.minusDays(count));
+        return withDate(date.minusDays(count));
     }
 
     public LocalDate plusWeeks(int count) {
-        return new LocalDate(date.plusWeeks(count));
+        return withDate(date.plusWeeks(count));
     }
 
     public LocalDate minusWeeks(int count) {
-        return new LocalDate(date.minusWeeks(count));
+        return withDate(date.minusWeeks(count));
     }
 
     public LocalDate plusMonths(int count) {
-        return new LocalDate(date.plusMonths(count));
+        return withDate(date.plusMonths(count));
     }
 
     public LocalDate minusMonths(int count) {
-        return new LocalDate(date.minusMonths(count));
+        return withDate(date.minusMonths(count));
     }
 
     public int getYear() {
@@ -107,6 +107,11 @@ public final class LocalDate implements ReadablePartial, Serializable {
             throw RowScope.abandonRun();
         }
         return local.date.toEpochDay();
+    }
+
+    /** Joda-Time returns the receiver if nothing is added. */
+    private LocalDate withDate(java.time.LocalDate newDate) {
+        return newDate.equals(date) ? this : new LocalDate(newDate);
     }
 
     private static java.time.LocalDate createDate(int year, int month, int day) {

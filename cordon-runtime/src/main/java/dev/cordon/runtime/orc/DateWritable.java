@@ -33,7 +33,7 @@ public final class DateWritable implements WritableComparable<DateWritable> {
 
     /** Midnight in the default time zone. */
     public Date get() {
-        return new Date(LocalTimes.toEpochMillis(LocalDate.ofEpochDay(epochDay).atStartOfDay()));
+        return new Date(LocalTimes.toMidnightMillis(LocalDate.ofEpochDay(epochDay)));
     }
 
     @Override
@@ -63,6 +63,6 @@ public final class DateWritable implements WritableComparable<DateWritable> {
 
     @Override
     public String toString() {
-        return get().toString();
+        return new Date(LocalTimes.toEpochMillis(LocalDate.ofEpochDay(epochDay).atStartOfDay())).toString();
     }
 }

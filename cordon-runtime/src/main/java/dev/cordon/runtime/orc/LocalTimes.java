@@ -13,7 +13,9 @@ final class LocalTimes {
     private static final long FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 16).toEpochDay();
 
     /** ORC and Hive guess an offset from an instant that is wrong by up to one transition's length. */
-    private static final long TRANSITION_MARGIN_MILLIS = Duration.ofHours(1).toMillis();
+    private static final long MIN_MARGIN_MILLIS = Duration.ofHours(1).toMillis();
+
+    private static final long MAX_TRANSITION_MILLIS = Duration.ofDays(2).toMillis();
 
     private LocalTimes() {}
 
@@ -30,8 +32,20 @@ final class LocalTimes {
         TimeZone zone = TimeZone.getDefault();
         int offset = zone.getOffset(wallMillis - zone.getOffset(wallMillis));
         long millis = wallMillis - offset;
-        if (zone.getOffset(millis - TRANSITION_MARGIN_MILLIS) != offset
-                || zone.getOffset(millis + TRANSITION_MARGIN_MILLIS) != offset) {
+        int transitionMillis =
+                zone.getOffset(millis + MAX_TRANSITION_MILLIS) - zone.getOffset(millis - MAX_TRANSITION_MILLIS);
+        long margin = Math.max(MIN_MARGIN_MILLIS, Math.abs(transitionMillis));
+        if (zone.getOffset(millis - margin) != offset || zone.getOffset(millis + margin) != offset) {
+            throw RowScope.abandonRun();
+        }
+        return millis;
+    }
+
+    /** If the offset changes between midnight in UTC and in the default zone, Hive takes the time of day from the clock. */
+    static long toMidnightMillis(LocalDate date) {
+        long utcMillis = Duration.ofDays(date.toEpochDay()).toMillis();
+        long millis = toEpochMillis(date.atStartOfDay());
+        if (millis != utcMillis - TimeZone.getDefault().getOffset(utcMillis)) {
             throw RowScope.abandonRun();
         }
         return millis;

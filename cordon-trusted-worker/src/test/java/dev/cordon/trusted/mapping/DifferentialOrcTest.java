@@ -164,10 +164,21 @@ class DifferentialOrcTest {
                         EPOCH.plusMonths(count), other.minusMonths(count), date.getYear(), date.getMonthOfYear(),
                         date.getDayOfMonth(), date.getDayOfWeek(), date.isBefore(other), date.isAfter(EPOCH),
                         date.compareTo(other), date.equals(EPOCH), Days.daysBetween(date, other),
-                        Days.daysBetween(other, date).getDays()).toString()), new OrcValue(new Text()));
+                        Days.daysBetween(other, date).getDays(), date.plusDays(count % 2) == date,
+                        Days.daysBetween(date, date.plusDays(count % 9)) == Days.daysBetween(EPOCH, EPOCH.plusDays(count % 9)))
+                        .toString()), new OrcValue(new Text()));
                 """);
         job.assertExact();
         assertThat(job.rowsMappedUntrusted).isEqualTo(ROW_COUNT);
+    }
+
+    @Test
+    void jodaConstantKeepsTheRealLibrary() throws Exception {
+        RecordJob job = createFlatJob("static final LocalDate EPOCH = new LocalDate(1970, 1, 31);", """
+                context.write(new Text("" + Days.daysBetween(EPOCH, EPOCH).equals(Days.ZERO)), new OrcValue(new Text()));
+                """);
+
+        assertThat(job.plan().getBlocks().getRewriteMapper()).isFalse();
     }
 
     @Test
@@ -213,6 +224,27 @@ class DifferentialOrcTest {
                 context.write(new Text("kept"), new OrcValue(row.getFieldValue("ward")));
                 """.formatted(surname));
         assertThat(job.readSentText(job.assertExact())).contains("kept").doesNotContain("Quaddleby");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    ward.set(surname); isMatch = ward.toString().equals("Quaddleby"); | false
+                    ward.set(surname); isMatch = row.getFieldValue(0).toString().equals("Quaddleby"); | false
+                    ward.set("Quaddleby"); isMatch = ward.equals(surname); | false
+                    new Text().set(surname); isMatch = ward.toString().equals("Quaddleby"); | true
+                    """)
+    void operandStaysInsideIfAPublicFieldIsOverwritten(String comparison, boolean isSent) throws Exception {
+        RecordJob job = createFlatJob("", """
+                Text ward = (Text) row.getFieldValue("ward");
+                Text surname = (Text) ((OrcStruct) row.getFieldValue("patient")).getFieldValue("surname");
+                boolean isMatch;
+                %s
+                if (((LongWritable) row.getFieldValue("cents")).get() != 77 || !isMatch) {
+                    context.write(new Text("kept"), new OrcValue(new Text()));
+                }
+                """.formatted(comparison));
+
+        assertThat(job.readSentText(job.assertExact()).contains("Quaddleby")).isEqualTo(isSent);
     }
 
     @Test

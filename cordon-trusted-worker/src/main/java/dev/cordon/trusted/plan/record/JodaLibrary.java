@@ -13,6 +13,10 @@ import org.apache.hadoop.conf.Configuration;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /** Joda-Time's calendar dates, which mappers of records often derive from a date's day number. It reads no format. */
 final class JodaLibrary implements RecordLibrary {
@@ -54,6 +58,16 @@ final class JodaLibrary implements RecordLibrary {
             seesOtherCall |= !isModeled;
         }
         return null;
+    }
+
+    /** The stand-ins have no constants, such as {@code Days.ZERO}. */
+    @Override
+    public void editClass(ClassNode node) {
+        for (MethodNode method : node.methods) {
+            for (AbstractInsnNode instruction : method.instructions) {
+                seesOtherCall |= instruction instanceof FieldInsnNode field && field.owner.startsWith(PACKAGE);
+            }
+        }
     }
 
     @Override
