@@ -63,8 +63,12 @@ final class TextFlowBuilder extends SourceInterpreter {
     /** The names of the settings that are read other than by {@link AliasCalls#readsSettingText}; null for a computed name. */
     private final Set<@Nullable String> parsedSettingNames = new HashSet<>();
 
+    /** The calls of {@code getClass} on other objects than {@code this} and exceptions. */
+    private final Set<AbstractInsnNode> classReads = new HashSet<>();
+
     private String method = "";
     private int parameterCount;
+    private boolean hasReceiver;
 
     TextFlowBuilder(ClassHierarchy hierarchy, Collection<ClassNode> classes) throws AnalyzerException {
         super(ASM9);
@@ -75,6 +79,7 @@ final class TextFlowBuilder extends SourceInterpreter {
             for (MethodNode member : node.methods) {
                 method = node.name + "." + member.name + member.desc;
                 parameterCount = 0;
+                hasReceiver = (member.access & ACC_STATIC) == 0;
                 new Analyzer<>(this).analyze(node.name, member);
             }
         }
@@ -101,6 +106,20 @@ final class TextFlowBuilder extends SourceInterpreter {
 
     boolean computesWithExceptions() {
         return getUses(EXCEPTIONS).contains(Use.COMPUTATION);
+    }
+
+    /** Whether the text of an exception may reach the job's results. */
+    boolean readsExceptionText() {
+        return affectsResults(EXCEPTIONS);
+    }
+
+    /** Whether {@code instruction} gets the class of an arbitrary object, whose name may reach the job's results. */
+    boolean readsClassName(AbstractInsnNode instruction) {
+        return classReads.contains(instruction) && affectsResults(instruction);
+    }
+
+    private boolean affectsResults(AbstractInsnNode node) {
+        return getUses(node).stream().anyMatch(use -> use != Use.IDENTITY);
     }
 
     boolean mayRunInStaticInitializer(String owner, MethodNode member) {
@@ -279,6 +298,12 @@ final class TextFlowBuilder extends SourceInterpreter {
             flow.addEdge(CLASS_NAMES, Transfer.CONTAIN, call);
         }
         if (call.name.equals("getClass")) {
+            AbstractInsnNode self = hasReceiver ? getNode(method + "#0") : null;
+            if (operands.stream()
+                    .flatMap(operand -> operand.insns.stream())
+                    .anyMatch(source -> source != EXCEPTIONS && source != self)) {
+                classReads.add(call);
+            }
             return;
         }
         if (call.name.matches("format|printf|formatted") && owner.matches("java/(lang/String|io/PrintStream)")) {

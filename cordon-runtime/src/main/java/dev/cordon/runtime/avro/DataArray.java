@@ -2,6 +2,7 @@ package dev.cordon.runtime.avro;
 
 import dev.cordon.runtime.symbolic.RowScope;
 import java.util.AbstractList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** Stands in for {@code GenericData.Array}. */
 public final class DataArray<T extends @Nullable Object> extends AbstractList<T>
         implements GenericArray<T>, Comparable<DataArray<T>> {
+    /** The real reader would overwrite that object with an element of a later record. */
+    private static final String STORE_CAUSE = "the mapper stores an object in an array of its input";
+
     private final List<T> elements;
 
     DataArray(List<T> elements) {
@@ -22,22 +26,27 @@ public final class DataArray<T extends @Nullable Object> extends AbstractList<T>
 
     @Override
     public T get(int index) {
-        return elements.get(checkIndex(index, size()));
+        return elements.get(checkIndex(index));
     }
 
     @Override
     public T set(int index, T element) {
-        return elements.set(checkIndex(index, size()), element);
+        throw RowScope.deferCurrentRow(STORE_CAUSE);
     }
 
     @Override
     public void add(int index, T element) {
-        elements.add(checkIndex(index, size() + 1), element);
+        throw RowScope.deferCurrentRow(STORE_CAUSE);
+    }
+
+    @Override
+    public void sort(@Nullable Comparator<? super T> comparator) {
+        elements.sort(comparator);
     }
 
     @Override
     public T remove(int index) {
-        return elements.remove(checkIndex(index, size()));
+        return elements.remove(checkIndex(index));
     }
 
     /** As the library's, it detects no modification and removes nothing. */
@@ -74,8 +83,8 @@ public final class DataArray<T extends @Nullable Object> extends AbstractList<T>
     }
 
     /** The library throws other exceptions, or returns an element of an earlier record. */
-    private static int checkIndex(int index, int limit) {
-        if (index < 0 || index >= limit) {
+    private int checkIndex(int index) {
+        if (index < 0 || index >= size()) {
             throw RowScope.deferCurrentRow("the mapper reads past the end of an array");
         }
         return index;

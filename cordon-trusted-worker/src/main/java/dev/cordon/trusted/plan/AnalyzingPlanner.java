@@ -416,7 +416,7 @@ public final class AnalyzingPlanner implements JobPlanner {
             boolean hasPlainSplits = !(wiring.readsRecords() && records.isEmpty())
                     && passesCheck(BlockSlicing.findRefusalReason(spec, inputs, mappers, analyses, code))
                     && shufflesCopies;
-            boolean mapsBlocks = hasPlainSplits && mapper.isMappableByBlock();
+            boolean mapsBlocks = hasPlainSplits && mapper.isMappableByBlock() && passesCheck(checkStandIns(mapper));
             Optional<PlacementReason> combinerObstacle =
                     feedsReducer && wiring.hasReducer() && shufflesCopies ? deriveCombiner() : Optional.empty();
             mapsBlocks = mapsBlocks && planBlocks(jobId, codeCheck);
@@ -469,6 +469,13 @@ public final class AnalyzingPlanner implements JobPlanner {
                         combiner);
             }
             return plan.build();
+        }
+
+        private Optional<PlacementReason> checkStandIns(MapperAnalysis mapper) {
+            return records.isEmpty()
+                    ? Optional.empty()
+                    : BlockSlicing.findClassObservation(
+                            getAnalyses(mapperCode).analyzer().getHierarchy(), mapper);
         }
 
         private List<MapperAnalysis> analyzeUntrapped() {

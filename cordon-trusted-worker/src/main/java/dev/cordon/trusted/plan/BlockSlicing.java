@@ -2,8 +2,10 @@ package dev.cordon.trusted.plan;
 
 import com.google.common.collect.Comparators;
 import dev.cordon.analysis.JobCode;
+import dev.cordon.analysis.closure.ClassObservations;
 import dev.cordon.analysis.mapper.MapperAnalysis;
 import dev.cordon.api.Compression;
+import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.protocol.files.Conversion;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobSpec;
@@ -106,6 +108,15 @@ final class BlockSlicing {
                     "remove the flag, since the input format gives no header");
         }
         return wiring.readsRows() ? RowInputs.findRefusalReason(wiring.configuration(), inputs) : Optional.empty();
+    }
+
+    /** For a mapper whose records are stand-ins. */
+    static Optional<PlacementReason> findClassObservation(ClassHierarchy hierarchy, MapperAnalysis mapper) {
+        return ClassObservations.findObservation(hierarchy, mapper.reachedMethods())
+                .flatMap(found -> Reasons.createAt(
+                        Reasons.locate(found.method(), found.instruction()),
+                        "the mapper " + found.action() + ", which may differ for the stand-ins of its records",
+                        "only log such texts, and test with instanceof for an interface such as Map"));
     }
 
     static boolean allowsColumnarSplits(JobWiring wiring) {

@@ -1,8 +1,10 @@
 package dev.cordon.trusted.plan;
 
+import dev.cordon.bytecode.JobMethod;
 import dev.cordon.bytecode.MemberUse;
 import dev.cordon.protocol.job.PlacementReason;
 import java.util.Optional;
+import org.objectweb.asm.tree.AbstractInsnNode;
 
 /** Builds placement reasons. None may quote a constant or a setting's value, which may be a labeled value. */
 final class Reasons {
@@ -13,10 +15,14 @@ final class Reasons {
     }
 
     static PlacementReason locate(MemberUse use) {
+        return locate(use.method(), use.instruction());
+    }
+
+    static PlacementReason locate(JobMethod method, AbstractInsnNode instruction) {
         return PlacementReason.newBuilder()
-                .setClassName(use.method().owner().replace('/', '.'))
-                .setMethodName(use.method().node().name)
-                .setLine(MemberUse.getLine(use.instruction()))
+                .setClassName(method.owner().replace('/', '.'))
+                .setMethodName(method.node().name)
+                .setLine(MemberUse.getLine(instruction))
                 .build();
     }
 

@@ -95,7 +95,7 @@ class DifferentialAvroTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void containerEqualsAvroKeyInputFormat(int seed) throws Exception {
-        RandomRecords records = new RandomRecords(new Random(seed), true);
+        RandomRecords records = new RandomRecords(new Random(seed), true, seed % 3 == 2);
         Schema schema = records.createRecordSchema(0);
         RecordJob job = createJob(seed, Format.AVRO, schema, records, false);
         job.settings.put(
@@ -117,7 +117,7 @@ class DifferentialAvroTest {
     @MethodSource("listSeeds")
     void parquetEqualsAvroParquetInputFormat(int seed) throws Exception {
         boolean hasOldLists = seed % 5 == 0;
-        RandomRecords records = new RandomRecords(new Random(-seed), !hasOldLists);
+        RandomRecords records = new RandomRecords(new Random(-seed), !hasOldLists, true);
         Schema schema = records.createRecordSchema(0);
         RecordJob job = createJob(seed, Format.PARQUET, schema, records, hasOldLists);
         job.settings.put("iterates", "true");

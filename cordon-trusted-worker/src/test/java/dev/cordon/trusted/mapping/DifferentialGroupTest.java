@@ -186,7 +186,7 @@ class DifferentialGroupTest {
                 try {
                     row.getGroup("patient", 1);
                 } catch (RuntimeException e) {
-                    context.write(new Text(), new Text(e.getMessage()));
+                    context.write(new Text(), new Text("missing"));
                 }
                 """, FLAT_SCHEMA);
         assertThatThrownBy(job::assertExact).hasStackTraceContaining("cannot be mapped on placeholders");

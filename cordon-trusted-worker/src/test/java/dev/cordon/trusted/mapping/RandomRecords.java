@@ -23,10 +23,12 @@ final class RandomRecords {
 
     private final Random random;
     private final boolean allowsNullElements;
+    private final boolean allowsBytes;
     private int nameCount;
 
-    /** Parquet's lists of two levels have no null elements. */
-    RandomRecords(Random random, boolean allowsNullElements) {
+    /** Parquet's lists of two levels have no null elements, and the buffers that a container's reader reuses have no stand-in. */
+    RandomRecords(Random random, boolean allowsNullElements, boolean allowsBytes) {
+        this.allowsBytes = allowsBytes;
         this.random = random;
         this.allowsNullElements = allowsNullElements;
     }
@@ -115,9 +117,12 @@ final class RandomRecords {
 
     private Schema createBranch(int depth) {
         return switch (random.nextInt(depth < 2 ? 6 : 0, depth < 4 ? 18 : 11)) {
-            case 0 -> Schema.create(Schema.Type.BYTES);
+            case 0 -> Schema.create(allowsBytes ? Schema.Type.BYTES : Schema.Type.STRING);
             case 1 -> Schema.createEnum("E" + nameCount++, null, null, List.of("RED", "ab"));
-            case 2 -> LogicalTypes.decimal(7, 2).addToSchema(Schema.create(Schema.Type.BYTES));
+            case 2 ->
+                allowsBytes
+                        ? LogicalTypes.decimal(7, 2).addToSchema(Schema.create(Schema.Type.BYTES))
+                        : Schema.create(Schema.Type.INT);
             case 3 ->
                 choose(List.of(LogicalTypes.date(), LogicalTypes.timeMillis()))
                         .addToSchema(Schema.create(Schema.Type.INT));

@@ -96,7 +96,7 @@ final class AvroContainerReads {
         for (Schema branch : branches) {
             members.add(resolveBranch(branch, expected, node.children().get(members.size()), isConverted));
         }
-        return nodes.wrapOptional(node, ReadNode.createParent(Kind.UNION, "", null, members));
+        return nodes.wrapOptional(node, AvroNodes.createUnion(members));
     }
 
     private static Schema selectBranch(Schema written, Schema expected) throws UnsupportedReadException {
@@ -153,7 +153,11 @@ final class AvroContainerReads {
                 Form form = generated == null ? Form.ENUM_SYMBOL : Form.ENUM_CONSTANT;
                 yield ReadNode.createValue(form.name(), nodes.createSource(node));
             }
-            default -> nodes.createValue(expected, node, selectStringForm(expected), isConverted);
+            // Only the reflect model allocates each buffer. Even the text of a reused one shows its capacity.
+            default ->
+                expected.getType() == Schema.Type.BYTES && !isConverted && !model.equals(REFLECT_MODEL)
+                        ? nodes.createUnsupported(node, "the mapper reads a ByteBuffer that Avro's reader reuses")
+                        : nodes.createValue(expected, node, selectStringForm(expected), isConverted);
         };
     }
 

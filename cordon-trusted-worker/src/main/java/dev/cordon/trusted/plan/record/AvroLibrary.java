@@ -1,6 +1,8 @@
 package dev.cordon.trusted.plan.record;
 
 import dev.cordon.analysis.JobCode;
+import dev.cordon.bytecode.JobMethod;
+import dev.cordon.bytecode.MemberUse;
 import dev.cordon.format.typed.RecordType;
 import dev.cordon.jvm.HadoopClassPath;
 import dev.cordon.runtime.avro.AvroKey;
@@ -34,6 +36,7 @@ import org.apache.avro.Schema;
 import org.apache.avro.specific.SpecificData;
 import org.apache.hadoop.conf.Configuration;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
@@ -75,6 +78,8 @@ final class AvroLibrary implements RecordLibrary {
                     .map(PACKAGE::concat)
                     .toList(),
             Map.of("1.11.3", "3c1a2c848f934e28094d1d31055a1207", "1.11.5", "2b7fc46d8ce5f75dc8bc4c37985d7105"));
+
+    private static final Pattern BUFFER_CLASSES = Pattern.compile("java/nio/(Byte)?Buffer");
 
     /** The methods of a buffer that see only the bytes between its position and its limit, and change none. */
     private static final Pattern BUFFER_READS = Pattern.compile(
@@ -121,13 +126,27 @@ final class AvroLibrary implements RecordLibrary {
                 && descriptor.startsWith("(I)")
                 && findStandIn(owner) instanceof Class<?> standIn
                 && IndexedRecord.class.isAssignableFrom(standIn);
-        exposesBuffers |= owner.matches("java/nio/(Byte)?Buffer")
-                && !BUFFER_READS.matcher(name).matches();
         return findGeneratedClass(owner) instanceof GeneratedClass type
                         && !type.isEnum()
                         && !ownClassNames.contains(owner)
                 ? accessors.findAccessor(type, name, descriptor)
                 : null;
+    }
+
+    @Override
+    public void inspectClass(byte[] classFile, Set<String> references) {
+        exposesBuffers = exposesBuffers
+                || (references.stream().anyMatch(BUFFER_CLASSES.asMatchPredicate()) && callsBufferAccess(classFile));
+    }
+
+    /** Whether the class calls a method of a buffer that is none of {@link #BUFFER_READS}. */
+    private static boolean callsBufferAccess(byte[] classFile) {
+        ClassNode node = new ClassNode();
+        new ClassReader(classFile).accept(node, ClassReader.SKIP_DEBUG);
+        return node.methods.stream()
+                .flatMap(method -> MemberUse.listUses(new JobMethod(node.name, method)).stream())
+                .anyMatch(use -> BUFFER_CLASSES.matcher(use.owner()).matches()
+                        && !BUFFER_READS.matcher(use.name()).matches());
     }
 
     /** A generated enum keeps its constants, and loses its schema. */
@@ -222,6 +241,10 @@ final class AvroLibrary implements RecordLibrary {
         String className = SpecificData.getClassName(schema).replace('.', '/');
         if (findGeneratedClass(className) instanceof GeneratedClass type
                 && type.schema().getType() == schema.getType()) {
+            if (type.isEnum() && !type.listConstantNames().equals(type.schema().getEnumSymbols())) {
+                throw new UnsupportedReadException("the constants of the enum " + className.replace('/', '.')
+                        + " are not named as its symbols, as for a reserved word of Java");
+            }
             inputClassNames.add(className);
             return type;
         }

@@ -106,6 +106,22 @@ record AvroNodes(AvroLibrary library, RecordType type) {
                 List.of(ReadNode.createUnsupported(cause)));
     }
 
+    /** Generated classes share one stand-in, so neither a cast nor {@code getClass} could tell the branches apart. */
+    static ReadNode createUnion(List<ReadNode> branches) {
+        ReadNode unsupported =
+                ReadNode.createUnsupported("the mapper reads a generated record in a union of several types");
+        return ReadNode.createParent(
+                Kind.UNION,
+                "",
+                null,
+                branches.stream()
+                        .map(branch -> branch.kind() == Kind.OPTIONAL
+                                        && branch.children().getFirst().form().equals(Form.SPECIFIC_RECORD.name())
+                                ? branch.withChildren(List.of(unsupported))
+                                : branch)
+                        .toList());
+    }
+
     /** Plans a field that has a default value, and no column. */
     static ReadNode createDefault(Schema.Field field, @Nullable Form stringForm) {
         Schema schema = field.schema().isUnion() ? field.schema().getTypes().getFirst() : field.schema();

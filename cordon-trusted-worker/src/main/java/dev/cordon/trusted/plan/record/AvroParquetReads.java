@@ -253,7 +253,7 @@ final class AvroParquetReads {
                     union.node.children().get(index),
                     union.usesClasses)));
         }
-        return ReadNode.createParent(Kind.UNION, "", null, members);
+        return AvroNodes.createUnion(members);
     }
 
     private ReadNode planList(Position list) throws UnsupportedReadException {

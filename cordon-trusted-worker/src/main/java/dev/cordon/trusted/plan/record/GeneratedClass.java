@@ -56,6 +56,13 @@ record GeneratedClass(ClassNode node, Schema schema, List<FieldNode> fields, Set
         return schema.getType() == Schema.Type.ENUM;
     }
 
+    List<String> listConstantNames() {
+        return node.fields.stream()
+                .filter(field -> (field.access & Opcodes.ACC_ENUM) != 0)
+                .map(field -> field.name)
+                .toList();
+    }
+
     /** Returns the index of the field that the method returns and does nothing else with, or -1. */
     int findGetterField(String name, String descriptor) {
         List<AbstractInsnNode> body = listInstructions(node, name + descriptor);

@@ -5,6 +5,7 @@ import dev.cordon.runtime.hadoop.OutputStandIn;
 import dev.cordon.runtime.record.ReadPlan;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
@@ -29,6 +30,9 @@ public interface RecordLibrary {
      */
     @Nullable
     Handle replaceCall(String owner, String name, String descriptor);
+
+    /** Sees each class that the mappers can reach, even if it does not mention the library. It names {@code references}. */
+    default void inspectClass(byte[] classFile, Set<String> references) {}
 
     /** Changes a class of the job that mentions the library, before its names are replaced. */
     default void editClass(ClassNode node) {}

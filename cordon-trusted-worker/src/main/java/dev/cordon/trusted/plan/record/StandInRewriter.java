@@ -62,6 +62,7 @@ final class StandInRewriter extends Remapper {
             String name = pending.remove();
             if (!rewriter.isRemoved(name) && code.findClassFile(name) instanceof byte[] classFile) {
                 Set<String> references = listReferences(classFile);
+                libraries.forEach(library -> library.inspectClass(classFile, references));
                 if (references.stream().anyMatch(rewriter::isRemoved)) {
                     classFiles.put(name, rewriter.rewriteClass(name));
                 }

@@ -1,0 +1,189 @@
+package dev.cordon.trusted.mapping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cordon.protocol.task.JobPlan;
+import dev.cordon.runtime.JobFailedException;
+import dev.cordon.trusted.mapping.AvroJobs.Format;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericRecordBuilder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A mapper that could tell the stand-ins from Avro's objects gets its own reader. */
+class AvroStandInLimitsTest {
+    private static final int ROW_COUNT = 60;
+
+    private static final Schema VISIT = new Schema.Parser().parse("""
+            {"type": "record", "name": "Visit", "namespace": "ward", "fields": [
+              {"name": "unit", "type": ["null", "string"]},
+              {"name": "kind", "type": {"type": "enum", "name": "Kind", "symbols": ["old", "new"]}},
+              {"name": "scan", "type": "bytes"},
+              {"name": "words", "type": {"type": "array", "items": "string"}},
+              {"name": "tags", "type": {"type": "map", "values": "string"}}]}
+            """);
+
+    /** It mentions no class of Avro. */
+    private static final String BUFFER_HELPER = """
+            static class Buffers {
+                static int incrementFirstByte(ByteBuffer buffer) { return ++buffer.array()[0]; }
+            }
+            """;
+
+    @TempDir
+    static Path directory;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            emit(context, 1, record.get("words").getClass().getSimpleName());                           | uses the class
+            context.getCounter("types", record.get("kind").getClass().getName()).increment(1);          | uses the class
+            emit(context, 1, Optional.of(record.get("kind")).map(Object::getClass).get().getName());    | uses the class
+            emit(context, 1, record.get("tags") instanceof HashMap);                                    | tests or names
+            emit(context, 1, GenericRecord.class.getName());                                            | tests or names
+            try { record.get("unit").toString(); } catch (Exception e) { emit(context, 1, e.getMessage()); } | uses the message
+            try { emit(context, 1, (String) record.get("unit")); } catch (ClassCastException e) {}      | catches a ClassCastException
+            """)
+    void observationOfClassKeepsTheOwnReader(String mapBody, String reason) throws Exception {
+        JobPlan plan = createJob(Format.AVRO, List.of(), mapBody).plan();
+
+        assertThat(plan.hasBlocks()).isFalse();
+        assertThat(plan.getExplanation().getReasons(0).getMessage()).contains(reason);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                """
+                try {
+                    emit(context, 1, record.get("unit").toString());
+                } catch (Exception e) {
+                    System.err.println("No unit: " + e.getMessage());
+                    context.getCounter(getClass().getSimpleName(), e.getClass().getSimpleName()).increment(1);
+                }
+                """,
+                "List<Utf8> words = (List<Utf8>) record.get(\"words\"); Collections.sort(words); emit(context, 1, words);"
+            })
+    void loggedMessageAndSortedArrayRunOutside(String mapBody) throws Exception {
+        RecordJob job = createJob(Format.AVRO, List.of(), mapBody);
+
+        job.assertExact();
+
+        assertThat(job.rowsMappedUntrusted).isGreaterThan(ROW_COUNT / 2);
+    }
+
+    /** The job then restarts with its own reader. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "words.add(words.get(0)); emit(context, 1, words);",
+                "words.set(words.size() - 1, words.get(0)); emit(context, 1, words);",
+                "emit(context, 1, record.get(\"scan\"));"
+            })
+    void dependenceOnReusedObjectFailsTheBlock(String statements) throws Exception {
+        RecordJob job = createJob(
+                Format.AVRO, List.of(), "List<Object> words = (List<Object>) record.get(\"words\");" + statements);
+
+        assertThatThrownBy(job::assertExact).isInstanceOf(JobFailedException.class);
+    }
+
+    @Test
+    void helperThatChangesSharedBufferFailsTheBlock() throws Exception {
+        RecordJob job = createJob(
+                Format.PARQUET,
+                List.of(),
+                "emit(context, 1, Buffers.incrementFirstByte((ByteBuffer) record.get(\"scan\")));");
+
+        assertThatThrownBy(job::assertExact).isInstanceOf(JobFailedException.class);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void generatedRecordInUnionFailsTheBlock(Format format) throws Exception {
+        Schema event = new Schema.Parser().parse("""
+                {"type": "record", "name": "Event", "namespace": "ward", "fields": [{"name": "detail", "type": [
+                  {"type": "record", "name": "Admit", "fields": [{"name": "bed", "type": "int"}]},
+                  {"type": "record", "name": "Leave", "fields": [{"name": "day", "type": "int"}]}]}]}
+                """);
+        Object leave = new GenericRecordBuilder(
+                        event.getField("detail").schema().getTypes().getLast())
+                .set("day", 3)
+                .build();
+        Path file = AvroJobs.writeFile(
+                directory,
+                format,
+                event,
+                List.of(new GenericRecordBuilder(event).set("detail", leave).build()),
+                false);
+        RecordJob job = createJob(
+                format,
+                file,
+                List.of(AvroJobs.generateClasses(directory, event)),
+                "try { ward.Admit admit = (ward.Admit) record.get(0); emit(context, 1, 2); } catch (Exception e) {}");
+
+        assertThatThrownBy(job::assertExact).isInstanceOf(JobFailedException.class);
+    }
+
+    @Test
+    void enumWithReservedWordKeepsTheOwnReader() throws Exception {
+        JobPlan plan = createJob(
+                        Format.AVRO,
+                        List.of(AvroJobs.generateClasses(directory, VISIT)),
+                        "try { emit(context, 1, ((ward.Visit) record).getKind()); } catch (Exception e) {}")
+                .plan();
+
+        assertThat(plan.hasBlocks()).isFalse();
+        assertThat(plan.getExplanation().getReasons(0).getMessage()).contains("reserved word");
+    }
+
+    private static RecordJob createJob(Format format, List<Path> classes, String mapBody) throws IOException {
+        List<Object> visits = IntStream.range(0, ROW_COUNT)
+                .mapToObj(AvroStandInLimitsTest::createVisit)
+                .toList();
+        return createJob(format, AvroJobs.writeFile(directory, format, VISIT, visits, false), classes, mapBody);
+    }
+
+    private static RecordJob createJob(Format format, Path file, List<Path> classes, String mapBody)
+            throws IOException {
+        RecordJob job = new RecordJob(
+                AvroJobs.addLibraries(
+                        AvroJobs.compileMapper(
+                                directory,
+                                classes,
+                                "GenericRecord",
+                                mapBody.contains("Buffers") ? BUFFER_HELPER : "",
+                                mapBody),
+                        AvroJobs.AVRO_VERSION,
+                        AvroJobs.PARQUET_VERSION),
+                format.inputFormat,
+                file,
+                "format: " + format.name().toLowerCase(Locale.ROOT) + "\ndefault: public");
+        job.settings.put("avro.serialization.data.model", "org.apache.avro.specific.SpecificData");
+        return job;
+    }
+
+    private static Object createVisit(int index) {
+        return new GenericRecordBuilder(VISIT)
+                .set("unit", index % 5 == 0 ? null : "north")
+                .set(
+                        "kind",
+                        new GenericData.EnumSymbol(VISIT.getField("kind").schema(), index % 2 == 0 ? "old" : "new"))
+                .set("scan", ByteBuffer.wrap("abcdefg".substring(index % 3).getBytes(StandardCharsets.UTF_8)))
+                .set("words", List.of("w" + index, "b" + index, "k" + index).subList(0, 1 + index % 3))
+                .set("tags", Map.of("site", "arm"))
+                .build();
+    }
+}
