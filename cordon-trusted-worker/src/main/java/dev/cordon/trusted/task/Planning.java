@@ -39,6 +39,7 @@ final class Planning extends Task {
     private final JobPlanner planner;
     private final JarCache.Entry jars;
     private final KeptPlan kept;
+    private final AnalysisTimeouts timeouts;
     private final long receivedNanos = System.nanoTime();
     private final PlanFinished.Builder finished = PlanFinished.newBuilder();
     private volatile boolean hasLongAnalysis;
@@ -47,7 +48,12 @@ final class Planning extends Task {
     record KeptPlan(String submissionId, AtomicReference<@Nullable JobPlan> plan) {}
 
     /** @param plansByJobId the plans that this worker has made for jobs that are not released */
-    Planning(TaskServices services, PlanTask message, JobPlanner planner, Map<Long, KeptPlan> plansByJobId) {
+    Planning(
+            TaskServices services,
+            PlanTask message,
+            JobPlanner planner,
+            Map<Long, KeptPlan> plansByJobId,
+            AnalysisTimeouts timeouts) {
         String submissionId = message.getSpec().getSubmissionId();
         KeptPlan created = new KeptPlan(submissionId, new AtomicReference<>());
         // The entry is added now, so that a release during the analysis removes it.
@@ -59,6 +65,7 @@ final class Planning extends Task {
                         (earlier, _) -> earlier.submissionId.equals(submissionId) ? earlier : created);
         this.message = message;
         this.planner = planner;
+        this.timeouts = timeouts;
         files = services.files();
         jars = services.jars().acquireJars(message.getSpec());
     }
@@ -81,8 +88,9 @@ final class Planning extends Task {
     @Override
     public void prepare() {
         try {
-            hasLongAnalysis = planner.usesApprovedLibrary(jars.getCode(), createConfiguration())
-                    || message.getSpec().getIndependentLibraries();
+            hasLongAnalysis = (planner.usesApprovedLibrary(jars.getCode(), createConfiguration())
+                            || message.getSpec().getIndependentLibraries())
+                    && !timeouts.containsJob(message.getSpec(), jars.getCode());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (IllegalArgumentException | IllegalStateException | IndexOutOfBoundsException _) {
@@ -158,6 +166,9 @@ final class Planning extends Task {
 
     @Override
     public WorkerEvent complete(@Nullable TaskFailure failure) {
+        if (hasLongAnalysis && failure != null && failure.getKind() == FailureKind.FAILURE_KIND_ANALYSIS_TIMEOUT) {
+            timeouts.addJob(message.getSpec(), jars.getCode());
+        }
         jars.close();
         if (failure != null) {
             finished.setFailure(failure);

@@ -52,6 +52,7 @@ public final class TaskRunner implements AutoCloseable {
     private final VerdictStore verdicts;
     private final StoredParserVerdicts parserVerdicts;
     private final Map<Long, Planning.KeptPlan> plansByJobId = new ConcurrentHashMap<>();
+    private final AnalysisTimeouts analysisTimeouts = new AnalysisTimeouts();
     private final long incarnation = ThreadLocalRandom.current().nextLong();
     private BooleanSupplier isDiskStalled = () -> false;
     private long lastNeededNanos = System.nanoTime();
@@ -174,7 +175,8 @@ public final class TaskRunner implements AutoCloseable {
             plansByJobId.remove(command.getReleaseJobId());
         }
         if (command.hasPlan()) {
-            host.queue.submit(new Planning(services, command.getPlan(), planner, plansByJobId), sender);
+            host.queue.submit(
+                    new Planning(services, command.getPlan(), planner, plansByJobId, analysisTimeouts), sender);
         } else if (!processes.forwardCommand(command, host.jobs, sender)) {
             host.handleCommand(command, sender);
             processes.stopReleasedJobs(host.jobs);

@@ -2,6 +2,7 @@ package dev.cordon.trusted.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.JobPlan.MapStrategyCase;
@@ -30,6 +31,7 @@ class PlanningFallbackTest {
     private final TaskQueue queue = new TaskQueue(1, null);
     private final CompletableFuture<Boolean> started = new CompletableFuture<>();
     private final CompletableFuture<Boolean> released = new CompletableFuture<>();
+    private final AnalysisTimeouts timeouts = new AnalysisTimeouts();
     private Transport transport;
     private JobHost host;
 
@@ -80,9 +82,40 @@ class PlanningFallbackTest {
                 .isEqualTo(FailureKind.FAILURE_KIND_ANALYSIS_TIMEOUT);
     }
 
+    @Test
+    void jobGetsTheLongTimeoutOnlyUntilItHasExceededIt() throws InterruptedException {
+        Planning first = createDeclaredPlanning(1);
+        queue.submit(first, answers::add);
+        started.join();
+        assertThat(first.hasLongAnalysis()).isTrue();
+        queue.abandonStuckTasks(0);
+        queue.abandonStuckTasks(TaskQueue.ANALYSIS_TIMEOUT.toNanos() + 1);
+        assertThat(answers.take().getPlanFinished().getFailure().getKind())
+                .isEqualTo(FailureKind.FAILURE_KIND_ANALYSIS_TIMEOUT);
+
+        Planning second = createDeclaredPlanning(2);
+        second.prepare();
+        assertThat(second.hasLongAnalysis()).isFalse();
+        second.complete(null);
+    }
+
+    private Planning createDeclaredPlanning(long taskId) {
+        PlanTask message = PlanTask.newBuilder()
+                .setTaskId(taskId)
+                .setJobId(taskId)
+                .setSpec(JobSpec.newBuilder().setIndependentLibraries(true))
+                .build();
+        JobPlanner planner = (_, _, _, _, _, _) -> {
+            started.complete(true);
+            released.join();
+            return JobPlan.getDefaultInstance();
+        };
+        return new Planning(host.services, message, planner, new HashMap<>(), timeouts);
+    }
+
     private void submitPlan(long taskId, JobPlanner planner) {
         PlanTask message =
                 PlanTask.newBuilder().setTaskId(taskId).setJobId(taskId).build();
-        queue.submit(new Planning(host.services, message, planner, new HashMap<>()), answers::add);
+        queue.submit(new Planning(host.services, message, planner, new HashMap<>(), timeouts), answers::add);
     }
 }
