@@ -6,6 +6,7 @@ import dev.cordon.bytecode.JobMethod;
 import dev.cordon.bytecode.LibraryRules;
 import dev.cordon.protocol.untrusted.ClassFile;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.AnnotationVisitor;
@@ -277,8 +279,10 @@ public final class ClassClosure {
             }
         }
         if (isExposed && node.recordComponents != null) {
-            node.recordComponents.forEach(component ->
-                    writer.visitRecordComponent(component.name, component.descriptor, component.signature));
+            node.recordComponents.forEach(component -> copyAnnotations(
+                    component.visibleAnnotations,
+                    writer.visitRecordComponent(component.name, component.descriptor, component.signature)
+                            ::visitAnnotation));
         }
         for (FieldNode field : node.fields) {
             if (isExposed) {
@@ -306,6 +310,25 @@ public final class ClassClosure {
         }
     }
 
+    private static void copyMetadata(MethodNode method, MethodVisitor output) {
+        if (method.parameters != null) {
+            method.parameters.forEach(parameter -> parameter.accept(output));
+        }
+        if (method.annotationDefault != null) {
+            AnnotationNode holder = new AnnotationNode("");
+            holder.values = Arrays.asList(null, method.annotationDefault);
+            holder.accept(output.visitAnnotationDefault());
+        }
+        copyAnnotations(method.visibleAnnotations, output::visitAnnotation);
+        if (method.visibleParameterAnnotations != null) {
+            output.visitAnnotableParameterCount(method.visibleAnnotableParameterCount, true);
+            IntStream.range(0, method.visibleParameterAnnotations.length)
+                    .forEach(index -> copyAnnotations(
+                            method.visibleParameterAnnotations[index],
+                            (descriptor, isVisible) -> output.visitParameterAnnotation(index, descriptor, isVisible)));
+        }
+    }
+
     private static void writeMethod(ClassWriter writer, MethodNode method, boolean isReached, boolean isExposed) {
         MethodVisitor output = writer.visitMethod(
                 method.access & ~Opcodes.ACC_NATIVE,
@@ -314,7 +337,7 @@ public final class ClassClosure {
                 isExposed ? method.signature : null,
                 null);
         if (isExposed) {
-            copyAnnotations(method.visibleAnnotations, output::visitAnnotation);
+            copyMetadata(method, output);
         }
         if ((method.access & Opcodes.ACC_ABSTRACT) != 0) {
             return;

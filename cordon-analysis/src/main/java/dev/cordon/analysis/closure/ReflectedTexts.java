@@ -1,6 +1,7 @@
 package dev.cordon.analysis.closure;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -9,10 +10,11 @@ import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AnnotationNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /** Lists what reflection shows of a class, apart from its name. */
-final class ReflectedTexts {
+public final class ReflectedTexts {
     private ReflectedTexts() {}
 
     static Stream<String> listMemberNames(ClassNode node) {
@@ -25,15 +27,35 @@ final class ReflectedTexts {
                         .map(method -> method.name));
     }
 
-    /** The names of elements and their values in the visible annotations, and the names of type parameters. */
+    /** The texts of {@link #listValues}, and the names of parameters and type parameters. */
     static Stream<String> listMetadataTexts(ClassNode node) {
+        List<@Nullable Object> names = new ArrayList<>(listTypeParameters(node.signature));
+        for (MethodNode method : node.methods) {
+            names.add(listTypeParameters(method.signature));
+            if (method.parameters != null) {
+                method.parameters.forEach(parameter -> names.add(parameter.name));
+            }
+        }
+        return Stream.concat(listTexts(names), listValues(node));
+    }
+
+    /** The values of constant fields, and the names of elements and their values in the visible annotations. */
+    public static Stream<String> listValues(ClassNode node) {
         List<@Nullable Object> sources = new ArrayList<>();
         sources.add(node.visibleAnnotations);
-        sources.add(listTypeParameters(node.signature));
-        node.fields.forEach(field -> sources.add(field.visibleAnnotations));
+        for (FieldNode field : node.fields) {
+            sources.add(field.visibleAnnotations);
+            sources.add(field.value);
+        }
+        if (node.recordComponents != null) {
+            node.recordComponents.forEach(component -> sources.add(component.visibleAnnotations));
+        }
         for (MethodNode method : node.methods) {
             sources.add(method.visibleAnnotations);
-            sources.add(listTypeParameters(method.signature));
+            sources.add(method.annotationDefault);
+            if (method.visibleParameterAnnotations != null) {
+                Collections.addAll(sources, method.visibleParameterAnnotations);
+            }
         }
         return listTexts(sources);
     }

@@ -1,7 +1,9 @@
 package dev.cordon.analysis.mapper;
 
+import dev.cordon.analysis.LibraryCode;
 import dev.cordon.analysis.mapper.HeapObject.Trait;
 import dev.cordon.analysis.mapper.PointsToAnalysis.Call;
+import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.bytecode.JobField;
 import dev.cordon.bytecode.JobMethod;
 import dev.cordon.bytecode.LibraryRules;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -29,6 +32,7 @@ import org.objectweb.asm.tree.MethodNode;
  */
 final class DeclaredCalls {
     private static final Pattern GETTER_NAME = Pattern.compile("(get|is)\\p{Lu}.*");
+    private static final Pattern TYPE_NAME = Pattern.compile("L([^;<:]+)[;<]");
     private static final String SUGGESTION = "leave aggregation to the reducer";
 
     private final PointsToAnalysis analysis;
@@ -41,6 +45,10 @@ final class DeclaredCalls {
     private final Set<Site> sites = new LinkedHashSet<>();
     private final Set<Site> unresolvedCasts = new LinkedHashSet<>();
     private final Set<String> exposedClassNames = new TreeSet<>();
+    /** The job's classes that {@code getClass} may return, which the analysis does not tell from {@code Object.class}. */
+    private final Set<String> computedClassNames = new HashSet<>();
+
+    private final Set<String> passedClassNames = new HashSet<>();
     private final Site staticsEntry = PointsToAnalysis.createEntry(Phase.STATIC, "library");
     private boolean callsJackson;
 
@@ -55,6 +63,10 @@ final class DeclaredCalls {
     boolean coversField(FieldInsnNode access) {
         return analysis.hierarchy.findField(access.owner, access.name) instanceof JobField field
                 && coversClass(field.owner());
+    }
+
+    void addClassLookup(ValueSet receiver) {
+        receiver.getObjects().forEach(object -> computedClassNames.add(object.getExactType()));
     }
 
     ValueSet call(Site site, Call call) {
@@ -132,6 +144,10 @@ final class DeclaredCalls {
         }
         Findings findings = analysis.findings;
         findings.hasMutableStatics = true;
+        if (passedClassNames.contains(ClassHierarchy.OBJECT)) {
+            passedClassNames.addAll(computedClassNames);
+        }
+        passedClassNames.forEach(this::exposeType);
         unresolvedCasts.forEach(site -> findings.reject(
                 site, "a library creates an object of the job's by reflection", "create the object in the mapper"));
         for (Site site : Site.collectSites(List.of(cleanup))) {
@@ -172,7 +188,7 @@ final class DeclaredCalls {
     private Set<HeapObject> inspectObjects(Site site, List<ValueSet> operands) {
         Set<HeapObject> reached = new LinkedHashSet<>();
         for (List<ValueSet> pending = operands; !pending.isEmpty(); ) {
-            pending.forEach(values -> checkHandles(site, values));
+            pending.forEach(values -> inspectValues(site, values));
             List<ValueSet> members = new ArrayList<>();
             for (HeapObject object : analysis.library.readDeeply(site, pending)) {
                 if (reached.add(object)) {
@@ -186,7 +202,7 @@ final class DeclaredCalls {
 
     private void inspectObject(Site site, HeapObject object, List<ValueSet> members) {
         analysis.read(site, object.getLocation(HeapObject.CAPACITY));
-        checkHandles(site, object.getLocation(HeapObject.CONTENT).values);
+        inspectValues(site, object.getLocation(HeapObject.CONTENT).values);
         if (site.getPhase() == Phase.RECORD && object.site.getPhase().outlivesRecord()) {
             recordOperands.add(object);
         }
@@ -210,7 +226,7 @@ final class DeclaredCalls {
         }
         for (String type : analysis.hierarchy.getSupertypes(object.type)) {
             if (analysis.hierarchy.isJobClass(type) && analysis.hierarchy.findClass(type) instanceof ClassNode node) {
-                exposedClassNames.add(type);
+                exposeClass(node);
                 for (MethodNode method : node.methods) {
                     if (isGetter(node, method)
                             && analysis.hierarchy.selectMethod(object.type, type, method.name, method.desc)
@@ -223,7 +239,38 @@ final class DeclaredCalls {
         }
     }
 
-    private void checkHandles(Site site, ValueSet values) {
+    private void exposeType(String name) {
+        for (String type :
+                analysis.hierarchy.isJobClass(name) ? analysis.hierarchy.getSupertypes(name) : Set.<String>of()) {
+            if (analysis.hierarchy.isJobClass(type)
+                    && LibraryCode.isDeclarable(type)
+                    && analysis.hierarchy.findClass(type) instanceof ClassNode node) {
+                exposeClass(node);
+            }
+        }
+    }
+
+    /** A library that derives a schema also inspects the declared types of the class's properties. */
+    private void exposeClass(ClassNode node) {
+        if (!exposedClassNames.add(node.name)) {
+            return;
+        }
+        StringBuilder signatures = new StringBuilder(Objects.requireNonNullElse(node.signature, ""));
+        node.fields.stream()
+                .filter(field -> (field.access & (Opcodes.ACC_STATIC | Opcodes.ACC_SYNTHETIC)) == 0)
+                .forEach(field -> signatures.append(Objects.requireNonNullElse(field.signature, field.desc)));
+        node.methods.stream()
+                .filter(method -> isGetter(node, method))
+                .forEach(method -> signatures.append(Objects.requireNonNullElse(method.signature, method.desc)));
+        TYPE_NAME.matcher(signatures).results().forEach(match -> exposeType(match.group(1)));
+    }
+
+    private void inspectValues(Site site, ValueSet values) {
+        for (Referent referent : values.referents()) {
+            if (referent instanceof Referent.Constant(Type type)) {
+                passedClassNames.add((type.getSort() == Type.ARRAY ? type.getElementType() : type).getInternalName());
+            }
+        }
         if (FrameworkCalls.getHandles(values).stream().anyMatch(handle -> handle != Referent.Opaque.IDENTITY_HASHED)) {
             analysis.findings.reject(
                     site,

@@ -72,6 +72,9 @@ final class LibraryCalls {
             return ValueSet.UNKNOWN;
         }
         analysis.findings.recordObjectMapperCall(site, call);
+        if (call.name().equals("getClass") && call.hasReceiver()) {
+            analysis.declared.addClassLookup(call.arguments().getFirst());
+        }
         if (call.owner().equals("java/lang/ThreadLocal")) {
             return callThreadLocal(site, call);
         }

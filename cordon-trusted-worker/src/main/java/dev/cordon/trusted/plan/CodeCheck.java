@@ -189,11 +189,10 @@ final class CodeCheck {
         List<LabeledConstant> matches = new ArrayList<>(redactor.getLabeledConstants());
         redactor.listKeptNames()
                 .forEach((name, position) -> matches.add(new LabeledConstant(
-                        findWords(
-                                dictionary,
-                                stage.filters(),
-                                CAMEL_CASE.matcher(name).replaceAll(" "),
-                                false),
+                        Stream.of(name, CAMEL_CASE.matcher(name).replaceAll(" "))
+                                .flatMap(text -> findWords(dictionary, stage.filters(), text, false).stream())
+                                .distinct()
+                                .toList(),
                         position,
                         true,
                         "")));

@@ -59,6 +59,9 @@ class DeclaredLibrariesTest {
                 %s
                 public Object apply(String text, int id) throws Exception { %s }
 
+                @java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME)
+                public @interface Rule { String value(); }
+
                 public static String describe(Object bean) throws Exception {
                     var field = bean.getClass().getDeclaredFields()[0];
                     field.setAccessible(true);
@@ -255,7 +258,8 @@ class DeclaredLibrariesTest {
             strings = {
                 "String mrn7000001;",
                 "@Deprecated(since = \"MRN7000001\") String value;",
-                "<MRN7000001> void run() {} String value;"
+                "<MRN7000001> void run() {} String value;",
+                "void run(@org.example.tools.Tool.Rule(\"MRN7000001\") int id) {} String value;"
             })
     void reflectedNamesAreChecked(String member) throws Exception {
         addTool("", "return null;");
@@ -284,6 +288,48 @@ class DeclaredLibrariesTest {
         assertThat(SourceJob.readSentText(plan)).doesNotContain("OPRQ7");
     }
 
+    /** Each has a class {@code Bean}, an expression of its {@code Class}, what the library reads of {@code type}, and the result. */
+    static Stream<Arguments> listInspectedTypes() {
+        return Stream.of(
+                Arguments.of("class Bean { int age; }", "Bean.class", "type.getDeclaredFields()[0].getName()", "age"),
+                Arguments.of(
+                        "class Bean { int age; }",
+                        "new Bean().getClass()",
+                        "type.getDeclaredFields()[0].getName()",
+                        "age"),
+                Arguments.of(
+                        "class Bean { Part part; } static class Part { int age; }",
+                        "Bean.class",
+                        "type.getDeclaredFields()[0].getType().getDeclaredFields()[0].getName()",
+                        "age"),
+                Arguments.of(
+                        "class Bean { Bean(@Tool.Rule(\"adult\") int age) {} }",
+                        "Bean.class",
+                        "((Rule) type.getDeclaredConstructors()[0].getParameterAnnotations()[0][0]).value()",
+                        "adult"),
+                Arguments.of(
+                        "record Bean(@Tool.Rule(\"adult\") int age) {}",
+                        "Bean.class",
+                        "type.getRecordComponents()[0].getAnnotation(Rule.class).value()",
+                        "adult"),
+                Arguments.of(
+                        "@interface Bean { String group() default \"adult\"; }",
+                        "Bean.class",
+                        "type.getDeclaredMethods()[0].getDefaultValue()",
+                        "adult"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listInspectedTypes")
+    void inspectedTypeKeepsItsMetadata(String bean, String type, String inspection, String expected) throws Exception {
+        addTool("public static String inspect(Class<?> type) { return \"\" + " + inspection + "; }", "return null;");
+        job.addMapper(
+                "/visits",
+                qualifyTool("static " + bean),
+                qualifyTool("if (fields[1].equals(\"900\")) count(context, Tool.inspect(" + type + "));"));
+        assertThat(job.mapOutside(job.plan(), 0)).isEqualTo(new SourceJob.Outcome(0, Map.of(expected, 1L)));
+    }
+
     @Test
     void unapprovedLibraryIsNotDeclared() throws Exception {
         job.addJar(compileTool("", "return System.getProperties().size();"));
@@ -292,6 +338,10 @@ class DeclaredLibrariesTest {
         assertThat(plan.hasUntrustedCode()).isFalse();
         assertThat(plan.getExplanation().getUnapprovedCodeList())
                 .containsExactly("the jar of the package org.example.tools");
+    }
+
+    private static String qualifyTool(String source) {
+        return source.replace("Tool", "org.example.tools.Tool");
     }
 
     private Map<String, byte[]> compileTool(String members, String body) throws IOException {
