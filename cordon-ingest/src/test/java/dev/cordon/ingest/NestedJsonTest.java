@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Policies name the members of nested JSON Lines by dotted path. Records are written with single quotes. */
@@ -125,14 +126,15 @@ class NestedJsonTest {
 
     @Test
     void labeledNameCountsUnlessManySubjectsHaveItUnlabeled() throws IOException {
-        String policy = "{format: jsonl, subject: id, columns: {id: sensitive, owner: sensitive, site: public}}";
-        String record = "{'id':'P7%d','owner':{'reference':'Ng'},'site':{'reference':'East'}}\n";
+        String policy =
+                "{format: jsonl, subject: id, columns: {id: sensitive, owner: sensitive, site: public, a.b: sensitive}}";
+        String record = "{'id':'P7%d','a':{'b':0},'owner':{'reference':'Ng'},'site':{'reference':'East'}}\n";
 
         assertThat(sanitize(
                         policy,
                         IntStream.range(0, 8).mapToObj(record::formatted).collect(Collectors.joining())))
-                .containsOnly("#|#|{'reference':'East'}");
-        assertThat(sanitize(policy, record.formatted(1).repeat(8))).containsOnly("#|#|#");
+                .containsOnly("#|#|{'reference':'East'}|#|#");
+        assertThat(sanitize(policy, record.formatted(1).repeat(8))).containsOnly("#|#|#|#|#");
     }
 
     @Test
@@ -143,6 +145,37 @@ class NestedJsonTest {
                 {'code':{'text':'Flu','system':{'v':2}},'a':{'b':1,'c':'Okonkwo'}}
                 {'data':{'code':{'text':'Gout'}}}
                 """)).containsExactly("{|#|{'v':2}|{|1|");
+    }
+
+    /** The records of a case are separated by '~'. A further record must leave. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            columns: {v: public, a.b: sensitive}                       | {'a.b':1,'v':{'head':'Okonkwo'}}
+            columns: {v: public, v.id: sensitive, x: sensitive, n: scan} | {'v':{'id':1,'Okonkwo':1},'x':{'Okonkwo':2},'n':'met Okonkwo'}
+            label_column: l, columns: {v: public, v.id: sensitive, n: scan} | {'v':{'id':1,'Okonkwo':1},'l':'v'}~{'n':'met Okonkwo'}
+            label_column: l, columns: {v: public, v.id: sensitive, n: scan} | {'v':{'Okonkwo':1}}~{'v':{'id':1,'Okonkwo':1},'l':'v','n':'met Okonkwo'}
+            domains: {v: [ICU]}, columns: {v: public, a.b: sensitive}  | {'a':{'b':1},'v':{'Okonkwo':'ICU'}}~{'v':[{'Okonkwo':null}]}
+            match_words: [a.name], columns: {v: public}                | {'a':{'name':'Okonkwo'},'v':1}
+            label_column: a.label_list, columns: {v: public}           | {'a':{'label_list':''}}~{'a':{'labelList':'v'},'v':'Okonkwo'}
+            columns: {a: public, a.b: sensitive}                       | {'a':{'b':1,'b.c':'Okonkwo'}}
+            columns: {a: public, a.b: sensitive, n: scan}              | {'a.b':1,'a':{'b':'Okonkwo'}}~{'n':'met Okonkwo'}
+            """)
+    void valueThatNoListedPathReleasesStaysInside(String keys, String records) throws IOException {
+        List<String> rows = sanitize(
+                "{format: jsonl, default: public, " + keys + "}", records.replace('~', '\n') + "\n{'z':'kept'}\n");
+
+        assertThat(rows).noneMatch(row -> row.contains("Okonkwo"));
+        assertThat(rows.getLast()).contains("kept");
+    }
+
+    @Test
+    void labeledNameAddsNoColumn() throws IOException {
+        String policy = "{format: jsonl, label_column: labels, columns: {v: public, v.id: sensitive}}";
+        String records = "{'v':{'id':1,'unit':'mg'}}\n{'v':{%s},'labels':'v'}\n";
+
+        assertThat(sanitize(policy, records.formatted(""))).containsExactly("{|#|'mg'|#", "#|#|#|#");
+        assertThat(Blocks.listSanitizedIds(ingest(policy, records.formatted("'salem':1"))))
+                .isEqualTo(Blocks.listSanitizedIds(ingest(policy, records.formatted(""))));
     }
 
     @Test

@@ -116,6 +116,16 @@ public record Policy(
                 && paths.stream().map(Policy::normalizeName).anyMatch(columns::containsKey);
     }
 
+    /** As {@link #getNestedClass}, for a member of JSON Lines. The default applies only at the top. */
+    public ColumnClass getMemberClass(List<String> paths) {
+        return paths.size() == 1 || releasesMembers(paths) ? getNestedClass(paths) : ColumnClass.COLUMN_CLASS_SENSITIVE;
+    }
+
+    /** Whether the policy names a path below the normalized {@code path}. */
+    public boolean namesMemberOf(String path) {
+        return listNamedColumns().stream().anyMatch(name -> name.startsWith(path + "."));
+    }
+
     /** Refuses a class for the last of {@code paths} that a sensitive field above it overrides. */
     public void verifyNestedClass(List<String> paths) throws InvalidInputException {
         String path = normalizeName(paths.getLast());

@@ -152,16 +152,20 @@ final class HeaderReader {
     }
 
     private Header bindMembers() throws InvalidInputException {
-        List<TableColumn> columns =
-                new JsonColumns(policy, new LineParser(head, start, head.length, encoding)).listColumns();
-        Table.Builder table = createTable(
-                        columns.stream().map(TableColumn::getName).toList(), "", 0)
-                .clearColumns()
-                .addAllColumns(columns);
-        Schema schema = new Schema(table.build(), policy);
-        table.addAllCommonNames(
-                JsonColumns.findCommonNames(schema, new JsonLinesParser(head, start, head.length, schema)));
+        JsonColumns members = new JsonColumns(policy, new LineParser(head, start, head.length, encoding));
+        Schema sampled = createMemberSchema(members.listColumns(Set.of()));
+        Schema schema = createMemberSchema(members.listColumns(
+                JsonColumns.findLabeledPaths(sampled, new JsonLinesParser(head, start, head.length, sampled))));
+        Table.Builder table = schema.getTable().toBuilder()
+                .addAllCommonNames(
+                        JsonColumns.findCommonNames(schema, new JsonLinesParser(head, start, head.length, schema)));
         return new Header(new Schema(table.build(), policy), start);
+    }
+
+    private Schema createMemberSchema(List<TableColumn> columns) throws InvalidInputException {
+        List<String> names = columns.stream().map(TableColumn::getName).toList();
+        return new Schema(
+                createTable(names, "", 0).clearColumns().addAllColumns(columns).build(), policy);
     }
 
     private Header bindTypedHeader(TypedHeader header) throws InvalidInputException {

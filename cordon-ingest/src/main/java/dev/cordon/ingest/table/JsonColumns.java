@@ -13,10 +13,12 @@ import dev.cordon.ingest.policy.Policy;
 import dev.cordon.protocol.files.TableColumn;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +36,8 @@ public final class JsonColumns {
 
     private final Policy policy;
     private final Member sample = new Member("");
-    private final Member root = new Member("");
     private final List<TableColumn> columns = new ArrayList<>();
+    private Set<String> labeledPaths = Set.of();
 
     /** @param children by normalized name */
     private record Member(String name, Map<String, Member> children) {
@@ -110,6 +112,20 @@ public final class JsonColumns {
                 .toList();
     }
 
+    /** The sampled members that the first records have only within labeled values, so that they must not be columns. */
+    static Set<String> findLabeledPaths(Schema schema, JsonLinesParser records) {
+        BitSet members = new BitSet();
+        schema.listSampledMembers().forEach(members::set);
+        for (int count = 0; count < SAMPLE_RECORDS && !members.isEmpty() && records.parseNextRecord(); count++) {
+            if (records.getStatus() == RecordParser.Status.WELL_FORMED) {
+                records.listUnlabeledMembers().forEach(members::clear);
+            }
+        }
+        return members.stream()
+                .mapToObj(index -> schema.getColumn(index).name())
+                .collect(Collectors.toSet());
+    }
+
     private static void readMembers(JsonParser parser, Member parent, int depth) throws IOException {
         if (depth == MAX_DEPTH) {
             parser.skipChildren();
@@ -130,9 +146,12 @@ public final class JsonColumns {
         source.children().values().forEach(child -> mergeMembers(child, target.addChild(child.name())));
     }
 
-    /** Returns the columns, each before those within it. */
-    List<TableColumn> listColumns() throws InvalidInputException {
+    /** Returns the columns other than the nested {@code excludedPaths}, each before those within it. */
+    List<TableColumn> listColumns(Set<String> excludedPaths) throws InvalidInputException {
         verifyPresence();
+        labeledPaths = excludedPaths;
+        columns.clear();
+        Member root = new Member("");
         for (String path : policy.listNamedColumns()) {
             List<String> names = findNames(sample, path);
             Member member = root;
@@ -144,7 +163,7 @@ public final class JsonColumns {
             }
         }
         addColumns(root, sample, List.of());
-        return columns;
+        return List.copyOf(columns);
     }
 
     private void verifyPresence() throws InvalidInputException {
@@ -166,9 +185,7 @@ public final class JsonColumns {
         Set<String> named = policy.listNamedColumns();
         return parent.children().entrySet().stream().allMatch(child -> {
             String path = prefix + child.getKey();
-            return named.stream().anyMatch(name -> name.startsWith(path + "."))
-                    ? namesAllMembers(child.getValue(), path + ".")
-                    : named.contains(path);
+            return policy.namesMemberOf(path) ? namesAllMembers(child.getValue(), path + ".") : named.contains(path);
         });
     }
 
@@ -189,8 +206,18 @@ public final class JsonColumns {
 
     /** Returns whether a value within {@code parent} may leave. */
     private boolean addColumns(Member parent, Member sampled, List<String> parentPaths) throws InvalidInputException {
-        if (parentPaths.isEmpty() || policy.releasesMembers(parentPaths)) {
-            addSampledMembers(parent, sampled);
+        if (parentPaths.isEmpty()) {
+            addSampledMembers(parent, sampled, _ -> true);
+        } else if (policy.releasesMembers(parentPaths)) {
+            Set<String> listedNames = Set.copyOf(parent.children().keySet());
+            // A name with a period may spell a path below a listed member.
+            addSampledMembers(
+                    parent,
+                    sampled,
+                    name -> !labeledPaths.contains(Policy.normalizeName(parentPaths.getLast() + "." + name))
+                            && listedNames.stream()
+                                    .noneMatch(
+                                            listed -> Policy.normalizeName(name).startsWith(listed + ".")));
         }
         boolean mayLeave = false;
         for (Map.Entry<String, Member> entry : parent.children().entrySet()) {
@@ -203,7 +230,7 @@ public final class JsonColumns {
             TableColumn.Builder column = TableColumn.newBuilder()
                     .setName(path)
                     .setDepth(parentPaths.size())
-                    .setColumnClass(policy.getNestedClass(paths))
+                    .setColumnClass(policy.getMemberClass(paths))
                     .setHoldsLabels(Policy.normalizeName(path).equals(policy.labelColumn()));
             columns.add(column.build());
             if (!member.children().isEmpty()) {
@@ -221,7 +248,7 @@ public final class JsonColumns {
     }
 
     /** A member that differs from a listed one only in punctuation is no column. */
-    private static void addSampledMembers(Member parent, Member sampled) {
+    private static void addSampledMembers(Member parent, Member sampled, Predicate<String> isAllowed) {
         Set<String> listedNames = parent.children().keySet().stream()
                 .filter(sampled.children()::containsKey)
                 .map(Schema::simplifyName)
@@ -230,6 +257,7 @@ public final class JsonColumns {
                 .map(Member::name)
                 .filter(name ->
                         !listedNames.contains(Schema.simplifyName(name)) && name.indexOf(JsonMembers.SEPARATOR) < 0)
+                .filter(isAllowed)
                 .forEach(parent::addChild);
     }
 }

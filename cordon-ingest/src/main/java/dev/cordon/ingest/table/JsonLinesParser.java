@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One JSON object on each line. A field is a member's unescaped text, and is empty for a null or absent member. The
  * values of a member that is not a column, and those nested in a labeled field, are further fields, and sensitive. The
- * values nested in any other field are its entries. If only the policy's default would let them leave, the record counts
- * as misquoted.
+ * values nested in any other field are its entries. Unless the policy {@linkplain Schema#classifiesMembers classifies}
+ * them, the record counts as misquoted.
  */
 final class JsonLinesParser extends LineParser {
     static final JsonFactory JSON = new JsonFactory();
@@ -40,10 +41,15 @@ final class JsonLinesParser extends LineParser {
     private final List<Map<String, Integer>> childrenByName = new ArrayList<>();
 
     private final BitSet classifiesMembers = new BitSet();
+    private final int[] sampledMembers;
     /** For each column, the last object that had it. */
     private final long[] objectSerials;
 
     private long objectCount;
+    private long recordSerial;
+    /** Those of {@link #sampledMembers} that the record has, and does not label. */
+    private final BitSet unlabeledMembers = new BitSet();
+
     private final Map<Integer, List<String>> nestedValues = new TreeMap<>();
     private final SetMultimap<Integer, String> mapKeysByColumn = LinkedHashMultimap.create();
     private final SetMultimap<Integer, String> unlabeledNames = LinkedHashMultimap.create();
@@ -73,6 +79,7 @@ final class JsonLinesParser extends LineParser {
             memberNames[column] = schema.getMemberName(column);
             classifiesMembers.set(column, !schema.getColumn(column).isSensitive() && schema.classifiesMembers(column));
         }
+        sampledMembers = schema.listSampledMembers().toArray();
         for (int parent = -1; parent < memberNames.length; parent++) {
             Map<String, Integer> children = new HashMap<>();
             int nestedEnd = parent < 0 ? memberNames.length : schema.getNestedEnd(parent);
@@ -105,6 +112,8 @@ final class JsonLinesParser extends LineParser {
         nestedValues.clear();
         mapKeysByColumn.clear();
         unlabeledNames.clear();
+        unlabeledMembers.clear();
+        recordSerial = objectCount + 1;
         containerColumns.clear();
         repeatedTokens.clear();
         parentColumnsByField.clear();
@@ -142,8 +151,7 @@ final class JsonLinesParser extends LineParser {
         while (parser.nextToken() == JsonToken.FIELD_NAME) {
             String name = parser.currentName();
             int column = findChild(parent, name);
-            // A damaged name must not turn the value of a public member into a labeled one.
-            if (column >= 0 ? objectSerials[column] == serial : parent < 0 && schema.findSimilarColumn(name) >= 0) {
+            if (column >= 0 ? objectSerials[column] == serial : isDamagedName(parent, name)) {
                 throw new JsonParseException(parser, "A member's name is repeated or damaged");
             }
             parser.nextToken();
@@ -162,6 +170,18 @@ final class JsonLinesParser extends LineParser {
                 parseValue(parser, column, prefix, isRepeated);
             }
         }
+    }
+
+    /** A damaged name must not turn the value of a public member into a labeled one, nor hide a label or the subject. */
+    private boolean isDamagedName(int parent, String name) {
+        if (parent < 0) {
+            return schema.findSimilarColumn(name) >= 0;
+        }
+        if (!schema.enclosesSubjectOrLabel(parent)) {
+            return false;
+        }
+        int similar = schema.findSimilarColumn(schema.getColumn(parent).name() + name);
+        return similar > parent && schema.enclosesSubjectOrLabel(similar);
     }
 
     private int findChild(int parent, String name) {
@@ -257,9 +277,17 @@ final class JsonLinesParser extends LineParser {
         if (nestedValues.remove(labelColumn) instanceof List<String> names) {
             setText(labelColumn, names);
         }
-        int[] labeledColumns = labelColumn < 0 || nestedValues.isEmpty()
+        int[] labeledColumns = labelColumn < 0 || (nestedValues.isEmpty() && sampledMembers.length == 0)
                 ? new int[0]
                 : schema.listLabeledColumns(getFieldText(labelColumn)).toArray();
+        IntPredicate isLabeled = column -> IntStream.of(labeledColumns).anyMatch(index -> index == column || index < 0);
+        for (int column : sampledMembers) {
+            if (objectSerials[column] >= recordSerial && isLabeled.test(column)) {
+                mapKeysByColumn.put(column, memberNames[column]);
+            } else if (objectSerials[column] >= recordSerial) {
+                unlabeledMembers.set(column);
+            }
+        }
         for (int column : List.copyOf(nestedValues.keySet())) {
             List<String> values = listNestedValues(column);
             if (!containerColumns.get(column) && values.size() <= 1) {
@@ -271,13 +299,17 @@ final class JsonLinesParser extends LineParser {
             if (!isSensitive) {
                 setText(column, values);
             }
-            if (isSensitive || IntStream.of(labeledColumns).anyMatch(index -> index == column || index < 0)) {
+            if (isSensitive || isLabeled.test(column)) {
                 values.forEach(value -> addLabeledValue(column, value));
                 containerColumns.clear(column);
                 continue;
             }
             if (containerColumns.get(column) && !classifiesMembers.get(column)) {
                 status = Status.MISQUOTED;
+                // The policy's path was bound to a member with a period in its name, but may mean these values too.
+                if (schema.getPolicy().namesMemberOf(schema.getColumn(column).name())) {
+                    values.forEach(value -> addLabeledValue(column, value));
+                }
             }
             containerColumns.set(column);
             unlabeledNames.putAll(column, mapKeysByColumn.removeAll(column));
@@ -285,8 +317,19 @@ final class JsonLinesParser extends LineParser {
     }
 
     /** The names within the record's values that may leave. */
-    Collection<String> listUnlabeledNames() {
-        return unlabeledNames.values();
+    Stream<String> listUnlabeledNames() {
+        return Stream.concat(
+                unlabeledNames.values().stream(), listUnlabeledMembers().mapToObj(column -> memberNames[column]));
+    }
+
+    /** The {@linkplain Schema#listSampledMembers sampled members} that the record has, and does not label. */
+    IntStream listUnlabeledMembers() {
+        return unlabeledMembers.stream();
+    }
+
+    @Override
+    Collection<String> listNestedNames(int column) {
+        return unlabeledNames.get(column);
     }
 
     @Override

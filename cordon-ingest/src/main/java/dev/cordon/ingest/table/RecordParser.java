@@ -2,6 +2,7 @@ package dev.cordon.ingest.table;
 
 import java.nio.charset.Charset;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -157,6 +158,11 @@ public abstract sealed class RecordParser permits DelimitedParser, LineParser {
     /** Whether {@code field} is the name of a nested member. It may be data, or an ordinary word such as City. */
     public boolean isMapKey(int field) {
         return false;
+    }
+
+    /** The member names within an unlabeled column's array or object. */
+    Collection<String> listNestedNames(int column) {
+        return List.of();
     }
 
     /** A record whose fields are the entries of a field below a list, or the values and names nested in it; null if it has none. */

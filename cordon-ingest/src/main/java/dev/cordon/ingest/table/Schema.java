@@ -18,6 +18,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -48,6 +49,9 @@ public final class Schema {
 
     private final int[] nestedEnds;
     private final Set<String> commonNames;
+    /** The nested columns of JSON Lines that only the first records named. Their names may be data. */
+    private final BitSet sampledMembers = new BitSet();
+
     private final Column[] columns;
     private final Map<String, Integer> indexByName = new HashMap<>();
     private final Map<String, Integer> indexBySimpleName = new HashMap<>();
@@ -98,7 +102,12 @@ public final class Schema {
                             : List.copyOf(Lists.transform(
                                     ancestors, each -> table.getColumns(each).getName())));
             if (ancestors.size() > 1) {
-                commonNames.add(getMemberName(index));
+                String path = Policy.normalizeName(table.getColumns(index).getName());
+                if (policy.listNamedColumns().contains(path) || policy.namesMemberOf(path)) {
+                    commonNames.add(getMemberName(index));
+                } else {
+                    sampledMembers.set(index);
+                }
             }
         }
         int namesHash = table.getColumnsList().stream()
@@ -159,7 +168,7 @@ public final class Schema {
                 ? getStructureClass(IntStream.range(index, nestedEnds[index])
                         .anyMatch(below ->
                                 !isStructure(below) && getMemberClass(below) != ColumnClass.COLUMN_CLASS_SENSITIVE))
-                : policy.getNestedClass(pathsByColumn.get(index));
+                : policy.getMemberClass(pathsByColumn.get(index));
     }
 
     /** The name of a column of JSON Lines within its parent. */
@@ -180,11 +189,23 @@ public final class Schema {
                         + getMemberName(index);
     }
 
-    /** Whether the column's class applies to the values within an array or object of JSON Lines. */
+    /**
+     * Whether the column's class applies to the values within an array or object of JSON Lines. A policy that names no
+     * nested member was written for flat records, and classifies no nested value.
+     */
     boolean classifiesMembers(int index) {
-        String prefix = columns[index].name() + ".";
         return policy.releasesMembers(pathsByColumn.get(index))
-                && policy.listNamedColumns().stream().noneMatch(name -> name.startsWith(prefix));
+                && !policy.namesMemberOf(columns[index].name())
+                && table.getColumnsList().stream().anyMatch(column -> column.getDepth() > 0);
+    }
+
+    IntStream listSampledMembers() {
+        return sampledMembers.stream();
+    }
+
+    /** Whether the column is the subject or the label column, or is above one. */
+    boolean enclosesSubjectOrLabel(int index) {
+        return IntStream.of(subjectColumn, labelColumn).anyMatch(key -> key >= index && key < nestedEnds[index]);
     }
 
     /** Whether the name of a nested member is known to be no data. */
@@ -275,14 +296,16 @@ public final class Schema {
         return domains[column];
     }
 
-    /** A blank field and a null marker are in every domain. */
+    /** A blank field and a null marker are in every domain. The member names within a JSON field count as its values. */
     public boolean isOutsideDomain(RecordParser record, int column) {
         if (!(domains[column] instanceof Domain domain) || isNullMarker(record, column)) {
             return false;
         }
         List<String> nested = record.listNestedValues(column);
         List<String> values = nested.isEmpty() ? List.of(record.getFieldText(column)) : nested;
-        return values.stream().map(String::strip).anyMatch(value -> !value.isEmpty() && !domain.containsValue(value));
+        return Stream.concat(values.stream(), record.listNestedNames(column).stream())
+                .map(String::strip)
+                .anyMatch(value -> !value.isEmpty() && !domain.containsValue(value));
     }
 
     /** Whether the field, less outer spaces, is one of the policy's null markers. */
