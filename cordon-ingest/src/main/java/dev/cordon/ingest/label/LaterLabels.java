@@ -70,6 +70,27 @@ public final class LaterLabels {
                 .filter(column -> !sanitized.getFacts(column).alwaysWithheld() && !schema.isStructure(column));
     }
 
+    /** Returns {@code columns}, and each structure above one of them that would then have no visible value, ascending. */
+    public static List<Integer> addStructures(BlockView sanitized, Schema schema, List<Integer> columns) {
+        BitSet withdrawn = new BitSet();
+        columns.forEach(withdrawn::set);
+        BitSet visible = new BitSet();
+        listSearchedColumns(sanitized, schema)
+                .filter(column ->
+                        !withdrawn.get(column) && sanitized.getWithheldRows(column).length < sanitized.getRowCount())
+                .forEach(visible::set);
+        return IntStream.range(0, sanitized.getColumnCount())
+                .filter(column -> withdrawn.get(column)
+                        || (schema.isStructure(column)
+                                && !withdrawn
+                                        .get(column, schema.getNestedEnd(column))
+                                        .isEmpty()
+                                && visible.get(column, schema.getNestedEnd(column))
+                                        .isEmpty()))
+                .boxed()
+                .toList();
+    }
+
     /**
      * Searches a repeated field once, unless it holds an own value of some subject.
      *

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.ingest.policy.PolicyParser;
@@ -13,6 +14,7 @@ import dev.cordon.loader.Source;
 import dev.cordon.protocol.catalog.ChangeDictionary;
 import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.files.BlockRemainder;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.storage.BlobOutputStream;
@@ -26,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -355,6 +358,28 @@ class DictionaryChangeTest {
                 .containsKey(earlier);
         ingest(dataset + "-visitors/later", policy, header + "y," + name + ",\n");
         assertThat(isSecondFieldWithheld(dataset + "-visitors/later")).isTrue();
+    }
+
+    @Test
+    void aListsLengthIsWithdrawnWithTheLastColumnBelowIt() throws IOException {
+        String policy = "{format: jsonl, columns: {ward: public, notes.text: scan, notes.author: scan}}";
+        for (int noteCount : List.of(1, 2)) {
+            String note = "{'text':'met Lena Listed','author':'Lars Listed'}";
+            String record = "{'ward':'north','notes':[" + String.join(",", Collections.nCopies(noteCount, note)) + "]}\n";
+            ingest("/lists/" + noteCount, policy, record.replace('\'', '"'));
+        }
+
+        ingest("/list-names/1", NAMES, "name,ward\nLena Listed,x\n");
+        assertThat(getRemainder("/lists/1").getWithdrawnColumnsList()).hasSize(1);
+
+        ingest("/list-names/2", NAMES, "name,ward\nLars Listed,x\n");
+        assertThat(getRemainder("/lists/1")).isEqualTo(getRemainder("/lists/2"));
+    }
+
+    private static BlockRemainder getRemainder(String path) throws IOException {
+        Ingester.withdrawOutdatedBlocks(cluster.transport, Duration.ofMinutes(1));
+        return Iterables.getOnlyElement(
+                cluster.catalog.getFile(path).getRemaindersByWithdrawnIdMap().values());
     }
 
     @Test

@@ -93,14 +93,14 @@ final class BlockSearch {
                                 original,
                                 schema,
                                 Stream.concat(block.getWithdrawnColumnsList().stream(), matchingColumns.stream())
-                                        .sorted()
                                         .toList()));
             }
         }
         return response.build();
     }
 
-    private static BlockRemainder createRemainder(OriginalBlock original, Schema schema, List<Integer> columns) {
+    private static BlockRemainder createRemainder(OriginalBlock original, Schema schema, List<Integer> matchingColumns) {
+        List<Integer> columns = LaterLabels.addStructures(original.getSanitizedView(), schema, matchingColumns);
         original.withdrawColumns(columns);
         if (LaterLabels.listSearchedColumns(original.getSanitizedView(), schema)
                 .findAny()
