@@ -28,8 +28,8 @@ class LaterLabelTest {
                 "format: csv\ncolumns: {name: sensitive, ward: public, note: scan}\n");
         Files.createDirectories(directory.resolve("first"));
         String header = "name,ward,note\n";
-        Files.writeString(directory.resolve("first/note.csv"), header + "Al,east,met Quentin Later today\n");
-        Files.writeString(directory.resolve("first/ward.csv"), header + "Bo,quentin later,fine\n");
+        Files.writeString(directory.resolve("first/note.csv"), header + "Al,east,met Quentin Later today\nEd,east,slept well\n");
+        Files.writeString(directory.resolve("first/ward.csv"), header + "Bo,quentin later,fine\nFe,lakeside,fine\n");
         Files.writeString(directory.resolve("first/clean.csv"), header + "Cy,west,met nobody\n");
         Files.writeString(directory.resolve("later.csv"), header + "Quentin Later,north,new\n");
         try (TestCluster cordon = TestCluster.start(directory, 2, 1)) {
@@ -43,19 +43,19 @@ class LaterLabelTest {
             assertThat(inspectUntrustedNode(cordon))
                     .contains("east", "fine", "met nobody", "north")
                     .doesNotContainIgnoringCase("quentin")
-                    .doesNotContain("today");
+                    .doesNotContain("today", "slept well", "lakeside");
 
             assertThat(cordon.run("relabel", "--wait", "/data").assertSuccess().output())
                     .containsPattern("/data/note.csv: .* some of its columns left at")
                     .containsPattern("/data/ward.csv: .* some of its columns left at")
                     .doesNotContain("it left at");
-            assertThat(inspectUntrustedNode(cordon)).contains("east", "fine").doesNotContainIgnoringCase("quentin");
+            assertThat(inspectUntrustedNode(cordon)).contains("east", "fine", "slept well", "lakeside").doesNotContainIgnoringCase("quentin");
 
             checkJobsAfterWithdrawals(cordon, directory);
         }
     }
 
-    /** Each job equals the reference, and only one that reads a withdrawn column maps its rows inside. */
+    /** Each job equals the reference, and one that reads no withdrawn column maps its rows outside. */
     private static void checkJobsAfterWithdrawals(TestCluster cordon, Path directory) throws IOException {
         Files.writeString(
                 directory.resolve("visits.yaml"), "{format: csv, default: public, columns: {name: sensitive}}");
