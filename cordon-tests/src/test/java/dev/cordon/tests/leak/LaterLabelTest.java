@@ -28,7 +28,8 @@ class LaterLabelTest {
                 "format: csv\ncolumns: {name: sensitive, ward: public, note: scan}\n");
         Files.createDirectories(directory.resolve("first"));
         String header = "name,ward,note\n";
-        Files.writeString(directory.resolve("first/note.csv"), header + "Al,east,met Quentin Later today\nEd,east,slept well\n");
+        Files.writeString(
+                directory.resolve("first/note.csv"), header + "Al,east,met Quentin Later today\nEd,east,slept well\n");
         Files.writeString(directory.resolve("first/ward.csv"), header + "Bo,quentin later,fine\nFe,lakeside,fine\n");
         Files.writeString(directory.resolve("first/clean.csv"), header + "Cy,west,met nobody\n");
         Files.writeString(directory.resolve("later.csv"), header + "Quentin Later,north,new\n");
@@ -49,7 +50,9 @@ class LaterLabelTest {
                     .containsPattern("/data/note.csv: .* some of its columns left at")
                     .containsPattern("/data/ward.csv: .* some of its columns left at")
                     .doesNotContain("it left at");
-            assertThat(inspectUntrustedNode(cordon)).contains("east", "fine", "slept well", "lakeside").doesNotContainIgnoringCase("quentin");
+            assertThat(inspectUntrustedNode(cordon))
+                    .contains("east", "fine", "slept well", "lakeside")
+                    .doesNotContainIgnoringCase("quentin");
 
             checkJobsAfterWithdrawals(cordon, directory);
         }

@@ -365,7 +365,8 @@ class DictionaryChangeTest {
         String policy = "{format: jsonl, columns: {ward: public, notes.text: scan, notes.author: scan}}";
         for (int noteCount : List.of(1, 2)) {
             String note = "{'text':'met Lena Listed','author':'Lars Listed'}";
-            String record = "{'ward':'north','notes':[" + String.join(",", Collections.nCopies(noteCount, note)) + "]}\n";
+            String record =
+                    "{'ward':'north','notes':[" + String.join(",", Collections.nCopies(noteCount, note)) + "]}\n";
             ingest("/lists/" + noteCount, policy, record.replace('\'', '"'));
         }
 

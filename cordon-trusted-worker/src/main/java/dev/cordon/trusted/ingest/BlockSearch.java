@@ -99,7 +99,8 @@ final class BlockSearch {
         return response.build();
     }
 
-    private static BlockRemainder createRemainder(OriginalBlock original, Schema schema, List<Integer> matchingColumns) {
+    private static BlockRemainder createRemainder(
+            OriginalBlock original, Schema schema, List<Integer> matchingColumns) {
         List<Integer> columns = LaterLabels.addStructures(original.getSanitizedView(), schema, matchingColumns);
         original.withdrawColumns(columns);
         if (LaterLabels.listSearchedColumns(original.getSanitizedView(), schema)
