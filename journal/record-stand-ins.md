@@ -42,3 +42,21 @@ at once; the others have Avro map output or `MultipleInputs`. Those 11, and two 
   They then mapped 100% outside, at 1.3 to 2.6 s on cold workers.
 - The second stage of a join took 99 s of trusted CPU time for 2,430 rows. `StaticState` searched a class's initializer again for each of its fields and calls, and the
   reducer uses Commons Math. Keeping the answer for each class cut that analysis from 37.7 s to 0.3 s.
+
+## Independent test
+
+The tester is a model. It compared about 170 small mappers with the real readers, in process, and searched what each sends for filter operands and schema text. It found no leak: operands on
+withheld strings, numbers, dates, enums, lists and map keys stayed inside. Defaults, promotions, projections, and `Utf8` in comparisons and hashes were exact. These gave wrong answers, and now get the job's own reader:
+
+| Mapper | Cause |
+|---|---|
+| Emits `getClass().getName()` or a `NullPointerException`'s message; tests `instanceof HashMap` | The stand-ins have other names and supertypes. |
+| Casts a generated record of a union, or compares its class | Generated classes share one stand-in. |
+| Stores an object in an array | The real reader overwrites it with a later record's element. |
+| Prints a `ByteBuffer`, or uses its array in a class that mentions no Avro | The capacity of a reused buffer shows, and only rewritten classes were searched for such uses. |
+| Reads an enum with the symbol `new`, and catches the exception | Its constant is `new$`. |
+| Passes a stand-in to a declared library | The analysis types the input as `Text`, so it lost the record at the first cast. |
+
+A guard at run time was rejected for class names, since it would change the job's own Writables, and so cost their combiners. For declared libraries, the rule uses static types and only parameters of
+the type `Object`: refusing collections too would keep jobs inside that only join strings. Reflection on the elements of a collection parameter therefore remains a limit.
+Files with different schemas in one job were only read in the code, not run.

@@ -5,6 +5,7 @@ import dev.cordon.bytecode.JobMethod;
 import dev.cordon.bytecode.MemberUse;
 import dev.cordon.protocol.untrusted.ClassFile;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -31,7 +32,7 @@ public final class ClassObservations {
     private static final Pattern JVM_EXCEPTIONS = Pattern.compile(
             "java/(lang|util)/(Throwable|(Runtime|NullPointer|ClassCast|IllegalArgument|IllegalFormat\\w*)?Exception)");
 
-    private static final String STAND_IN_PREFIX = "dev/cordon/runtime/";
+    static final String STAND_IN_PREFIX = "dev/cordon/runtime/";
     private static final String CAST_EXCEPTION = "java/lang/ClassCastException";
 
     /** {@code action} is a verb phrase. */
@@ -41,6 +42,15 @@ public final class ClassObservations {
 
     /** Returns the first one in {@code reachedMethods}, which belong to {@code hierarchy}. */
     public static Optional<Observation> findObservation(ClassHierarchy hierarchy, Set<JobMethod> reachedMethods) {
+        Optional<Observation> reflection = reachedMethods.stream()
+                .sorted(Comparator.comparing(method -> method.owner() + method.node().name + method.node().desc))
+                .flatMap(method -> DeclaredArguments.findObjectArgument(hierarchy, method).stream()
+                        .map(call -> new Observation(method, call, "lets a declared library inspect an object")))
+                .findFirst();
+        return reflection.or(() -> findInClosure(hierarchy, reachedMethods));
+    }
+
+    private static Optional<Observation> findInClosure(ClassHierarchy hierarchy, Set<JobMethod> reachedMethods) {
         if (reachedMethods.stream().noneMatch(ClassObservations::hasCandidate)) {
             return Optional.empty();
         }

@@ -113,10 +113,11 @@ final class BlockSlicing {
     /** For a mapper whose records are stand-ins. */
     static Optional<PlacementReason> findClassObservation(ClassHierarchy hierarchy, MapperAnalysis mapper) {
         return ClassObservations.findObservation(hierarchy, mapper.reachedMethods())
-                .flatMap(found -> Reasons.createAt(
-                        Reasons.locate(found.method(), found.instruction()),
-                        "the mapper " + found.action() + ", which may differ for the stand-ins of its records",
-                        "only log such texts, and test with instanceof for an interface such as Map"));
+                .flatMap(
+                        found -> Reasons.createAt(
+                                Reasons.locate(found.method(), found.instruction()),
+                                "the mapper " + found.action() + ", which may differ for the stand-ins of its records",
+                                "only log such texts, test for an interface such as Map, and pass strings and numbers to libraries"));
     }
 
     static boolean allowsColumnarSplits(JobWiring wiring) {

@@ -137,6 +137,27 @@ class AvroStandInLimitsTest {
         assertThatThrownBy(job::assertExact).isInstanceOf(JobFailedException.class);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            record                         | false
+            List.of(record.get("kind"))    | false
+            record.get("kind").toString()  | true
+            """)
+    void declaredLibraryInspectsNoStandIn(String argument, boolean isOffloaded) throws Exception {
+        RecordJob job = createJob(
+                Format.AVRO,
+                List.of(),
+                "emit(context, 1, org.apache.commons.lang3.ClassUtils.getShortClassName(%s, \"\"));"
+                        .formatted(argument));
+        job.declaresLibraries = true;
+
+        JobPlan plan = job.plan();
+
+        assertThat(plan.hasUntrustedCode()).as("%s", plan.getExplanation()).isEqualTo(isOffloaded);
+        assertThat(plan.getExplanation().toString().contains("lets a declared library"))
+                .isNotEqualTo(isOffloaded);
+    }
+
     @Test
     void enumWithReservedWordKeepsTheOwnReader() throws Exception {
         JobPlan plan = createJob(

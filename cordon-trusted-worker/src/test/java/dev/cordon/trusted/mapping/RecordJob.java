@@ -65,6 +65,8 @@ final class RecordJob {
             MRJobConfig.MAP_OUTPUT_VALUE_CLASS,
             Text.class.getName()));
 
+    boolean declaresLibraries;
+
     /** After {@link #assertExact}. */
     long rowsMappedUntrusted;
 
@@ -99,7 +101,10 @@ final class RecordJob {
                 .setTable(ingested.table());
         ingested.blocks()
                 .forEach(block -> entry.addBlocks(block.block().toBuilder().setBlobId("" + entry.getBlocksCount())));
-        JobSpec.Builder spec = JobSpec.newBuilder().setAllowsReuse(true).putAllSettings(settings);
+        JobSpec.Builder spec = JobSpec.newBuilder()
+                .setAllowsReuse(true)
+                .setIndependentLibraries(declaresLibraries)
+                .putAllSettings(settings);
         spec.addSplitsBuilder().setLength(entry.getLength());
         return new AnalyzingPlanner(
                         new Provenance(new byte[Provenance.KEY_BYTES]),
