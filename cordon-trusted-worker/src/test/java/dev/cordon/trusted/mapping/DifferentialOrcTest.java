@@ -228,21 +228,22 @@ class DifferentialOrcTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-                    ward.set(surname); isMatch = ward.toString().equals("Quaddleby"); | false
-                    ward.set(surname); isMatch = row.getFieldValue(0).toString().equals("Quaddleby"); | false
-                    ward.set("Quaddleby"); isMatch = ward.equals(surname); | false
-                    new Text().set(surname); isMatch = ward.toString().equals("Quaddleby"); | true
+                    ward.set(surname) | ward.toString().equals("Quaddleby") | false
+                    ward.set(surname) | row.getFieldValue("ward").toString().equals("Quaddleby") | false
+                    ward.set(new Text("Quaddleby")) | ward.equals(surname) | false
+                    new Text().set(surname) | ward.toString().equals("Quaddleby") | true
                     """)
-    void operandStaysInsideIfAPublicFieldIsOverwritten(String comparison, boolean isSent) throws Exception {
+    void operandStaysInsideIfAPublicFieldIsOverwritten(String store, String comparison, boolean isSent)
+            throws Exception {
         RecordJob job = createFlatJob("", """
                 Text ward = (Text) row.getFieldValue("ward");
                 Text surname = (Text) ((OrcStruct) row.getFieldValue("patient")).getFieldValue("surname");
-                boolean isMatch;
-                %s
-                if (((LongWritable) row.getFieldValue("cents")).get() != 77 || !isMatch) {
-                    context.write(new Text("kept"), new OrcValue(new Text()));
+                %s;
+                if (((LongWritable) row.getFieldValue("cents")).get() == 77 && %s) {
+                    return;
                 }
-                """.formatted(comparison));
+                context.write(new Text("kept"), new OrcValue(new Text()));
+                """.formatted(store, comparison));
 
         assertThat(job.readSentText(job.assertExact()).contains("Quaddleby")).isEqualTo(isSent);
     }
