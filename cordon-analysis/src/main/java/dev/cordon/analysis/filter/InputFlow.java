@@ -121,6 +121,7 @@ public final class InputFlow implements Opcodes {
 
     private final Set<Origin> testedOrigins = new HashSet<>();
     private final OutputCalls outputs;
+    private final DeclaredLibraryFlow declared;
 
     private InputFlow(
             ClassHierarchy hierarchy, MapperAnalysis mapper, Schema schema, Predicate<AbstractInsnNode> isProbed) {
@@ -133,6 +134,7 @@ public final class InputFlow implements Opcodes {
         columns = new ColumnSelection(schema);
         this.isProbed = isProbed;
         collector = new OperandCollector(isProbed);
+        declared = new DeclaredLibraryFlow(hierarchy, mapper, graph, collector, this::callBack);
     }
 
     /** {@code isProbed} accepts the instructions that have run. */
@@ -391,7 +393,9 @@ public final class InputFlow implements Opcodes {
         }
         if (isUtility(call.owner) || hierarchy.findAnalyzedMethod(call.owner, call.name, call.desc) == null) {
             String owner = isUtility(call.owner) ? call.owner : hierarchy.getLibrarySuperclass(call.owner);
-            result.addAll(callLibrary(operation, new Handle(0, owner, call.name, call.desc, false), values));
+            Handle method = new Handle(0, owner, call.name, call.desc, false);
+            result.addAll(callLibrary(operation, method, values));
+            result.addAll(declared.applyCall(operation, method, values));
             result.addAll(selectDependences(values));
         } else if (call.itf) {
             result.addAll(callBack(operation, values.subList(0, Math.min(1, values.size())), values));
@@ -437,9 +441,6 @@ public final class InputFlow implements Opcodes {
                 && name.startsWith("compare")
                 && testsEquality(operation.instruction().getNext())) {
             kind = CallKind.UNKNOWN;
-        }
-        if (kind == CallKind.UNKNOWN && hierarchy.isDeclaredLibrary(owner)) {
-            collector.addLibraryOperands(operation, flattened, graph);
         }
         // Numbers and dates call no code of the job.
         Set<Origin> returned = kind == CallKind.ORDERING ? Set.of() : callBack(operation, values, values);
@@ -686,7 +687,8 @@ public final class InputFlow implements Opcodes {
                 graph.copyOperands(List.of(captured, arguments), List.of(graph.flatten(captured), arguments));
             }
         }
-        return method.getDesc().endsWith(")Z") ? Set.of() : derive(List.of(graph.flatten(captured), arguments));
+        Set<Origin> kept = declared.applyReference(operation, method, List.of(captured, arguments));
+        return method.getDesc().endsWith(")Z") ? Set.of() : derive(List.of(graph.flatten(captured), arguments, kept));
     }
 
     private Set<Origin> markUnprobed(AbstractInsnNode instruction, Set<Origin> value) {

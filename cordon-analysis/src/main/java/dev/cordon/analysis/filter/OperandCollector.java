@@ -3,7 +3,6 @@ package dev.cordon.analysis.filter;
 import static dev.cordon.analysis.filter.Origins.selectInput;
 import static dev.cordon.analysis.filter.Origins.unwrap;
 
-import com.google.common.collect.Sets;
 import dev.cordon.analysis.filter.InputFlow.Operand;
 import dev.cordon.analysis.filter.Origin.Allocation;
 import dev.cordon.analysis.filter.Origin.Marker;
@@ -21,8 +20,6 @@ import org.objectweb.asm.tree.MethodInsnNode;
 
 /** The constants and settings that meet a part of the record, and whether a probe has shown that part's column. */
 final class OperandCollector {
-    private static final String LIBRARY_STATICS = "<library>";
-
     private final Predicate<AbstractInsnNode> isProbed;
     /** A switch hashes its string before it reaches any case, which a withheld field does not allow. */
     private final Set<Set<AbstractInsnNode>> hashedValues = new HashSet<>();
@@ -56,18 +53,6 @@ final class OperandCollector {
 
     void clearOperands() {
         operands.clear();
-    }
-
-    /** A declared library may keep a constant in a static field, and compare it with the operands of any later call. */
-    void addLibraryOperands(Operation operation, List<Set<Origin>> values, OriginGraph graph) {
-        for (Set<Origin> value : values) {
-            graph.addOrigins(
-                    LIBRARY_STATICS,
-                    Sets.filter(
-                            value,
-                            origin -> !(unwrap(origin) instanceof Marker || unwrap(origin) instanceof Allocation)));
-            addOperands(operation, List.of(graph.getOrigins(LIBRARY_STATICS), value), CallKind.UNKNOWN, false);
-        }
     }
 
     /** Records each constant and setting among {@code values} that a call of {@code kind} may compare with a part of the record. */

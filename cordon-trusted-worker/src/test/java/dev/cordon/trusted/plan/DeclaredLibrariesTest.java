@@ -288,6 +288,42 @@ class DeclaredLibrariesTest {
         assertThat(SourceJob.readSentText(plan)).doesNotContain("OPRQ7");
     }
 
+    /** Each has the members of a bean, and statements in which {@code text} may be a sensitive field. */
+    static Stream<Arguments> listIndirectFilters() {
+        return Stream.of(
+                Arguments.of("String value, operand = \"OpRq7\";", "bean.value = text; Tool.describe(bean);"),
+                Arguments.of("String value;", "bean.value = text; Tool.keep(\"OpRq7\"); Tool.describe(bean);"),
+                Arguments.of("@Tool.Rule(\"OpRq7\") String value;", "bean.value = text; Tool.describe(bean);"),
+                Arguments.of(
+                        "int id; static class Row { static String text; } public String getText() { return Row.text; }",
+                        "Bean.Row.text = text; Tool.keep(\"OpRq7\"); Tool.describe(bean);"),
+                Arguments.of("", "Tool.keep(\"OpRq7\"); Tool.test(() -> text);"),
+                Arguments.of("", "Tool.keep(\"OpRq7\"); Consumer<String> keep = Tool::keep; keep.accept(text);"),
+                Arguments.of("", "List.of(\"OpRq7\").forEach(Tool::keep); Tool.keep(text);"),
+                Arguments.of("", "Tool.keep(text); count(context, \"\" + \"OpRq7\".equals(Tool.getKept()));"),
+                Arguments.of(
+                        "", "Tool.keep(\"OpRq7\"); count(context, \"\" + text.concat(\"\").equals(Tool.getKept()));"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listIndirectFilters")
+    void operandThatMeetsAFieldIndirectlyStaysInside(String beanMembers, String statements) throws Exception {
+        addTool("""
+                static String kept;
+                public static void keep(String text) { kept = text; }
+                public static String getKept() { return kept; }
+                public static boolean test(java.util.function.Supplier<String> text) { return text.get().equals(kept); }
+                """, "return null;");
+        String members = "static class Bean { " + beanMembers + " }";
+        String body = """
+                String text = fields[1].equals("900") ? fields[0] : fields[2];
+                Bean bean = new Bean();
+                try { %s } catch (Exception e) { throw new IOException(e); }
+                """.formatted(statements);
+        job.addMapper("/visits", qualifyTool(members), qualifyTool(body));
+        assertThat(SourceJob.readSentText(job.plan())).doesNotContain("OpRq7");
+    }
+
     /** Each has a class {@code Bean}, an expression of its {@code Class}, what the library reads of {@code type}, and the result. */
     static Stream<Arguments> listInspectedTypes() {
         return Stream.of(
