@@ -51,3 +51,18 @@ On 20,000 rows, every output equaled the reference's.
 A generator that one row in a thousand shares was caught in reverse order. Its job restarted and was exact, and the next one mapped by split at once.
 Of the warehouse's jobs, `explain` lets `LateCharges` leave. `ChargeDescriptionAudit` stays inside for a reason in its own code: the analysis takes a key of its
 `HashMap` for an array.
+
+## Independent test
+
+The tester is a model. It planned about 90 small mappers in process, mapped them outside, and searched what each sends. Patched classes and resources of a fat jar, labeled
+names of members, annotations and signatures, and placeholders in arrays, lists, builders and exceptions all held, and two mappers of one job shared no library's static field.
+
+| Find | Cause | Rule now |
+|---|---|---|
+| A filter's operand left if it met the sensitive field in a bean, an annotation, a getter, a supplier, a method reference or a later call's result | Only the direct operands of a call met the library's constants. | All declared libraries count as one object, which keeps and may return all that it can reach. |
+| A library saw no members of a class that it got as `Bean.class`, and no annotations of parameters or record components | Only instances exposed a class. | `Class` objects and the types of properties do too. |
+| `cleanup` read a bean that records had let a library fill, and saw none of their values | Only the content of containers counted. | Fields count too, so the job maps by split. |
+| Each run of a mapper with Commons Text's interpolator would wait 45 CPU-seconds, and then stay inside | Its analysis had not ended after 100 s, and no timeout was remembered. | A worker grants the long timeout only until the code exceeds it. |
+
+Dropping the long timeout for Hadoop's libraries was rejected: a curve fit with Commons Math took 13 CPU-seconds to plan, and then left. The developer replaced and deleted no test.
+Failovers, recoveries and the reuse of results were only read in the code.

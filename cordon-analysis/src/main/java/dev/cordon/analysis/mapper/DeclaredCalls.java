@@ -138,7 +138,7 @@ final class DeclaredCalls {
     }
 
     /** Call once the heap is stable. */
-    void reviewSites(Site cleanup) {
+    void reviewSites(Site cleanup, @Nullable HeapObject mapper) {
         if (sites.isEmpty()) {
             return;
         }
@@ -153,9 +153,7 @@ final class DeclaredCalls {
         for (Site site : Site.collectSites(List.of(cleanup))) {
             if (sites.contains(site)
                     ? Site.collectSites(List.of(site)).stream().anyMatch(inner -> inner.emits)
-                    : site.reads.stream()
-                            .anyMatch(location -> location.slot.equals(HeapObject.CONTENT)
-                                    && recordOperands.contains(location.object))) {
+                    : site.reads.stream().anyMatch(location -> mayBeWrittenByRecords(location, mapper))) {
                 rejectCleanup(site);
             }
         }
@@ -177,6 +175,13 @@ final class DeclaredCalls {
             traits.clearParsers();
         }
         exposedClassNames.forEach(name -> traits.addExposedClassesBuilder().setClassName(name.replace('/', '.')));
+    }
+
+    /** A library may fill a container, or a bean by reflection. The {@code mapper} reaches one as a callback's receiver. */
+    private boolean mayBeWrittenByRecords(Location location, @Nullable HeapObject mapper) {
+        return recordOperands.contains(location.object)
+                && (location.slot.equals(HeapObject.CONTENT)
+                        || (location.object != mapper && !location.slot.startsWith("<")));
     }
 
     private void rejectCleanup(Site site) {

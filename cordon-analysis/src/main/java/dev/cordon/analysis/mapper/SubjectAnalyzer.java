@@ -50,7 +50,7 @@ final class SubjectAnalyzer {
                 throw new GiveUpException("the class is not part of the job");
             }
             analysis.solve(() -> caller.accept(entryPoints));
-            analysis.declared.reviewSites(entryPoints.cleanup);
+            analysis.declared.reviewSites(entryPoints.cleanup, entryPoints.mapperObject);
             otherState.addAll(findings.hiddenState);
             if (findings.reusesFailedParser
                     && findings.reachedMethods.stream().anyMatch(LibraryHazards::setsOtherQuote)) {

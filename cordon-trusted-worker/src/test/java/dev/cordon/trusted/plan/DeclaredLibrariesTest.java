@@ -194,6 +194,11 @@ class DeclaredLibrariesTest {
                         "tool.describe(sink);",
                         "cleanup uses a library"),
                 Arguments.of(
+                        "static class Bean { String last; } Bean bean = new Bean();"
+                                + " protected void cleanup(Context context) { count(context, \"\" + bean.last); }",
+                        "tool.describe(bean);",
+                        "cleanup uses a library"),
+                Arguments.of(
                         "static class Bean { int calls; public int getCalls() { return calls++; } } Bean bean = new Bean();",
                         "count(context, tool.describe(bean));",
                         "calls carries state"),
