@@ -26,3 +26,8 @@ Hadoop's `BlockDecompressorStream` treats the end of the file within a block as 
 
 A job's slices are all blocks or all splits, so under `MultipleInputs` one input that needs its own reader keeps the others inside. Mixing them needs both kinds of slice in one
 scan of the scheduler. `ChainMapper` needs its chain composed into one mapper before the analysis.
+
+## Independent test
+
+The tester is a model, and found two faults by reading the code. A mapper that declares another key class than its SequenceFile has fails on Hadoop, but would pass with the null key of a block, so the planner
+now reads each file's header. `relabel` accepted a policy that withdrew `ignore_keys` without labeling the keys, and now checks them as an ingest does.

@@ -32,3 +32,19 @@ pool only. `nested.txt` compares each form with the real libraries on records wh
 
 On seven days of the table, two of the four classes mapped over 99% of their rows outside at once, and one, which is not eligible, stays inside. The last stayed inside
 until a further change, because the index in `at("/code/coding/0/code")` counted as a possible operand of a filter.
+
+## Independent test
+
+The tester is a model. It put canaries in nested values and names, and compared eleven mappers with the real libraries on 80 seeded tables of irregular records, which showed no difference. Twelve tests
+on a sensitive object kept their operands inside. After the fixes, 960 random values below withheld paths changed no sanitized block. It found these leaks, each now a row of `NestedJsonTest` or `FileFormatTest`:
+
+| Leak | Rule |
+|---|---|
+| A policy of the last release let the values nested in a public member leave. | Only a policy that names a nested path classifies nested values. An upgrade step alone would have leaked under an unchanged policy. |
+| A name that the first records added as a column was exempt as a labeled key, and a labeled record could add one. | Only listed names are exempt, and only unlabeled members add columns. |
+| Member names left past a domain. | They count as values of the field. |
+| `default: public` reached a nested path that only `subject` or `match_words` named. | A nested member needs a listed path. |
+| A nested label whose name had other punctuation was ignored. | The record is malformed, as at the top. |
+| A name with a period spelled a path below a sensitive one, or took the policy's path from a nested member. | Both values are labeled. |
+
+As second reader: the changed row of `FileFormatTest` hid the first leak, and is restored. The deleted row of `BlockTest` has a replacement that is as strict; its block is no longer irregular.

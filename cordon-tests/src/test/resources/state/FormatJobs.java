@@ -25,6 +25,13 @@ public class FormatJobs {
         }
     }
 
+    public static class LongKey extends Mapper<org.apache.hadoop.io.LongWritable, Text, Text, Text> {
+        @Override
+        protected void map(org.apache.hadoop.io.LongWritable key, Text line, Context context) throws IOException, InterruptedException {
+            context.write(new Text(line.toString().split(",")[1]), new Text());
+        }
+    }
+
     public static class Effects extends Plain {
         @Override
         protected void setup(Context context) throws IOException, InterruptedException {

@@ -5,6 +5,7 @@ import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.loader.typed.FileInput;
+import dev.cordon.loader.typed.SequenceValueStream;
 import dev.cordon.loader.typed.TypedTableStream;
 import dev.cordon.protocol.files.Conversion;
 import dev.cordon.protocol.files.FileEntry;
@@ -31,6 +32,14 @@ final class TypedOriginals {
 
     /** As {@link #verifyStoredFile}, for a caller that names the file itself. */
     static void verifyOriginal(StorageClient storage, FileEntry stored, Policy policy) throws IOException {
+        if (stored.getConversion() == Conversion.CONVERSION_SEQUENCE_VALUES
+                && !policy.ignoresKeys()
+                && PolicyParser.parse(stored.getTable().getPolicy()).ignoresKeys()) {
+            // The conversion refuses a key that no policy can label.
+            try (InputStream table = SequenceValueStream.open(openOriginal(storage, stored), policy)) {
+                ByteStreams.exhaust(table);
+            }
+        }
         Policy.Format format = findTypedFormat(storage, stored);
         if (stored.getLength() == 0 || (format == null && !policy.format().isTyped())) {
             return;
@@ -41,10 +50,13 @@ final class TypedOriginals {
                     + "; correct the policy's key 'format'");
         }
         // The conversion refuses binary values in a column that may leave.
-        FileInput original = FileInput.wrap(new FSDataInputStream(storage.openFile(stored)), stored.getLength());
-        try (InputStream table = TypedTableStream.open(original, policy)) {
+        try (InputStream table = TypedTableStream.open(openOriginal(storage, stored), policy)) {
             ByteStreams.exhaust(table);
         }
+    }
+
+    private static FileInput openOriginal(StorageClient storage, FileEntry stored) throws IOException {
+        return FileInput.wrap(new FSDataInputStream(storage.openFile(stored)), stored.getLength());
     }
 
     private static Policy.@Nullable Format findTypedFormat(StorageClient storage, FileEntry stored) throws IOException {

@@ -82,6 +82,7 @@ class StatefulMapperTest {
             new Case("combined Effects 0", true, ""),
             new Case("combined Totals 1", true, "replays what depends on it"),
             new Case("sequence Plain 2", true, ""),
+            new Case("sequence LongKey 1", true, ""),
             new Case("sequence Keyed 1", false, "keys of a SequenceFile"),
             new Case("sequence Effects 1", false, "has several splits"),
             new Case("sequence Totals 1", false, ""),
@@ -160,6 +161,8 @@ class StatefulMapperTest {
         Files.writeString(policy, columns + "format: sequencefile\nignore_keys: true");
         cordon.run("ingest", "--wait", "--policy", policy, sequence, "/formats/sequence")
                 .assertSuccess();
+        Files.writeString(policy, columns + "format: sequencefile");
+        cordon.run("relabel", "--policy", policy, "/formats/sequence").assertFailure(1, "is no field of its value");
         return compareJobs("FormatJobs", 17, FORMAT_CASES, formats, "/formats");
     }
 

@@ -415,6 +415,7 @@ public final class AnalyzingPlanner implements JobPlanner {
             // The job's own reader needs its own classes.
             boolean hasPlainSplits = !(wiring.readsRecords() && records.isEmpty())
                     && passesCheck(BlockSlicing.findRefusalReason(spec, inputs, mappers, analyses, code))
+                    && passesCheck(LineFormats.findKeyMismatch(jobId, mappers, code, files))
                     && shufflesCopies;
             boolean mapsBlocks = hasPlainSplits && mapper.isMappableByBlock() && passesCheck(checkStandIns(mapper));
             Optional<PlacementReason> combinerObstacle =

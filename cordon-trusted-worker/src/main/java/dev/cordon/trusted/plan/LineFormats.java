@@ -1,5 +1,6 @@
 package dev.cordon.trusted.plan;
 
+import com.google.common.collect.Iterables;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.protocol.files.Conversion;
 import dev.cordon.protocol.files.FileEntry;
@@ -8,19 +9,24 @@ import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.runtime.input.InputAdapter;
 import dev.cordon.runtime.input.KeyValueAdapter;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.hadoop.io.Text;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /** The further conditions for mapping blocks in place of the line formats other than {@code TextInputFormat}. */
 final class LineFormats {
+    private static final int SEQUENCE_VERSION_BYTES = 4;
+
     private LineFormats() {}
 
     /** {@code spec} has the ranges of the mapper's files as its splits. */
@@ -62,6 +68,34 @@ final class LineFormats {
         return Optional.empty();
     }
 
+    /** The keys of a SequenceFile must pass the cast in the bridge method of {@code map}, as a block's null key always does. */
+    static Optional<PlacementReason> findKeyMismatch(
+            long jobId, List<MapperInputs> mappers, JobCode code, PlanningFiles files) throws IOException {
+        for (MapperInputs mapper :
+                Iterables.filter(mappers, each -> each.wiring().hasAdapter(InputAdapter.SEQUENCE_VALUES))) {
+            List<String> declaredClasses = listEntryMethods(
+                            code, mapper.wiring().getMapper())
+                    .stream()
+                    .flatMap(method ->
+                            Arrays.stream(Type.getArgumentTypes(method.desc)).limit(1))
+                    .map(Type::getInternalName)
+                    .filter(name -> !name.matches("java/lang/Object|org/apache/hadoop/io/Writable"))
+                    .toList();
+            for (FileEntry file : mapper.files()) {
+                if (!declaredClasses.isEmpty()
+                        && file.getLength() > 0
+                        && !code.getHierarchy()
+                                .getSupertypes(readKeyClass(files, files.getFile(jobId, file.getPath())))
+                                .containsAll(declaredClasses)) {
+                    return Reasons.create(
+                            "the mapper declares another key class than " + file.getPath() + " has",
+                            "declare the key as Writable");
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
     /** A trace holds no key but the offset, and needs the boundaries of splits within each table. */
     static boolean allowsReplay(JobSpec spec, List<FileEntry> inputs, List<MapperInputs> mappers) throws IOException {
         return mappers.stream().noneMatch(mapper -> mapper.wiring().hasAdapter(InputAdapter.KEY_VALUES))
@@ -81,11 +115,7 @@ final class LineFormats {
 
     /** Whether the job's classes define {@code map}, and only a bridge method loads its first parameter. */
     private static boolean ignoresKey(JobCode code, String mapper) {
-        List<MethodNode> methods = code.getHierarchy().getSupertypes(mapper.replace('.', '/')).stream()
-                .filter(name -> code.findClassFile(name) != null)
-                .flatMap(name -> Objects.requireNonNull(code.readClass(name)).methods.stream())
-                .filter(method -> method.name.matches("map|run") && (method.access & Opcodes.ACC_ABSTRACT) == 0)
-                .toList();
+        List<MethodNode> methods = listEntryMethods(code, mapper);
         return methods.stream()
                         .anyMatch(method -> method.name.equals("map")
                                 && method.desc.startsWith(
@@ -95,6 +125,22 @@ final class LineFormats {
                                 && ((method.access & Opcodes.ACC_BRIDGE) != 0
                                         ? !callsLibrary(code, method)
                                         : !loadsKey(method)));
+    }
+
+    private static List<MethodNode> listEntryMethods(JobCode code, String mapper) {
+        return code.getHierarchy().getSupertypes(mapper.replace('.', '/')).stream()
+                .filter(name -> code.findClassFile(name) != null)
+                .flatMap(name -> Objects.requireNonNull(code.readClass(name)).methods.stream())
+                .filter(method -> method.name.matches("map|run") && (method.access & Opcodes.ACC_ABSTRACT) == 0)
+                .toList();
+    }
+
+    /** Returns the internal name in the header of a SequenceFile. */
+    private static String readKeyClass(PlanningFiles files, FileEntry file) throws IOException {
+        try (DataInputStream header = new DataInputStream(files.openFile(file))) {
+            header.skipNBytes(SEQUENCE_VERSION_BYTES);
+            return Text.readString(header).replace('.', '/');
+        }
     }
 
     private static boolean loadsKey(MethodNode method) {

@@ -277,7 +277,31 @@ class FilterPrecisionTest {
         assertThat(SourceJob.readSentText(planNestedFilter(member))).doesNotContain("OPRQ7");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "tree.at(\"/patient/OPRQ7\").isMissingNode()",
+                "tree.at(\"/patient/OPRQ7/0\").asText().isEmpty()",
+                "tree.path(\"patient\").has(\"OPRQ7\")",
+                "tree.path(\"patient\").get(\"OPRQ7\") == null",
+                "tree.path(\"patient\").findValue(\"OPRQ7\") == null",
+                "tree.path(\"patient\").toString().contains(\"OPRQ7\")",
+                "tree.at(\"/patient/ward\").asText().startsWith(\"OPRQ7\")",
+                "tree.at(\"/patient/ward\").asText().equals(\"/OPRQ7/1\")",
+                "tree.at(\"/patient/unlisted\").asText().equals(\"OPRQ7\")",
+                "tree.at(\"/site/absent\").asText(tree.at(\"/patient/ward\").asText()).equals(\"OPRQ7\")",
+                "tree.at(\"/patient/ward\").asText().equals(tree.at(\"/site/absent\").asText(\"OPRQ7\"))",
+                "!tree.has(\"site\") && tree.at(\"/patient/OPRQ7\").isMissingNode()"
+            })
+    void operandOfATestOnASensitiveObjectStaysInside(String condition) throws Exception {
+        assertThat(SourceJob.readSentText(planNestedCondition(condition))).doesNotContain("OPRQ7");
+    }
+
     private JobPlan planNestedFilter(String member) throws Exception {
+        return planNestedCondition("!\"OPRQ7\".equals(" + member + ")");
+    }
+
+    private JobPlan planNestedCondition(String condition) throws Exception {
         String members = """
                 @com.fasterxml.jackson.annotation.JsonIgnoreProperties(ignoreUnknown = true)
                 public static class Visit {
@@ -295,12 +319,12 @@ class FilterPrecisionTest {
 
                     protected void map(LongWritable offset, Text line, Context context) throws IOException {
                         var tree = JSON.readTree(line.getBytes(), 0, line.getLength());
-                        if (!"OPRQ7".equals(%s)) {
+                        if (%s) {
                             context.getCounter("report", tree.at("/site/units/0/ward").asText()).increment(1);
                         }
                     }
                 }
-                """.formatted(member);
+                """.formatted(condition);
         String record = "{'patient':{'ward':'OPRZ2.4'},'ward':'ICU','site':{'units':[{'ward':'ICU'}]}}\n";
         return job.addFile(
                         "/events",
