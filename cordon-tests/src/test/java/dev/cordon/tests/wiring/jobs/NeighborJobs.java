@@ -273,15 +273,15 @@ public final class NeighborJobs extends Configured implements Tool {
         @Override
         protected void setup(Context context) throws IOException, InterruptedException {
             if (Signals.createFile(new File(context.getConfiguration().get("marker.file")))) {
-                Thread thread = new Thread(
-                        null,
-                        () -> {
-                            throw new IllegalStateException("failed on purpose");
-                        },
-                        "essential",
-                        0,
-                        false);
+                Runnable body = () -> {
+                    throw new IllegalStateException("failed on purpose");
+                };
+                Thread thread;
                 try {
+                    // A direct call of this constructor would give the job a process of its own.
+                    thread = Thread.class
+                            .getConstructor(ThreadGroup.class, Runnable.class, String.class, long.class, boolean.class)
+                            .newInstance(null, body, "essential", 0L, false);
                     Thread.class.getMethod("start").invoke(thread);
                 } catch (ReflectiveOperationException e) {
                     throw new IOException(e);
