@@ -47,13 +47,14 @@ statistics at planning time, which the table does not record, so such a job keep
 The tester is a model. It compared about 100 ORC mappers with the real reader in process: kept and changed Writables, `hashCode` and `toString`, and 40 filters on withheld members.
 It ran 150,000 random decimals and dates against Hive and Joda-Time, and 4,000 times near zone transitions for each of 43 pairs of zones. On a cluster it compared 26 jobs with the reference:
 both APIs, files of two schemas, ORC and Avro keys with nulls, unions and declared orders, combiners, and reuse after a changed projection or output schema. Those were all equal.
-Parquet's groups were only read, not probed.
+Parquet's groups got 22 mappers in process, 13 of them with filters on withheld members.
 
 | Find | Correction |
 |---|---|
 | After `ward.set(surname)` on a public field's `Text`, a constant compared with `ward` left. A member is no allocation, so the filter analysis lost each store into it. | Whatever the mapper stores in any member is an origin of every member. One allocation for each member would be more precise, but a name, a position and a list's element are aliases. |
 | `DateWritable.get` differed on the days of a zone's transition, in Sydney for example: Hive takes the time of day from the clock. | The run is abandoned. |
 | A repeated wall-clock time gave the later instant if the transition was longer than an hour. | The margin is the transition's length. |
+| Two reads of one nested Parquet group were not `==`. | A group keeps its children. `Binary` does not: Parquet's dictionary decides its identity. |
 | `Days.ZERO` failed with `NoSuchFieldError`, and `==` differed where Joda-Time shares an instance. | A constant keeps the real library, and the stand-ins share the same instances. |
 
 A constant compared with the size of a withheld list leaves, like one compared with the length of a string. The two commits deleted or replaced no assertion.

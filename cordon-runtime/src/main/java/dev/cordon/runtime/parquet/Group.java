@@ -16,6 +16,9 @@ public final class Group {
     private final long rowSerial;
     private final int entryIndex;
 
+    /** The nested groups that the mapper has read, by field and repetition. It may compare them by identity. */
+    private Group @Nullable [][] children;
+
     Group(MemberTable<GroupField> fields, TypedRow row, int entryIndex) {
         this.fields = fields;
         this.row = row;
@@ -113,7 +116,18 @@ public final class Group {
     }
 
     public Group getGroup(int fieldIndex, int repetition) {
-        return getField(fieldIndex).readGroup(row, entryIndex, repetition);
+        GroupField field = getField(fieldIndex);
+        Group child = field.readGroup(row, entryIndex, repetition);
+        if (children == null) {
+            children = new Group[fields.getMemberCount()][];
+        }
+        if (children[fieldIndex] == null) {
+            children[fieldIndex] = new Group[field.countRepetitions(row, entryIndex)];
+        }
+        if (children[fieldIndex][repetition] == null) {
+            children[fieldIndex][repetition] = child;
+        }
+        return children[fieldIndex][repetition];
     }
 
     public Group getGroup(String name, int repetition) {

@@ -181,6 +181,20 @@ class DifferentialGroupTest {
     }
 
     @Test
+    void nestedGroupKeepsItsIdentity() throws Exception {
+        RecordJob job = createFlatJob(
+                """
+                for (int index = 0; index < row.getFieldRepetitionCount("dose"); index++) {
+                    context.write(new Text(), new Text("" + (row.getGroup("dose", index) == row.getGroup(1, 0))));
+                }
+                """, "message m { required int32 patient; repeated group dose { required int32 amount; } }");
+
+        job.assertExact();
+
+        assertThat(job.rowsMappedUntrusted).isEqualTo(ROW_COUNT);
+    }
+
+    @Test
     void readOfAMissingValueAbandonsTheRun() throws Exception {
         RecordJob job = createFlatJob("""
                 try {
