@@ -45,7 +45,7 @@ statistics at planning time, which the table does not record, so such a job keep
 ## Independent test
 
 The tester is a model. It compared about 100 ORC mappers with the real reader in process: kept and changed Writables, `hashCode` and `toString`, and 40 filters on withheld members.
-It ran 150,000 random decimals and dates against Hive and Joda-Time, and 4,000 times near zone transitions for each of 43 pairs of zones. On a cluster it compared 26 jobs with the reference:
+It ran 150,000 random decimals and dates against Hive and Joda-Time, and 4,000 times near zone transitions for each of 38 pairs of zones. On a cluster it compared 26 jobs with the reference:
 both APIs, files of two schemas, ORC and Avro keys with nulls, unions and declared orders, combiners, and reuse after a changed projection or output schema. Those were all equal.
 Parquet's groups got 22 mappers in process, 13 of them with filters on withheld members.
 
