@@ -55,3 +55,27 @@ An unlabeled copy in another file used to keep a public column's labeled value o
 file count closed the leak, but then the first day's labels withdrew `provider_id` from all 24 blocks of claims and of diagnoses. A reversible exemption would make the dictionary shrink, and
 each change would rebuild every worker's index. Instead the entries wait in a segment that names its witness, and the catalog adds it in the log record that removes
 the witness. No other witness is sought then, since the catalog cannot read files, and until one was found the value would have to be withheld anyway.
+
+## Independent test
+
+The tester is a model that did not write these mechanisms.
+
+| Probe | Result |
+|---|---|
+| The index against labeling the file again: 500 seeded CSV and nested JSON files, 12 later labels each, with escapes, arrays and subjects | All 3,306 newly withheld columns were withdrawn. |
+| 30 warehouse jobs on four days of TSV, Parquet, Avro, ORC and JSON after one round of withdrawals, 14 of them in part outside; 16 after a second, with and without reuse | Outputs equal the reference's, except one Avro output, whose bytes differed before any withdrawal too and which was not decoded. Counters are unchanged, except Parquet's own of bytes and time. |
+| 16 small jobs over withdrawn lists and structs of Avro and JSON, quoted CSV fields, a joined block and identical blocks; again from the cache, after `relabel`, and after `--replace` | Outputs equal the reference's. |
+| A purge of old versions that share blobs with a renamed file | The file reads back unchanged. |
+
+Two leaks were found and closed.
+
+- A remainder kept a list's lengths and a struct's nulls after the last column below them was withdrawn. They now go with that column. A row's own length stays while another
+  column below it is visible in the block, even if that row withholds the other column: withdrawing it would keep the whole list inside.
+- The cache named a mapped block by its remainder's ID. A block whose withheld field was corrected, or had made the job fail, was therefore requested again after a withdrawal, while
+  its neighbors were reused. The name is now that of the block with all columns.
+
+A `relabel` gives identical blocks of a file the first one's blob, so the others lose their cached results; nothing else follows from it. Witnesses, restores and the upgrade were only read, and
+no withdrawal was tried during a running job or a failover.
+
+As second reader: the witness case in `DictionaryChangeTest` is stricter than the script that it replaced, since it also covers deletion, replacement and earlier blocks. `LaterLabelTest` was
+weaker in one respect: what it expected outside after `relabel` had left before. It now expects a withdrawn column's other fields to be absent before, and present after.

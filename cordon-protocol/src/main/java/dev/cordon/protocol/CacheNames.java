@@ -79,8 +79,9 @@ public final class CacheNames {
         return Hashing.murmur3_128().hashUnencodedChars(id).asLong();
     }
 
-    /** Equal for blocks that the untrusted pool cannot tell apart. */
-    public static long hashSanitized(String sanitizedId, String blobId) {
-        return hashBlockId(sanitizedId.isEmpty() ? blobId : sanitizedId);
+    /** Equal for blocks that the untrusted pool cannot tell apart, and for a block and each of its remainders. */
+    public static long hashSanitized(String withdrawnId, String sanitizedId, String blobId) {
+        String storedId = withdrawnId.isEmpty() ? sanitizedId : withdrawnId;
+        return hashBlockId(storedId.isEmpty() ? blobId : storedId);
     }
 }

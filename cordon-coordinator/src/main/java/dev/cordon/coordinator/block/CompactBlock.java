@@ -54,6 +54,7 @@ public class CompactBlock {
                 .setKindValue(kindValue)
                 .addAllReplicas(listedReplicas)
                 .addAllWithdrawnColumns(getWithdrawnColumns())
+                .setWithdrawnId(findWithdrawnId() instanceof BlockId id ? id.toString() : "")
                 .build();
     }
 

@@ -279,6 +279,7 @@ final class ReuseDispatcher {
                 new SlicesByHash(scan.getSliceCount(), slice -> {
                     CompactBlock block = scan.getSlice(slice).getCompactBlock();
                     return CacheNames.hashSanitized(
+                            Objects.toString(block.findWithdrawnId(), ""),
                             Objects.toString(block.findSanitizedId(), ""),
                             block.getBlobId().toString());
                 }));

@@ -32,7 +32,7 @@ class CompactBlockTest {
                 .filteredOn(field -> !block.getAllFields().containsKey(field))
                 .as("the fields that CompactBlock need not keep")
                 .map(FieldDescriptor::getName)
-                .containsExactly("parts", "withdrawn_columns");
+                .containsExactly("parts", "withdrawn_columns", "withdrawn_id");
         for (Block original :
                 List.of(block, block.toBuilder().clearSanitizedId().build())) {
             assertThat(new CompactBlock(original, original.getReplicasList()).toBlock())

@@ -28,7 +28,8 @@ final class SimulatedCache {
                 .addAllRevokedOrigins(revokedOrigins);
         for (Block block : getResults(lookup.getCacheName()).keySet()) {
             listing.addOriginalHashes(CacheNames.hashBlockId(block.getBlobId()))
-                    .addSanitizedHashes(CacheNames.hashSanitized(block.getSanitizedId(), block.getBlobId()));
+                    .addSanitizedHashes(CacheNames.hashSanitized(
+                            block.getWithdrawnId(), block.getSanitizedId(), block.getBlobId()));
         }
         return listing.build();
     }

@@ -12,6 +12,7 @@ import dev.cordon.tests.TestJars;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -55,7 +56,39 @@ class LaterLabelTest {
                     .doesNotContainIgnoringCase("quentin");
 
             checkJobsAfterWithdrawals(cordon, directory);
+            checkCorrectedBlockStaysInside(cordon, directory);
         }
+    }
+
+    /** A request for only this block's remainder would show that one of its withheld fields was corrected. */
+    private static void checkCorrectedBlockStaysInside(TestCluster cordon, Path directory) throws IOException {
+        cordon.allowReuse();
+        Files.writeString(directory.resolve("unit.csv"), "name,ward,note\nV00001,north,new\n");
+        List<String> reports = new ArrayList<>();
+        for (String name : List.of("Di", "Jo")) {
+            Files.writeString(directory.resolve("stays.csv"), "name,ward,unit\n" + (name + ",W1,V00001\n").repeat(600));
+            cordon.run("ingest", "--wait", "--replace", "--policy", "visits.yaml", "stays.csv", "/stays")
+                    .assertSuccess();
+            if (!reports.isEmpty()) {
+                cordon.run("ingest", "--wait", "unit.csv", "/data").assertSuccess();
+                cordon.run("ingest", "--wait", "stays.csv", "/stays").assertSuccess();
+            }
+            cordon.run(
+                            "jar",
+                            "--placement=untrusted",
+                            "counts.jar",
+                            ColumnCounts.class.getName(),
+                            "/stays",
+                            "/" + name,
+                            1)
+                    .assertSuccess();
+            reports.add(cordon.run("job", "report", "--json", 7 + reports.size())
+                    .assertSuccess()
+                    .output());
+        }
+
+        assertThat(reports.getFirst()).contains("\"rows_mapped_untrusted\" : 600");
+        assertThat(reports.getLast()).contains("\"rows_mapped_untrusted\" : 0", "identical sanitized block");
     }
 
     /** Each job equals the reference, and one that reads no withdrawn column maps its rows outside. */

@@ -23,7 +23,7 @@ public record BlockKey(HashCode digest, long originalHash, long sanitizedHash) {
         return new BlockKey(
                 digestInputs(original.hash(), inputs),
                 CacheNames.hashBlockId(block.getBlobId()),
-                CacheNames.hashSanitized(block.getSanitizedId(), block.getBlobId()));
+                CacheNames.hashSanitized(block.getWithdrawnId(), block.getSanitizedId(), block.getBlobId()));
     }
 
     /** As {@link #create}, for the split of {@code file} at {@code start}. */
