@@ -59,4 +59,5 @@ withheld strings, numbers, dates, enums, lists and map keys stayed inside. Defau
 
 A guard at run time was rejected for class names, since it would change the job's own Writables, and so cost their combiners. For declared libraries, the rule uses static types and only parameters of
 the type `Object`: refusing collections too would keep jobs inside that only join strings. Reflection on the elements of a collection parameter therefore remains a limit.
+A first rule also refused `instanceof Serializable`, which Guava's `Suppliers.memoize` tests in a warehouse job. Avro's stand-ins now implement it where the real classes do.
 Files with different schemas in one job were only read in the code, not run.

@@ -26,7 +26,7 @@ import org.objectweb.asm.tree.analysis.AnalyzerException;
 public final class ClassObservations {
     /** The objects of the libraries have these supertypes, and their stand-ins do not. */
     private static final Pattern ABSENT_SUPERTYPES =
-            Pattern.compile("java/(util/HashMap|io/(Serializable|Externalizable)|lang/Cloneable)");
+            Pattern.compile("java/(util/HashMap|io/Externalizable|lang/Cloneable)");
 
     /** These catch the exceptions in whose messages the platform names classes and methods. */
     private static final Pattern JVM_EXCEPTIONS = Pattern.compile(

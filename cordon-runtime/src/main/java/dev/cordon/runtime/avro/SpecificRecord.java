@@ -1,10 +1,12 @@
 package dev.cordon.runtime.avro;
 
 import dev.cordon.runtime.symbolic.TypedRow;
+import java.io.Serializable;
 import org.jspecify.annotations.Nullable;
 
 /** Stands in for every generated record class, and for their supertypes. Generated accessors replace their getters. */
-public final class SpecificRecord extends LazyRecord {
+@SuppressWarnings("serial") // Only instanceof needs the interface.
+public final class SpecificRecord extends LazyRecord implements Serializable {
     SpecificRecord(RecordReader reader, TypedRow row, int entryIndex) {
         super(reader, row, entryIndex);
     }

@@ -2,14 +2,16 @@ package dev.cordon.runtime.avro;
 
 import dev.cordon.runtime.symbolic.LazyResult;
 import dev.cordon.runtime.symbolic.RowScope;
+import java.io.Serializable;
 import java.util.AbstractMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A map of the form {@link Form#REUSED_MAP}, which answers only what does not depend on its order. */
+@SuppressWarnings("serial") // Only instanceof needs the interface.
 final class UnorderedMap<K extends @Nullable Object, V extends @Nullable Object> extends AbstractMap<K, V>
-        implements LazyResult {
+        implements LazyResult, Serializable {
     private static final String CAUSE = "the mapper iterates a map, whose order depends on earlier records";
 
     private final Map<K, V> entries;

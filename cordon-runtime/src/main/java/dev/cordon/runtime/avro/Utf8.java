@@ -3,13 +3,15 @@ package dev.cordon.runtime.avro;
 import dev.cordon.runtime.symbolic.LazyText;
 import dev.cordon.runtime.symbolic.TypedRow;
 import dev.cordon.runtime.symbolic.TypedRow.Source;
+import java.io.Serializable;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Stands in for the class of the same name. It lacks {@code getBytes}, which shows the bytes of earlier records. */
-public final class Utf8 implements CharSequence, Comparable<Utf8>, LazyText {
+@SuppressWarnings("serial") // Only instanceof needs the interface.
+public final class Utf8 implements Serializable, CharSequence, Comparable<Utf8>, LazyText {
     private final @Nullable Entry entry;
     private @Nullable String text;
 

@@ -75,9 +75,10 @@ class AvroStandInLimitsTest {
                     context.getCounter(getClass().getSimpleName(), e.getClass().getSimpleName()).increment(1);
                 }
                 """,
+                "for (int index = 0; index < 5; index++) { emit(context, index, index != 2 && record.get(index) instanceof java.io.Serializable); }",
                 "List<Utf8> words = (List<Utf8>) record.get(\"words\"); Collections.sort(words); emit(context, 1, words);"
             })
-    void loggedMessageAndSortedArrayRunOutside(String mapBody) throws Exception {
+    void codeThatShowsNoStandInRunsOutside(String mapBody) throws Exception {
         RecordJob job = createJob(Format.AVRO, List.of(), mapBody);
 
         job.assertExact();
