@@ -48,3 +48,22 @@ The first runs cached nothing. The engine's own task context read the attempt's 
 
 Each task of an unproven mapper still loads and compiles its libraries again, so a miss costs as much as before. One loader for several tasks needs a rule for
 library statics that name a job's classes, such as Avro's class cache.
+
+## Independent test
+
+A model that had not written the cache ran about 70 probe jobs on an archive with AOT caches: twice on the same inputs, once on changed ones, and once under `--no-reuse`.
+Settings by copy, regex and deprecated name, the old API, side files that change or appear, archives, class path jars, listings, owners, extended attributes, a replaced input of the same length,
+a configurable partitioner, the common pool, `MultipleOutputs` and the usual clocks and generators gave no stale hit. Mappers on ingested text that read a permission, owner or extended
+attribute in `setup` were not cached. A purge shrank both workers' caches to the same 16 KB.
+
+| Stale hit | Cause | Rule now |
+|---|---|---|
+| A side file read through a `jar:` URL, or searched by a `URLClassLoader` | The access counted as class loading. | The URL records its file. Such a loader prevents caching. |
+| An archive in which only a link to a directory changed | The digest lacked the targets of links. | It has them. |
+| `Configuration.getProps`, from a subclass or by reflection | It is no getter. | It prevents caching. |
+| The clock through `System.class.getMethods()` or `java.beans` | Only lookups by name were observed. | These prevent caching. |
+| `UID`, a process's start time, the calendar of a `SimpleDateFormat` subclass | Unlisted readers; a scan of the JDK and the shared jars for the two native methods found the first. | They prevent caching. |
+
+A mapper that emits the time of a log record still repeats it, since logging is exempt. The JDK's currency changeover dates and `TimeZone.getRawOffset` also consult the clock unobserved; neither was probed. Hadoop's `OperationDuration` stays unlisted, since every creation of a file system reads it for the log.
+Over eight jobs that differ only in the settings that one mapper reads evict their shared cache file, which at first hid most of these hits.
+The cache's commits replaced and deleted no test.

@@ -1,11 +1,18 @@
 package reuse;
 
+import java.beans.Expression;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.net.URLConnection;
 import java.nio.file.Files;
+import java.rmi.server.UID;
 import java.text.SimpleDateFormat;
 import java.util.Date;
 import java.util.UUID;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.apache.commons.math3.distribution.NormalDistribution;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.conf.Configured;
@@ -29,10 +36,14 @@ public class Observed extends Configured implements Tool {
         @Override
         protected void map(Text key, Text value, Context context) throws IOException, InterruptedException {
             context.getCounter("rows", key.toString()).increment(1);
-            context.write(key, new Text(value + " " + ++rowCount + " " + readInput(context)));
+            try {
+                context.write(key, new Text(value + " " + ++rowCount + " " + readInput(context)));
+            } catch (Exception e) {
+                throw new IOException(e);
+            }
         }
 
-        private static Object readInput(Context context) throws IOException {
+        private static Object readInput(Context context) throws Exception {
             Configuration configuration = new Configuration(context.getConfiguration());
             FileSystem files = FileSystem.get(configuration);
             return switch (configuration.get("input")) {
@@ -43,6 +54,15 @@ public class Observed extends Configured implements Tool {
                 case "listing" -> files.listStatus(new Path("/side")).length;
                 case "permission" -> files.getFileStatus(new Path("/side/kept")).getPermission();
                 case "linked" -> Files.readString(java.nio.file.Path.of("rate.txt"));
+                case "jar" -> readZipEntry();
+                case "loader" -> new URLClassLoader(new URL[] {new URL("file:rates.zip")}).getResource("6") != null;
+                case "subclass" -> new ListingConfiguration(configuration).getToday();
+                case "resource" -> Observed.class.getResourceAsStream("Observed.class").read()
+                        + new ListingConfiguration(new Configuration()).get("io.file.buffer.size");
+                case "methods" -> Stream.of(System.class.getMethods()).anyMatch(method -> method.getName().equals("nanoTime"));
+                case "beans" -> new Expression(System.class, "currentTimeMillis", null).getValue() != null;
+                case "uid" -> new UID().equals(null);
+                case "calendar" -> new SimpleDateFormat("yyyy") {}.toPattern();
                 case "clock" -> ((LongSupplier) System::nanoTime).getAsLong() != 0;
                 case "date" -> new Date().getTime() > 0;
                 case "uuid" -> UUID.randomUUID().version();
@@ -50,6 +70,24 @@ public class Observed extends Configured implements Tool {
                 case "attempt" -> context.getTaskAttemptID().getId();
                 default -> throw new IllegalArgumentException(configuration.get("input"));
             };
+        }
+    }
+
+    private static int readZipEntry() throws IOException {
+        URLConnection connection = new URL("jar:file:rates.zip!/rate.txt").openConnection();
+        connection.setUseCaches(false);
+        try (InputStream input = connection.getInputStream()) {
+            return input.read();
+        }
+    }
+
+    static class ListingConfiguration extends Configuration {
+        ListingConfiguration(Configuration other) {
+            super(other);
+        }
+
+        Object getToday() {
+            return getProps().get("today");
         }
     }
 
@@ -70,8 +108,13 @@ public class Observed extends Configured implements Tool {
         job.setMapperClass(InputMapper.class);
         job.setPartitionerClass(ValuePartitioner.class);
         job.setNumReduceTasks(arguments[0].equals("printed") ? 0 : 2);
+        if (arguments[0].matches("jar|resource")) {
+            // Selects another cache file, since one with over eight results for each split is evicted.
+            job.setMapOutputKeyClass(Text.class);
+        }
         job.setOutputKeyClass(Text.class);
         job.setOutputValueClass(Text.class);
+        job.addCacheFile(new Path("/rates/rates.zip").toUri());
         job.addCacheFile(new Path("/rates/rate.txt").toUri());
         FileInputFormat.addInputPath(job, new Path("/pairs"));
         FileOutputFormat.setOutputPath(job, new Path(arguments[1]));

@@ -1,6 +1,8 @@
 package dev.cordon.jvm.access;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.URL;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
@@ -67,6 +69,38 @@ record AccessReporter(AccessObserver observer, boolean requiresUserFrame) {
                 inputs.recordObstacle(action, new CallSite(callers));
             }
         }
+    }
+
+    /** As {@link #reportObstacle}, but only if the entry point's own caller is user code. */
+    void reportDirectCall(String action) {
+        if (observesInputs() && listCallers(false).stream().skip(1).limit(1).anyMatch(Callers::isUserFrame)) {
+            reportObstacle(action);
+        }
+    }
+
+    /** {@code url} has the scheme {@code jar}. */
+    void reportJarRead(URL url) {
+        if (!(observer.findInputObserver() instanceof InputObserver inputs)) {
+            return;
+        }
+        List<StackWalker.StackFrame> callers = listCallers(false);
+        if (callers.isEmpty()) {
+            return;
+        }
+        Path jar;
+        try {
+            URI location = URI.create(url.getFile().replaceFirst("(?s)!/.*", ""));
+            if (!"file".equals(location.getScheme())) {
+                reportObstacle("reads a remote jar");
+                return;
+            }
+            jar = Path.of(location.isOpaque() ? location.getSchemeSpecificPart() : location.getPath());
+        } catch (IllegalArgumentException e) {
+            reportObstacle("reads a jar whose URL is malformed");
+            return;
+        }
+        inputs.recordJarRead(new Access(
+                Access.Kind.READ_FILE, jar.toAbsolutePath().normalize().toString(), callers));
     }
 
     void reportProcess(Process process) {

@@ -17,6 +17,9 @@ public interface InputObserver {
     /** Also receives the engine's own reads. */
     void recordInput(Kind kind, String name);
 
+    /** The code opens an entry of a local jar or zip file by its URL, which {@link AccessObserver} does not receive. */
+    void recordJarRead(Access access);
+
     /** A Well generator of Commons Math is about to give a number. */
     void recordRandomDraw();
 

@@ -9,7 +9,10 @@ import static dev.cordon.jvm.access.InputObserver.Kind.SETTING_PREFIX;
 import static dev.cordon.jvm.access.InputObserver.Kind.SYSTEM_PROPERTY;
 import static dev.cordon.jvm.access.InputObserver.READS_CLOCK;
 
+import java.lang.reflect.Method;
 import java.net.URI;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.text.SimpleDateFormat;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,8 +35,10 @@ final class InputPoints {
         InputPoints list = new InputPoints();
         list.addSettings();
         list.addClocks();
+        list.addReflection();
         list.addEntropy();
         list.addProcessState();
+        list.addResources();
         return list.points;
     }
 
@@ -56,8 +61,15 @@ final class InputPoints {
                 "write(",
                 "asXmlDocument(",
                 "getPropertySources(",
+                "getFinalParameters(",
                 "getAllPropertiesByTag(",
                 "dumpConfiguration(L" + CONFIGURATION + ";Ljava/io/Writer;");
+        points.add(atEntry(CONFIGURATION, "getProps(", (reporter, operands) -> {
+            // Only a subclass can call it. The other case would cost each getter a stack walk.
+            if (operands[0].getClass().getClassLoader() != InputPoints.class.getClassLoader()) {
+                reporter.reportDirectCall("lists all settings");
+            }
+        }));
         String readsId = "reads the ID of its job or attempt";
         addObstacles(readsId, "org/apache/hadoop/mapreduce/task/TaskAttemptContextImpl", "getTaskAttemptID(");
         addObstacles(readsId, "org/apache/hadoop/mapreduce/task/JobContextImpl", "getJobID(");
@@ -88,6 +100,8 @@ final class InputPoints {
         addObstacles(READS_CLOCK, "java/time/Clock$SystemClock", "millis(");
         addObstacles(READS_CLOCK, "java/time/Clock$SystemInstantSource", "millis(");
         addObstacles(READS_CLOCK, "java/util/zip/ZipOutputStream", "putNextEntry(");
+        addConstructors(READS_CLOCK, "java/rmi/server/UID", "<init>()");
+        addObstacles(READS_CLOCK, "java/lang/ProcessHandleImpl", "info()");
         addObstacles(READS_CLOCK, "sun/management/RuntimeImpl", "getStartTime(", "getUptime(");
         addObstacles(READS_CLOCK, "sun/management/ThreadImpl", "verifyCurrentThreadCpuTime(");
         addObstacles(READS_CLOCK, "org/apache/hadoop/util/Time", "now(", "monotonicNow(", "monotonicNowNanos(");
@@ -98,6 +112,11 @@ final class InputPoints {
         // These reveal the time at which the format was constructed, which is an audited read.
         addObstacles(READS_CLOCK, "java/text/DateFormat", "getCalendar(");
         addObstacles(READS_CLOCK, "java/text/SimpleDateFormat", "get2DigitYearStart(");
+        points.add(atEntry("java/text/SimpleDateFormat", "initializeDefaultCentury(", (reporter, operands) -> {
+            if (operands[0].getClass() != SimpleDateFormat.class) {
+                reporter.reportObstacle("extends SimpleDateFormat, whose calendar depends on the clock");
+            }
+        }));
         points.add(atEntry("java/text/SimpleDateFormat", "parse(", (reporter, operands) -> {
             if (reporter.observesInputs()
                     && TWO_DIGIT_YEAR
@@ -106,16 +125,46 @@ final class InputPoints {
                 reporter.reportObstacle("parses a two-digit year, whose century depends on the clock");
             }
         }));
+    }
+
+    /** Reflection reaches the clock's native methods, and the table of all settings, without an instrumented call. */
+    private void addReflection() {
         EntryPoint.Handler lookUpMethod = (reporter, operands) -> {
             for (Object operand : operands) {
-                if ("currentTimeMillis".equals(operand) || "nanoTime".equals(operand)) {
+                Object name = operand instanceof Method method ? method.getName() : operand;
+                if ("currentTimeMillis".equals(name) || "nanoTime".equals(name)) {
                     reporter.reportObstacle(READS_CLOCK);
+                } else if ("getProps".equals(name)) {
+                    reporter.reportObstacle("lists all settings");
                 }
             }
         };
         points.add(atEntry("java/lang/Class", "getMethod(", lookUpMethod));
         points.add(atEntry("java/lang/Class", "getDeclaredMethod(", lookUpMethod));
         points.add(atEntry("java/lang/invoke/MethodHandles$Lookup", "findStatic(", lookUpMethod));
+        // java.beans keeps the methods that an earlier task has looked up.
+        points.add(atEntry("sun/reflect/misc/MethodUtil", "invoke(", lookUpMethod));
+        for (String signature : List.of("getMethods(", "getDeclaredMethods(")) {
+            points.add(atEntry("java/lang/Class", signature, (reporter, operands) -> {
+                if (operands[0] == System.class) {
+                    reporter.reportObstacle(READS_CLOCK);
+                }
+            }));
+        }
+    }
+
+    /** {@link Callers} attributes the file accesses of these to class loading, and the JDK keeps the jars open. */
+    private void addResources() {
+        points.add(atEntry("java/net/URL", "openConnection()", (reporter, operands) -> {
+            if (operands[0] instanceof URL url && url.getProtocol().equals("jar")) {
+                reporter.reportJarRead(url);
+            }
+        }));
+        points.add(atExit("java/lang/ClassLoader", "<init>(Ljava/lang/Void;", (reporter, operands) -> {
+            if (operands[0] instanceof URLClassLoader) {
+                reporter.reportObstacle("creates a URLClassLoader");
+            }
+        }));
     }
 
     private void addEntropy() {

@@ -24,10 +24,11 @@ import org.junit.jupiter.api.io.TempDir;
 /** Changes each input that an unproven mapper reads, and compares the next night with one under {@code --no-reuse}. */
 @SuppressWarnings("NullAway.Init")
 class ObservedReuseTest {
-    private static final List<String> UNCHANGED_INPUTS = List.of("nothing", "printed");
+    private static final List<String> UNCHANGED_INPUTS = List.of("nothing", "printed", "resource");
     private static final List<String> CHANGED_INPUTS =
-            List.of("setting", "prefix", "absent", "listing", "permission", "linked");
-    private static final List<String> VOLATILE_INPUTS = List.of("clock", "date", "uuid", "sample", "attempt");
+            List.of("setting", "prefix", "absent", "listing", "permission", "linked", "jar");
+    private static final List<String> VOLATILE_INPUTS = List.of(
+            "clock", "date", "uuid", "sample", "attempt", "loader", "subclass", "methods", "beans", "uid", "calendar");
 
     @TempDir
     Path directory;
@@ -51,14 +52,14 @@ class ObservedReuseTest {
             cordon.run("fs", "-mkdir", "/pairs", "/side", "/rates").assertSuccess();
             putFile("/pairs/b", "x\t1\ny\t2\nx\t3\n");
             putFile("/side/kept", "");
-            putFile("/rates/rate.txt", "5");
+            putRate("5");
             runNight("/first", "-Dtoday=1");
             runNight("/same", "-Dtoday=1");
 
             // The new file is larger, so it changes the task numbers.
             putFile("/pairs/a", "x\t4\ny\t5\nz\t6\nz\t7\n");
             putFile("/side/added", "");
-            putFile("/rates/rate.txt", "6");
+            putRate("6");
             cordon.run("fs", "-chmod", "600", "/side/kept").assertSuccess();
             runNight("/changed", "-Dtoday=2 -Dnew.name=1");
             runNight("/expected", "-Dtoday=2 -Dnew.name=1", "--no-reuse");
@@ -74,7 +75,13 @@ class ObservedReuseTest {
                 if (VOLATILE_INPUTS.contains(input)) {
                     assertThat(same.getReuseObstacle())
                             .as(input)
-                            .contains(input.equals("sample") ? "Well" : "readInput");
+                            .contains(
+                                    switch (input) {
+                                        case "sample" -> "Well";
+                                        case "subclass" -> "getToday";
+                                        case "calendar" -> "SimpleDateFormat";
+                                        default -> "readInput";
+                                    });
                 }
                 assertThat(same.getRowsReused())
                         .as("%s: %s", input, same)
@@ -93,6 +100,16 @@ class ObservedReuseTest {
     private void putFile(String path, String text) throws IOException {
         cordon.run("fs", "-put", "-f", Files.writeString(directory.resolve("upload"), text), path)
                 .assertSuccess();
+    }
+
+    private void putRate(String rate) throws IOException {
+        putFile("/rates/rate.txt", rate);
+        Path zip = directory.resolve("rates.zip");
+        Path entries = Files.createDirectory(directory.resolve("entries" + rate));
+        Files.writeString(entries.resolve("rate.txt"), rate);
+        Files.createFile(entries.resolve(rate));
+        TestJars.runTool("jar", List.of("cf", zip, "-C", entries, "."));
+        cordon.run("fs", "-put", "-f", zip, "/rates/rates.zip").assertSuccess();
     }
 
     private Map<?, ?> readOutput(String root) throws IOException {

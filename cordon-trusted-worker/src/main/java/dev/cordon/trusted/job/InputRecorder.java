@@ -105,6 +105,13 @@ final class InputRecorder implements InputObserver {
         }
     }
 
+    @Override
+    public void recordJarRead(Access access) {
+        if (!job.getLocalInputs().isJar(access.getPath()) && !TaskAccesses.isClassPathEntry(access)) {
+            recordAccess(access);
+        }
+    }
+
     /** Records an access of the worker's own files, a connection or a subprocess. */
     void recordAccess(Access access) {
         CallSite callSite = new CallSite(access.callers());

@@ -59,6 +59,10 @@ final class LocalInputs {
                 for (Path path : tree.sorted().toList()) {
                     parts.add(linkName + "/" + copy.relativize(path));
                     parts.add(
+                            Files.isSymbolicLink(path)
+                                    ? Files.readSymbolicLink(path).toString()
+                                    : "");
+                    parts.add(
                             Files.isDirectory(path)
                                     ? ""
                                     : MoreFiles.asByteSource(path)

@@ -78,8 +78,7 @@ final class TaskAccesses implements AccessObserver {
 
     @Override
     public void beforeAccess(Access access) {
-        if (attempt.findInputRecorder() instanceof InputRecorder recorder
-                && !(access.kind().hasPath() && CLASS_PATH.stream().anyMatch(access.getPath()::equals))) {
+        if (attempt.findInputRecorder() instanceof InputRecorder recorder && !isClassPathEntry(access)) {
             recorder.recordAccess(access);
         }
         switch (access.kind()) {
@@ -124,6 +123,10 @@ final class TaskAccesses implements AccessObserver {
                 .filter(entry -> Files.exists(entry, LinkOption.NOFOLLOW_LINKS))
                 .forEach(entry -> FileUtil.fullyDelete(entry.toFile()));
         temporaryEntries.clear();
+    }
+
+    static boolean isClassPathEntry(Access access) {
+        return access.kind().hasPath() && CLASS_PATH.contains(access.getPath());
     }
 
     /** Whether the absolute, normalized {@code path} is outside the task's own directories, or a link leads there. */
