@@ -3,6 +3,7 @@ package dev.cordon.runtime.parquet;
 import dev.cordon.analysis.rewrite.Model;
 import dev.cordon.format.typed.ValueType;
 import dev.cordon.runtime.symbolic.RowScope;
+import dev.cordon.runtime.symbolic.SharedValue;
 import dev.cordon.runtime.symbolic.TypedRow;
 import dev.cordon.runtime.symbolic.TypedRow.Source;
 import java.nio.charset.StandardCharsets;
@@ -10,7 +11,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes of one entry. It lacks the methods that expose a buffer, which Parquet shares between records. */
-public final class Binary {
+public final class Binary implements SharedValue {
     private static final String IDENTITY_CAUSE = "the mapper prints, hashes or compares a Binary";
 
     private final TypedRow row;

@@ -183,6 +183,9 @@ public final class Guards {
     /** The {@code ==} operator. Fields and tokens share their strings, so where identity is in doubt, the run is abandoned. */
     public static boolean isSameObject(@Nullable Object first, @Nullable Object second) {
         if (!(first instanceof String firstString && second instanceof String secondString)) {
+            if (first instanceof SharedValue && second instanceof SharedValue) {
+                throw RowScope.abandonRun();
+            }
             if (first != null && second != null && mayBeSameMember(first, second)) {
                 throw RowScope.deferCurrentRow();
             }

@@ -207,6 +207,18 @@ class DifferentialGroupTest {
     }
 
     @Test
+    void identityOfBinaryValuesKeepsTheOwnReader() throws Exception {
+        RecordJob job = createFlatJob("""
+                org.apache.parquet.io.api.Binary first = row.getBinary("ward", 0);
+                context.write(new Text(), new Text(first == row.getBinary("ward", 0) ? "same" : "other"));
+                """, FLAT_SCHEMA);
+        JobPlan plan = job.plan();
+
+        assertThat(plan.hasBlocks()).isFalse();
+        assertThat(plan.getExplanation().getReasons(0).getMessage()).contains("Unmodeled.Binary");
+    }
+
+    @Test
     void projectionThatTheFileLacksHasAReason() throws Exception {
         RecordJob job = createFlatJob("", FLAT_SCHEMA);
         job.settings.put("parquet.read.schema", "message m { optional binary ward; }");

@@ -75,6 +75,11 @@ final class GroupLibrary implements RecordLibrary {
     }
 
     @Override
+    public boolean sharesInstances(String className) {
+        return findStandIn(className) == Binary.class;
+    }
+
+    @Override
     public boolean readsByPosition() {
         return readsByPosition;
     }

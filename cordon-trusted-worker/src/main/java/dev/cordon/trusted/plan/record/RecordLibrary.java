@@ -34,6 +34,11 @@ public interface RecordLibrary {
     /** Sees each class that the mappers can reach, even if it does not mention the library. It names {@code references}. */
     default void inspectClass(byte[] classFile, Set<String> references) {}
 
+    /** Whether the library shares instances of the class, so that {@code ==} may hold for them and not for their stand-ins. */
+    default boolean sharesInstances(String className) {
+        return false;
+    }
+
     /** Changes a class of the job that mentions the library, before its names are replaced. */
     default void editClass(ClassNode node) {}
 

@@ -6,6 +6,7 @@ import dev.cordon.jvm.ConstantPool;
 import dev.cordon.protocol.untrusted.ClassFile;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -120,9 +121,15 @@ final class StandInRewriter extends Remapper {
         libraries.forEach(library -> library.editClass(node));
         node.innerClasses.removeIf(
                 inner -> isRemoved(inner.name) || (inner.outerName != null && isRemoved(inner.outerName)));
+        String sharedClass = listReferences(Objects.requireNonNull(code.findClassFile(name))).stream()
+                .filter(reference -> libraries.stream().anyMatch(library -> library.sharesInstances(reference)))
+                .min(Comparator.naturalOrder())
+                .orElse(null);
         for (MethodNode method : node.methods) {
             for (AbstractInsnNode instruction : method.instructions.toArray()) {
-                if (findUnmodeledClass(instruction) instanceof String unmodeled) {
+                boolean comparesIdentity =
+                        instruction.getOpcode() == Opcodes.IF_ACMPEQ || instruction.getOpcode() == Opcodes.IF_ACMPNE;
+                if ((comparesIdentity ? sharedClass : findUnmodeledClass(instruction)) instanceof String unmodeled) {
                     method.instructions.insertBefore(
                             instruction,
                             new MethodInsnNode(
