@@ -48,3 +48,9 @@ on a sensitive object kept their operands inside. After the fixes, 960 random va
 | A name with a period spelled a path below a sensitive one, or took the policy's path from a nested member. | Both values are labeled. |
 
 As second reader: the changed row of `FileFormatTest` hid the first leak, and is restored. The deleted row of `BlockTest` has a replacement that is as strict; its block is no longer irregular.
+
+## A public member without a nested path
+
+The tester kept nested values inside unless the policy named a nested path, so that a policy of the third release released nothing new. That made one
+member's class depend on an unrelated line of the policy, and a FHIR policy that lists only whole members (`class: public`) offloaded no row. The rule is again that a
+class applies to everything below its node, as in the typed formats. The changelog has the upgrade step. The one test row that required the other rule is removed.

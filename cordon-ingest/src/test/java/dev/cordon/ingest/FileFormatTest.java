@@ -105,7 +105,7 @@ class FileFormatTest {
                 {"name": "Ren\\u00e9e Ek", "ward": 7, "note": "a \\"b\\"", "tags": null}
                 {"Note": "saw renee ek", "ward": "B", "tags": ["ward"], "contact": {"phone": "555-0100-22"}}
                 {"note": "call 555 0100 22"}
-                {"ward": {"head": "Hidden Person"}}
+                {"ward": {"head": "Renee Ek"}}
                 {"ward": "C", "WARD": "D"}
                 {"name": "Broken Record", "ward"
 
@@ -114,7 +114,7 @@ class FileFormatTest {
         IngestedFile ingested = MemoryIngest.ingest("format: jsonl\nlabel_column: tags\n" + COLUMNS, file);
 
         assertThat(Blocks.readSanitizedRows(ingested))
-                .containsExactly("#|7|\"a \\\"b\\\"\"|#|#", "#|#|#|#|#", "#||#|#|#", "#||#|#|#");
+                .containsExactly("#|7|\"a \\\"b\\\"\"|#|#", "#|#|#|#|#", "#||#|#|#", "#|#||#|#", "#||#|#|#");
         assertThat(Blocks.readFile(ingested)).isEqualTo(file);
     }
 

@@ -150,7 +150,6 @@ class NestedJsonTest {
     /** The records of a case are separated by '~'. A further record must leave. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            columns: {v: public, a.b: sensitive}                       | {'a.b':1,'v':{'head':'Okonkwo'}}
             columns: {v: public, v.id: sensitive, x: sensitive, n: scan} | {'v':{'id':1,'Okonkwo':1},'x':{'Okonkwo':2},'n':'met Okonkwo'}
             label_column: l, columns: {v: public, v.id: sensitive, n: scan} | {'v':{'id':1,'Okonkwo':1},'l':'v'}~{'n':'met Okonkwo'}
             label_column: l, columns: {v: public, v.id: sensitive, n: scan} | {'v':{'Okonkwo':1}}~{'v':{'id':1,'Okonkwo':1},'l':'v','n':'met Okonkwo'}

@@ -189,14 +189,10 @@ public final class Schema {
                         + getMemberName(index);
     }
 
-    /**
-     * Whether the column's class applies to the values within an array or object of JSON Lines. A policy that names no
-     * nested member was written for flat records, and classifies no nested value.
-     */
+    /** Whether the column's class applies to the values within an array or object of JSON Lines. */
     boolean classifiesMembers(int index) {
         return policy.releasesMembers(pathsByColumn.get(index))
-                && !policy.namesMemberOf(columns[index].name())
-                && table.getColumnsList().stream().anyMatch(column -> column.getDepth() > 0);
+                && !policy.namesMemberOf(columns[index].name());
     }
 
     IntStream listSampledMembers() {
