@@ -16,6 +16,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [Block boundaries and pages](block-boundaries.md)
 - [Converted files](converted-files.md)
 - [Typed and nested records in blocks](typed-tables.md)
+- [Nested JSON Lines](nested-json.md)
 - [Stand-ins for records](record-stand-ins.md)
 - [ORC, Parquet groups, and library objects as map output](record-output.md)
 - [A Kerberos login that jobs do not share](kerberos-login.md)
@@ -36,6 +37,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [Running unmodified mappers over columns](symbolic-mappers.md)
 - [One class hierarchy and one table of library behavior](bytecode-core.md)
 - [One interface for each side of an input format](input-adapters.md)
+- [Combined splits, SequenceFiles and keyed lines](line-formats.md)
 - [Mapping RowInputFormat jobs over columns](row-mapping.md)
 - [Running simple mappers as column loops](column-loops.md)
 - [Placeholders in containers and parsers](containers-and-parsers.md)
@@ -111,6 +113,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [The figures of the first release](first-release-figures.md)
 - [Cost of the fixes](cost-of-fixes.md)
 - [Fixed costs](fixed-costs.md)
+- [Paying once for a check](repeated-checks.md)
 - [What the coordinators spend in a night](coordinator-traffic.md)
 - [The cost of a row in the trusted pool](trusted-row-cost.md)
 - [Cold workers](cold-workers.md)
@@ -119,6 +122,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 ## Checks and reviews
 
 - [Chaos nights](chaos.md)
+- [Two tiers of tests](test-tiers.md)
 - [Planted defects](planted-defects.md)
 - [Fault cases from other engines](fault-cases.md)
 - [Independent check of the changes since the first release](independent-check.md)

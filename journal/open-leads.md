@@ -7,6 +7,13 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 - `intern()` among one job's tasks on a worker; `leads-library-rules.md` says why it has no single right result.
 
+- Under a declaration, a library that reflects on record stand-ins within a `List` or `Map` parameter is not detected, except by the reordering checks.
+
+## Possible leaks
+
+- The name of a resource that a mapper computes from a public field travels in its sealed code, and seems not to be among the texts that are checked again after a later label.
+- A constant that is compared with the length of a withheld list leaves, as one for a withheld string's length does.
+
 ## Availability and lesser promises
 
 - A batch's drivers share `Limits.init`, so the first one's counter limits apply to the client side of all.
