@@ -135,6 +135,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [Second reading of the changed label tests](second-reading-of-label-tests.md)
 - [A second reading of the storage tests](second-reading-of-storage-tests.md)
 - [A second reading of later test changes](second-reading-of-later-tests.md)
+- [A second reading of the tests that the formats changed](second-reading-of-format-tests.md)
 
 ## Leads
 

@@ -65,3 +65,18 @@ drivers at once, so that an unfinished night would still give figures. Time ran 
 - At 5,000 encounters, one Parquet job took 157 to 223 s for its 100 small files, against 26 s on Hadoop. So that cost is for each file or task, and not for each row.
 - The next day was measured only at 5,000 invented encounters and with five runs. It reused no row, equalled Hadoop, and took 361 s of trusted CPU time, against 552 s for the night
   before it. Its load's figure is the invalid one above.
+
+## With stand-ins for the formats' readers
+
+cb5b5bf7, 20,000 encounters, the real vocabulary, two trusted and two untrusted workers of two threads, `--placement untrusted`, no approval and no declaration. One run,
+at a load average of 20 to 100. At this size libraries take only 11% of Hadoop's map time, and costs for each file dominate. All 74 runs succeeded, and all 167 output files equal Hadoop's.
+
+| Class | Stages | Rows outside | Trusted tasks, CPU-seconds |
+|---|---|---|---|
+| Eligible, with libraries | 34 | 29% | 539 |
+| Eligible, plain | 29 | 83% | 80 |
+| Not eligible | 7 | 17% | 67 |
+| Notes | 7 | 0% | 135 |
+
+The rows of 60% of the eligible map time ran outside. All trusted processes took 1,529 s, against 1,502 s for Hadoop's JVMs, so 710 s are in no task's report.
+Seventeen jobs ran unmodified because their analysis timed out. Jobs that keep Parquet's own reader took 50 to 57 s against Hadoop's 18 to 19, and those that keep ORC's up to 49 s against 20.
