@@ -8,3 +8,6 @@ Each reader is a model that did not write the change. The testers' own readings 
 | `DifferentialAvroTest`: a container has bytes only under the reflect data model | Narrower, as the rule is: the other models now restart with their own reader, which `AvroStandInLimitsTest` requires. |
 | `DifferentialGroupTest.readOfAMissingValueAbandonsTheRun` emits a constant | As strict. With the exception's message, the planner would refuse the mapper before the tested read. |
 | `CompactBlockTest`: `withdrawn_id` is not stored | As strict. Only tasks carry that field. |
+| `CompactBlockTest`: `withdrawn_columns` is not stored | As strict. The file stores them, which `DictionaryChangeTest` requires. |
+| `NeighborJobs.FailingThread` creates its thread through reflection | As strict. The thread and the assertions are unchanged. |
+| `NestedJsonTest` and `FileFormatTest`: a public member's nested values leave | Correct under the rule, but nothing required that such a value leaves, or that the default releases none. Both are added. |

@@ -145,11 +145,14 @@ class NestedJsonTest {
                 {'code':{'text':'Flu','system':{'v':2}},'a':{'b':1,'c':'Okonkwo'}}
                 {'data':{'code':{'text':'Gout'}}}
                 """)).containsExactly("{|#|{'v':2}|{|1|");
+        assertThat(sanitize("{format: jsonl, columns: {v: public}}", "{'v':{'head':'East'}}\n"))
+                .containsExactly("{'head':'East'}");
     }
 
     /** The records of a case are separated by '~'. A further record must leave. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            columns: {v: public}                                       | {'v':1,'data':{'head':'Okonkwo'}}
             columns: {v: public, v.id: sensitive, x: sensitive, n: scan} | {'v':{'id':1,'Okonkwo':1},'x':{'Okonkwo':2},'n':'met Okonkwo'}
             label_column: l, columns: {v: public, v.id: sensitive, n: scan} | {'v':{'id':1,'Okonkwo':1},'l':'v'}~{'n':'met Okonkwo'}
             label_column: l, columns: {v: public, v.id: sensitive, n: scan} | {'v':{'Okonkwo':1}}~{'v':{'id':1,'Okonkwo':1},'l':'v','n':'met Okonkwo'}

@@ -1,25 +1,21 @@
 package dev.cordon.analysis.filter;
 
 import com.google.common.collect.Sets;
+import dev.cordon.analysis.ArithmeticOpcodes;
 import java.util.List;
 import java.util.Set;
-import org.objectweb.asm.Opcodes;
 
 /** Classifies the arithmetic instructions through which code may compare two numbers. */
-public final class Arithmetic implements Opcodes {
+final class Arithmetic {
     private Arithmetic() {}
-
-    /** Whether {@code opcode} is an addition, a subtraction or an exclusive or. */
-    public static boolean computesDifference(int opcode) {
-        return (opcode >= IADD && opcode <= DSUB) || opcode == IXOR || opcode == LXOR;
-    }
 
     static Set<Origin> deriveResult(int opcode, List<Set<Origin>> values) {
         Set<Origin> number =
                 Origins.derive(values.stream().map(Origins::selectInput).toList());
         for (int index = 0; index < values.size(); index++) {
             // A constant that has met a part of the record here is an operand already, or harmless.
-            boolean keepsConstants = !Origins.hasInput(number) && (index == 0 || computesDifference(opcode));
+            boolean keepsConstants =
+                    !Origins.hasInput(number) && (index == 0 || ArithmeticOpcodes.computesDifference(opcode));
             values.get(index).stream()
                     .filter(origin -> keepsConstants
                             ? Origins.mayBeIdentifier(origin)

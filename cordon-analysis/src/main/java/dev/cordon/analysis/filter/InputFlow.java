@@ -13,6 +13,7 @@ import static dev.cordon.analysis.filter.Origins.unwrap;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
+import dev.cordon.analysis.ArithmeticOpcodes;
 import dev.cordon.analysis.filter.Origin.Allocation;
 import dev.cordon.analysis.filter.Origin.Constant;
 import dev.cordon.analysis.filter.Origin.Marker;
@@ -297,7 +298,7 @@ public final class InputFlow implements Opcodes {
             } else if (opcode < IMUL || opcode > DMUL) {
                 collector.addOperands(
                         operation,
-                        Arithmetic.selectOperands(values, Arithmetic.computesDifference(opcode)),
+                        Arithmetic.selectOperands(values, ArithmeticOpcodes.computesDifference(opcode)),
                         CallKind.UNKNOWN,
                         true);
             }

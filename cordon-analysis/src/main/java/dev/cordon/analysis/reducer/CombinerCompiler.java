@@ -2,7 +2,7 @@ package dev.cordon.analysis.reducer;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
-import dev.cordon.analysis.filter.Arithmetic;
+import dev.cordon.analysis.ArithmeticOpcodes;
 import dev.cordon.analysis.reducer.CombinerLayout.Distinct;
 import dev.cordon.analysis.reducer.symbolic.Ordering;
 import dev.cordon.analysis.reducer.symbolic.Term;
@@ -102,7 +102,7 @@ final class CombinerCompiler {
                 } else if (term.getKind() == Term.Kind.CALL && !isArithmeticCall(term)) {
                     addNumbers(term, false, operands);
                 } else if (term.getKind() == Term.Kind.OPERATION
-                        && Arithmetic.computesDifference((int) term.getDetail())) {
+                        && ArithmeticOpcodes.computesDifference((int) term.getDetail())) {
                     term.getArguments().stream()
                             .filter(Term::isConstant)
                             .forEach(offset -> operands.add(new ReducerAnalysis.Operand(offset.getDetail(), false)));

@@ -191,8 +191,7 @@ public final class Schema {
 
     /** Whether the column's class applies to the values within an array or object of JSON Lines. */
     boolean classifiesMembers(int index) {
-        return policy.releasesMembers(pathsByColumn.get(index))
-                && !policy.namesMemberOf(columns[index].name());
+        return policy.releasesMembers(pathsByColumn.get(index)) && !policy.namesMemberOf(columns[index].name());
     }
 
     IntStream listSampledMembers() {
