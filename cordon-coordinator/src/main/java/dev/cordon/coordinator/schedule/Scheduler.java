@@ -451,7 +451,7 @@ public final class Scheduler implements UntrustedPool.Listener {
     @Override
     public void onTaskFinished(UntrustedPool.TaskResult result) {
         finish.recordUntrustedResult(result);
-        untrusted.onTaskFinished(result);
+        untrusted.onTaskFinished(result, environment.getNanos());
         merges.onTaskFinished(result);
     }
 

@@ -389,6 +389,10 @@ final class TaskOutcomes {
         ScheduledJob job = assignment.job();
         long length = job.scan.getSlice(task.slice()).length();
         long cpuNanos = outcome.getStatistics().getCpuNanos() - outcome.getVerificationCpuNanos();
+        if (cpuNanos < 0) {
+            LOGGER.warn("Slice {} of job {} reports a CPU time of {} ns", task.slice(), job.id, cpuNanos);
+            cpuNanos = 0;
+        }
         job.ledger.accept(assignment.store(), task.slice(), outcome);
         if (outcome.hasHeldPartial()) {
             job.merging.estimate.addPartial(outcome.getHeldPartial());

@@ -8,9 +8,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,6 +51,22 @@ class PlacementTest {
         // The optimum offloads text jobs and rollups, and keeps the rest on the two trusted cores.
         double optimum = BLOCK_COUNT * (40 * 0.012 + 60 * 0.0005 + 10 * 0.015 + 10 * 0.015) / 2;
         assertThat(run(NIGHT, Placement.PLACEMENT_AUTO, 3.6e6, _ -> {})).isLessThan(optimum * 1.15);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, -643341", "true, 0", "false, 0", "false, 86400000000000"})
+    void wrongFirstCpuTimesDoNotSlowTheNight(boolean isTrusted, long wrongNanos) {
+        List<JobModel> jobs = Collections.nCopies(20, TEXT);
+        AtomicInteger sampleCount = new AtomicInteger();
+        LongUnaryOperator misreport = nanos -> sampleCount.incrementAndGet() <= 2 * jobs.size() ? wrongNanos : nanos;
+        double seconds = run(jobs, Placement.PLACEMENT_AUTO, 2e9, simulation -> {
+            if (isTrusted) {
+                simulation.misreportTrustedNanos = misreport;
+            } else {
+                simulation.misreportUntrustedNanos = misreport;
+            }
+        });
+        assertThat(seconds).isLessThan(1.25 * run(jobs, Placement.PLACEMENT_AUTO, 2e9, _ -> {}));
     }
 
     @Test

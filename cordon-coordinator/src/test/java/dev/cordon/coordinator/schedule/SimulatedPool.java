@@ -188,10 +188,17 @@ final class SimulatedPool implements UntrustedPool {
         clock.schedule(results.stream().mapToLong(JobResult::cpuNanos).sum() / 1e9, () -> {
             group.idleWorkerIds.add(workerId);
             group.backlogBytes += byteCount;
-            transfers.add(new Transfer(group, task, new TaskResult(reference, results), byteCount));
+            List<JobResult> reported = results.stream().map(this::misreportCpu).toList();
+            transfers.add(new Transfer(group, task, new TaskResult(reference, reported), byteCount));
             startTransfer();
             startTasks(group);
         });
+    }
+
+    private JobResult misreportCpu(JobResult result) {
+        long cpuNanos = simulation.misreportUntrustedNanos.applyAsLong(result.cpuNanos());
+        return new JobResult(
+                result.failed(), result.linkBytes(), result.oversizeBytes(), cpuNanos, result.lostHolders());
     }
 
     private void startTransfer() {

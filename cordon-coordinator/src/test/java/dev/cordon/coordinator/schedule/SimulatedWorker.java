@@ -463,7 +463,8 @@ final class SimulatedWorker {
             SliceOutcome.Builder outcome = SliceOutcome.newBuilder()
                     .setVerificationCpuNanos(slice.getVerify() ? (long) (model.mapSeconds() * 1e9) : 0)
                     .setStatistics(MapStatistics.newBuilder()
-                            .setCpuNanos((long) (getSeconds(task, slice) * 1e9))
+                            .setCpuNanos(simulation.misreportTrustedNanos.applyAsLong(
+                                    (long) (getSeconds(task, slice) * 1e9)))
                             .setRowsMappedTrusted(offloaded ? 0 : 1)
                             .setRowsMappedUntrusted(offloaded ? 1 : 0));
             if (store == null || store.storeId() != slice.getStoreId()) {

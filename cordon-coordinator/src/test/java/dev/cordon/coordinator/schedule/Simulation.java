@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Drives the real scheduler with simulated workers, link and catalog, and checks one invariant for each promise. */
@@ -82,6 +83,11 @@ final class Simulation implements JobCatalog {
 
     /** The factor by which cold code slows map work at each time. */
     DoubleUnaryOperator slowdownBySeconds = _ -> 1;
+
+    /** Replaces the CPU time that each pool reports for a slice. */
+    LongUnaryOperator misreportTrustedNanos = nanos -> nanos;
+
+    LongUnaryOperator misreportUntrustedNanos = nanos -> nanos;
 
     /** This job stalls in every task that it shares. */
     long stallingJobId;

@@ -191,6 +191,7 @@ public final class BlockMapping extends Task {
         private final OpenBlock block;
         private final long sharedNanos;
         private final boolean verifies;
+        private final VerificationTime verificationTime = new VerificationTime();
         private @Nullable Attempt attempt;
         private @Nullable SlicePass pass;
         private @Nullable CachedSlice cached;
@@ -205,7 +206,10 @@ public final class BlockMapping extends Task {
 
         @Override
         public int mapUntil(int endRowIndex) {
-            return execute(() -> getPass().mapUntil(endRowIndex)) instanceof Integer next ? next : BlockPass.END;
+            long startNanos = System.nanoTime();
+            Integer nextRowIndex = execute(() -> getPass().mapUntil(endRowIndex));
+            verificationTime.addStep(System.nanoTime() - startNanos);
+            return nextRowIndex == null ? BlockPass.END : nextRowIndex;
         }
 
         @Override
@@ -218,7 +222,10 @@ public final class BlockMapping extends Task {
             long startNanos = ThreadCpuTime.readNanos();
             if (execute(() -> getPass().finish(verifies, cached)) instanceof MapSummary summary) {
                 try {
-                    commit(summary, cpuNanos + ThreadCpuTime.readNanos() - startNanos + sharedNanos);
+                    commit(
+                            summary,
+                            cpuNanos + ThreadCpuTime.readNanos() - startNanos + sharedNanos,
+                            verificationTime.getCpuNanos(cpuNanos));
                 } catch (RuntimeException | Error e) {
                     writer.fail(e);
                 }
@@ -226,7 +233,7 @@ public final class BlockMapping extends Task {
             end();
         }
 
-        private void commit(MapSummary summary, long cpuNanos) {
+        private void commit(MapSummary summary, long cpuNanos, long verificationCpuNanos) {
             MapStatistics statistics = MapStatistics.newBuilder()
                     .setRowsMappedUntrusted(summary.rowsMappedUntrusted())
                     .setRowsMappedTrusted(summary.rowsMappedTrusted())
@@ -240,18 +247,20 @@ public final class BlockMapping extends Task {
                             List.of(),
                             statistics,
                             message.getUntrustedResult().getUntrustedWorkerId()),
-                    Objects.requireNonNull(pass).getVerificationCpuNanos());
+                    verificationCpuNanos);
             if (cached != null) {
                 cached.saveResult(
                         message.getUntrustedResult().getUntrustedWorkerId(),
-                        cpuNanos - pass.getVerificationCpuNanos() + pass.getUntrustedCpuNanos());
+                        cpuNanos
+                                - verificationCpuNanos
+                                + Objects.requireNonNull(pass).getUntrustedCpuNanos());
             }
         }
 
         private SlicePass getPass() throws IOException, UnusableResultException {
             if (pass == null) {
                 JobResources job = Objects.requireNonNull(attempt).getResources();
-                pass = new SlicePass(job, message, writer, block, untrustedResult);
+                pass = new SlicePass(job, message, writer, block, untrustedResult, verificationTime);
             }
             return pass;
         }

@@ -61,7 +61,7 @@ final class SlicePass {
     private final EmissionBatch batch = BatchPool.acquireBatch();
     private final BlockMapper mapper;
     private final BlockPass<MapSummary, ?> pass;
-    private long verificationCpuNanos;
+    private final VerificationTime verificationTime;
     private boolean wasCompared;
     private List<PlacementReason> reasons = List.of();
 
@@ -69,12 +69,18 @@ final class SlicePass {
             BlockMapper mapper, EmissionBatch output, BlockPass<MapSummary, RuntimeException> pass) {}
 
     SlicePass(
-            JobResources job, MapTask task, SliceWriter writer, OpenBlock block, @Nullable UntrustedTaskResult results)
+            JobResources job,
+            MapTask task,
+            SliceWriter writer,
+            OpenBlock block,
+            @Nullable UntrustedTaskResult results,
+            VerificationTime verificationTime)
             throws IOException, UnusableResultException {
         this.job = job;
         this.task = task;
         this.writer = writer;
         this.block = block;
+        this.verificationTime = verificationTime;
         sliceIndex = writer.getSlice().getSliceIndex();
         location = job.createBlockContext(
                         task.getPath(), task.getOffsetInFile(), task.getBlock().getLength())
@@ -136,9 +142,9 @@ final class SlicePass {
     int mapUntil(int endRowIndex) {
         int nextRowIndex = pass.mapUntil(endRowIndex);
         if (rewritten != null) {
-            long startNanos = ThreadCpuTime.readNanos();
+            long startNanos = System.nanoTime();
             nextRowIndex = Math.min(nextRowIndex, rewritten.pass().mapUntil(endRowIndex));
-            verificationCpuNanos += ThreadCpuTime.readNanos() - startNanos;
+            verificationTime.addVerificationStep(System.nanoTime() - startNanos);
         }
         return nextRowIndex;
     }
@@ -197,7 +203,7 @@ final class SlicePass {
                     && job.findReplay() instanceof ReplayStage replay) {
                 ReplayCheck.verifyBlock(job, replay, block, location);
             }
-            verificationCpuNanos += ThreadCpuTime.readNanos() - startNanos;
+            verificationTime.addFinalCpu(ThreadCpuTime.readNanos() - startNanos);
         }
         if (held != null) {
             writer.addHeldPartial(held.describe(task.getUntrustedResult()));
@@ -234,10 +240,6 @@ final class SlicePass {
 
     boolean wasCompared() {
         return wasCompared;
-    }
-
-    long getVerificationCpuNanos() {
-        return verificationCpuNanos;
     }
 
     /** Why rows of the block stayed inside; empty unless the block is sampled. */

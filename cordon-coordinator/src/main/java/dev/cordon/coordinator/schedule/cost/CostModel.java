@@ -30,14 +30,14 @@ public final class CostModel {
     private int consecutiveUnusableResults;
 
     public void recordTrusted(long cpuNanos, long length) {
-        trusted.add((double) cpuNanos / length);
+        trusted.add(cpuNanos, length);
         work.wholeNanos += getTrustedNanos(length);
         work.wholeLength += length;
     }
 
     /** Slices that a worker had listed as cached, whether they hit or were mapped. */
     public void recordListed(long cpuNanos, double length) {
-        listedNanos += cpuNanos;
+        listedNanos += Math.max(0, cpuNanos);
         listedLength += length;
     }
 
@@ -51,17 +51,17 @@ public final class CostModel {
 
     /** A map task that has read a cached result. */
     public void recordHit(long cpuNanos) {
-        work.hitNanos += cpuNanos;
+        work.hitNanos += Math.max(0, cpuNanos);
     }
 
     public void recordCompletion(long cpuNanos, long length) {
-        completion.add((double) cpuNanos / length);
+        completion.add(cpuNanos, length);
         work.completionNanos += getCompletionNanos(length);
         consecutiveUnusableResults = 0;
     }
 
     public void recordUntrusted(long cpuNanos, long linkBytes, long length, long sanitizedBytes) {
-        untrusted.add((double) cpuNanos / length);
+        untrusted.add(cpuNanos, length);
         work.untrustedNanos += getUntrustedNanos(length);
         linkSampleCount++;
         linkBytesPerByte += ((double) linkBytes / length - linkBytesPerByte) / Math.min(linkSampleCount, 2);
@@ -166,14 +166,19 @@ public final class CostModel {
         private double sum;
         private int sampleCount;
 
-        void add(double sample) {
+        void add(long cpuNanos, long length) {
+            // An estimate rises by a factor, so it would never return from zero, and would diverge from below zero.
+            if (cpuNanos <= 0) {
+                return;
+            }
+            double sample = (double) cpuNanos / length;
             sum += sample;
             if (sampleCount++ == 0) {
                 value = sample;
             } else if (sample < value) {
                 value += (sample - value) * (sampleCount <= 4 ? 1 : 0.5);
             } else {
-                value += (Math.min(sample, 3 * value + Double.MIN_NORMAL) - value) * 0.2;
+                value += (Math.min(sample, 3 * value) - value) * 0.2;
             }
         }
 

@@ -190,7 +190,7 @@ public final class UntrustedDispatcher {
                 linkRate.getBytesPerSecond() / 1e3);
     }
 
-    public void onTaskFinished(TaskResult result) {
+    public void onTaskFinished(TaskResult result, long nowNanos) {
         OffloadTask task = running.get(result.reference().getTaskId());
         if (task == null) {
             return;
@@ -205,17 +205,19 @@ public final class UntrustedDispatcher {
         }
         remove(task);
         task.linkBytes = 0;
+        // One thread maps a task, so no part has used more CPU time than has elapsed.
+        long elapsedNanos = nowNanos - task.submittedNanos;
         for (OffloadTask.Part part : task.parts) {
             JobResult jobResult = result.jobs().get(part.resultIndex);
             ScheduledJob job = part.job;
+            long cpuNanos = Math.clamp(jobResult.cpuNanos(), 0, elapsedNanos);
             task.linkBytes += jobResult.linkBytes();
-            job.report.setCpuSecondsUntrusted(job.report.getCpuSecondsUntrusted() + jobResult.cpuNanos() / 1e9);
+            job.report.setCpuSecondsUntrusted(job.report.getCpuSecondsUntrusted() + cpuNanos / 1e9);
             if (!jobResult.failed()) {
-                job.costs.recordUntrusted(
-                        jobResult.cpuNanos(), jobResult.linkBytes(), task.getLength(), task.getSanitizedBytes());
+                job.costs.recordUntrusted(cpuNanos, jobResult.linkBytes(), task.getLength(), task.getSanitizedBytes());
             } else if (jobResult.oversizeBytes() > 0) {
                 job.costs.recordUntrusted(
-                        jobResult.cpuNanos(), jobResult.oversizeBytes(), task.getLength(), task.getSanitizedBytes());
+                        cpuNanos, jobResult.oversizeBytes(), task.getLength(), task.getSanitizedBytes());
                 if (part.isOpen()) {
                     part.close();
                     part.ledger.requeue(task.slice);
