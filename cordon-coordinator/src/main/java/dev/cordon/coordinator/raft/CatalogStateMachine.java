@@ -129,6 +129,11 @@ final class CatalogStateMachine extends BaseStateMachine {
                 .whenComplete((_, _) -> leadershipWaiters.remove(waiter));
     }
 
+    /** The latest applied entry that names the voters, or the default instance. Set before the applied index advances. */
+    LogEntryProto getAppliedConfiguration() throws IOException {
+        return LogEntryProto.parseFrom(raftConfiguration.asReadOnlyByteBuffer());
+    }
+
     /** The purges that the latest snapshot follows. */
     long getSnapshotPurgeCount() {
         return snapshotPurgeCount;
@@ -239,6 +244,8 @@ final class CatalogStateMachine extends BaseStateMachine {
         }
         DurableFiles.syncDirectory(requireNonNull(directory).getRoot().toPath());
         Catalog restored = CatalogFormat.readSnapshot(snapshot.getFile().getPath());
+        raftConfiguration =
+                CatalogFormat.readSnapshotHeader(snapshot.getFile().getPath()).getRaftConfiguration();
         synchronized (lock) {
             catalog.stopLeading();
             leadingTerm = NOT_LEADING;
@@ -247,8 +254,6 @@ final class CatalogStateMachine extends BaseStateMachine {
             setLastAppliedTermIndex(snapshot.getTermIndex());
         }
         snapshotBytes = Files.size(snapshot.getFile().getPath());
-        raftConfiguration =
-                CatalogFormat.readSnapshotHeader(snapshot.getFile().getPath()).getRaftConfiguration();
         snapshotPurgeCount = restored.getSealedPurgeCount();
         // A crash can leave an older snapshot, which may hold purged entries.
         storage.cleanupOldSnapshots(new SnapshotRetentionPolicy() {

@@ -35,6 +35,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LeaderInfoProto;
 import org.apache.ratis.protocol.ClientId;
@@ -70,7 +71,7 @@ public final class RaftMember {
     private static final long SNAPSHOT_PERIOD_MILLIS = 500;
     private static final long SNAPSHOT_TIMEOUT_MILLIS = 600_000;
     /** Besides the connection checks. Each action may block, so each has a thread. */
-    private static final int PERIODIC_ACTION_COUNT = 10;
+    private static final int PERIODIC_ACTION_COUNT = 13;
 
     private static final long STEP_DOWN_TIMEOUT_MILLIS = 5_000;
 
@@ -92,6 +93,7 @@ public final class RaftMember {
     private final LeadershipCheck leadership;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final VoterSynchronizer voterSynchronizer;
     private boolean mayHaveRecoveryIdFile = true;
     private boolean areElectionsPaused;
     private int unstoredTermPollCount;
@@ -101,9 +103,11 @@ public final class RaftMember {
     /**
      * Loads the catalog and starts Ratis, which takes no part in the group before {@link #start}.
      *
+     * @param isConnected whether Raft's messages and the probes pass between this member and the one with the given ID
      * @param onFailure runs when Ratis has closed itself, or this member cannot write to its disk
      */
-    public RaftMember(Transport transport, Ticker ticker, Runnable onFailure) throws IOException {
+    public RaftMember(Transport transport, Ticker ticker, Predicate<String> isConnected, Runnable onFailure)
+            throws IOException {
         this.onFailure = onFailure;
         config = transport.getConfig();
         directory = new CatalogDirectory(transport.getConfig().directory());
@@ -119,16 +123,25 @@ public final class RaftMember {
                 .getIncarnation()
                 .setCallerCheck(callerId -> history.checkCaller(callerId, stateMachine.getLeadingTerm() >= 0));
         disk = new DiskMonitor(List.of(config.directory(), directory.getPath()));
-        PeerProber prober = history.exchangeRecoveryIds(PeerProber.create(transport));
+        PeerProber network = PeerProber.create(transport);
+        PeerProber prober = history.exchangeRecoveryIds(
+                (id, request) -> isConnected.test(id) ? network.probeMember(id, request) : Optional.empty());
         guard = new RestartGuard(config.id(), coordinatorIds, prober, this::beginRecovery, this::hasDroppedChanges);
         leadership = new LeadershipCheck(config.id(), prober, stateMachine::getLeadingTerm, this::getRaftState);
         server = RaftServers.createServer(
                 transport,
                 directory.recoverRaftDirectory(config.getMembers(Role.COORDINATOR)),
                 stateMachine,
-                new RaftMessageFilter(guard, this::getRaftState, logDirectory::syncSegmentNames, this::commitIfLogged));
+                new RaftMessageFilter(
+                        guard,
+                        isConnected,
+                        this::getRaftState,
+                        logDirectory::syncSegmentNames,
+                        this::commitIfLogged,
+                        this::runLogChange));
         server.start();
         division = server.getDivision(RaftServers.GROUP_ID);
+        voterSynchronizer = new VoterSynchronizer(division, stateMachine);
         directory.getDamagedFiles().recordPurgeCount(stateMachine.getSnapshotPurgeCount());
         connectionMonitors = coordinatorIds.stream()
                 .filter(id -> !id.equals(transport.getConfig().id()))
@@ -164,6 +177,7 @@ public final class RaftMember {
             }
         });
         schedule(POLL_PERIOD_MILLIS, this::checkDisk);
+        schedule(POLL_PERIOD_MILLIS, voterSynchronizer::synchronizeVoters);
         scheduleUntil(POLL_PERIOD_MILLIS, this::checkCatalog);
         schedule(PROBE_PERIOD_MILLIS, this::recordRecoveries);
         scheduleUntil(PROBE_PERIOD_MILLIS, this::refreshFloor);
@@ -207,6 +221,10 @@ public final class RaftMember {
         if (log.contains(snapshotEnd)) {
             log.updateCommitIndex(snapshotEnd.getIndex(), snapshotEnd.getTerm(), false);
         }
+    }
+
+    private void runLogChange(Runnable delivery) {
+        voterSynchronizer.runLogChange(delivery);
     }
 
     private boolean hasDroppedChanges(CatalogRecovery recovery) {

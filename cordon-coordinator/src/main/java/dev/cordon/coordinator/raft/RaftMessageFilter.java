@@ -4,6 +4,7 @@ import dev.cordon.protocol.catalog.CoordinatorState;
 import dev.cordon.protocol.catalog.RaftPosition;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -26,12 +27,15 @@ import org.jspecify.annotations.Nullable;
  * Applies a {@link RestartGuard} to every Raft request that this member receives, and to its replies.
  *
  * @param beforeSnapshot gets the last entry of a leader's snapshot, before Ratis gets each of its chunks
+ * @param logChangeRunner runs the delivery of each request that may change the log
  */
 record RaftMessageFilter(
         RestartGuard guard,
+        Predicate<String> isConnected,
         Supplier<CoordinatorState> raftState,
         Runnable syncLogDirectory,
-        Consumer<TermIndex> beforeSnapshot)
+        Consumer<TermIndex> beforeSnapshot,
+        Consumer<Runnable> logChangeRunner)
         implements ServerInterceptor {
     private static final Status REFUSED =
             Status.UNAVAILABLE.withDescription("A member's restart rules out this term or log");
@@ -49,11 +53,14 @@ record RaftMessageFilter(
                     return;
                 }
                 Status status = filtered.filterRequest(message);
-                if (status == null) {
-                    super.onMessage(message);
-                } else {
+                if (status != null) {
                     isClosed = true;
                     call.close(status, new Metadata());
+                } else if (message instanceof InstallSnapshotRequestProto
+                        || (message instanceof AppendEntriesRequestProto append && append.getEntriesCount() > 0)) {
+                    logChangeRunner.accept(() -> super.onMessage(message));
+                } else {
+                    super.onMessage(message);
                 }
             }
 
@@ -115,12 +122,15 @@ record RaftMessageFilter(
         private @Nullable Status filterLeader(RaftRpcRequestProto request, long term) {
             String leaderId = getSenderId(request);
             isRefused = () -> guard.isRefused(leaderId, term);
-            return guard.allowsLeader(leaderId, term) ? null : REFUSED;
+            return isConnected.test(leaderId) && guard.allowsLeader(leaderId, term) ? null : REFUSED;
         }
 
         @SuppressWarnings("unchecked")
         private @Nullable Status filterVote(RequestVoteRequestProto vote) {
             String candidateId = getSenderId(vote.getServerRequest());
+            if (!isConnected.test(candidateId)) {
+                return REFUSED;
+            }
             isRefused = () -> !vote.getPreVote() && guard.isRefused(candidateId, vote.getCandidateTerm());
             RaftPosition candidate = RaftPosition.newBuilder()
                     .setTerm(vote.getCandidateTerm())

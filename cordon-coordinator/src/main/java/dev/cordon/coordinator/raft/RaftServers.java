@@ -115,6 +115,8 @@ final class RaftServers {
         // Commit-index entries would double the number of fsyncs; a new leader commits its predecessors' entries
         // anyway.
         RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+        // VoterSynchronizer needs each batch in the log when Ratis returns from its request.
+        RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
         RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
         RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
         RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 1);

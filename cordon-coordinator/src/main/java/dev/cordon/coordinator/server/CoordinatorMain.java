@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.function.Predicate;
 
 /** The coordinator process. */
 public final class CoordinatorMain {
@@ -51,7 +52,18 @@ public final class CoordinatorMain {
      */
     public static CoordinatorContext startCoordinator(
             Transport transport, InstantSource wallClock, Ticker ticker, Runnable onFailure) throws IOException {
-        RaftMember member = new RaftMember(transport, ticker, onFailure);
+        return startCoordinator(transport, wallClock, ticker, _ -> true, onFailure);
+    }
+
+    /** @param isConnected whether Raft's messages and the probes pass between this coordinator and the one with the given ID */
+    public static CoordinatorContext startCoordinator(
+            Transport transport,
+            InstantSource wallClock,
+            Ticker ticker,
+            Predicate<String> isConnected,
+            Runnable onFailure)
+            throws IOException {
+        RaftMember member = new RaftMember(transport, ticker, isConnected, onFailure);
         CatalogClock clock = new CatalogClock(member, wallClock, ticker);
         ReplicatedCatalog catalog = new ReplicatedCatalog(member, transport, clock);
         CoordinatorContext context = new CoordinatorContext(transport, catalog);

@@ -99,7 +99,7 @@ class RestartGuardTest {
     void replyIsDroppedWhenItsSenderWasFencedAfterTheRequest() {
         RecordingCall call = new RecordingCall();
         List<ServerCall<Object, Object>> filteredCalls = new ArrayList<>();
-        new RaftMessageFilter(guards.get("b"), () -> states.get("b"), () -> {}, _ -> {})
+        new RaftMessageFilter(guards.get("b"), _ -> true, () -> states.get("b"), () -> {}, _ -> {}, Runnable::run)
                 .interceptCall(call, new Metadata(), (filtered, _) -> {
                     filteredCalls.add(filtered);
                     return new ServerCall.Listener<>() {};

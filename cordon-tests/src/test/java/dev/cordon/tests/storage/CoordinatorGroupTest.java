@@ -6,6 +6,7 @@ import static dev.cordon.tests.storage.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.cordon.protocol.catalog.CatalogServiceGrpc;
 import dev.cordon.protocol.catalog.GetStatusRequest;
 import dev.cordon.protocol.catalog.NodeState;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -139,6 +141,35 @@ class CoordinatorGroupTest {
         waitUntil(
                 "no voter is retired",
                 () -> cluster.catalog.getSetting("coordinators.retired").isEmpty());
+    }
+
+    /** One batch removes the former leader's uncommitted entry, and brings it the entries that add two voters. */
+    @Test
+    void memberWhoseLogIsTruncatedLearnsTheVotersOfTheSameBatch() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 5, 0)) {
+            List<String> ids = cluster.listIds(Role.COORDINATOR);
+            for (String id : ids) {
+                cluster.waitUntilCoordinatorIsUp(id);
+            }
+            String leader = cluster.waitForLeader();
+            cluster.catalog.setVoters(Stream.concat(Stream.of(leader), ids.stream())
+                    .distinct()
+                    .limit(3)
+                    .toList());
+            cluster.partitionCoordinators(List.of(leader));
+            var unused = cluster.coordinatorsById.get(leader).getCatalog().putSetting("uncommitted", ByteString.EMPTY);
+            waitUntil("another voter leads", () -> !cluster.waitForLeader().equals(leader));
+            cluster.catalog.setVoters(ids);
+
+            cluster.partitionCoordinators(List.of());
+
+            long index =
+                    cluster.getState(cluster.waitForLeader()).getOwnPosition().getLastEntryIndex();
+            waitUntil(
+                    "the former leader has caught up",
+                    () -> cluster.getState(leader).getKnownPosition().getLastEntryIndex() >= index);
+            assertThat(cluster.getState(leader).getVoterIdsList()).containsExactlyInAnyOrderElementsOf(ids);
+        }
     }
 
     @Test

@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.cordon.bench.night.NightWorkspace;
+import dev.cordon.coordinator.CoordinatorContext;
 import dev.cordon.coordinator.server.CoordinatorMain;
 import dev.cordon.gateway.GatewayMain;
 import dev.cordon.protocol.catalog.CoordinatorState;
@@ -38,6 +39,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,11 +58,14 @@ final class EmbeddedCluster implements AutoCloseable {
     CatalogClient catalog;
     /** The latest start of each trusted worker. */
     final Map<String, WorkerContext> workersById = new ConcurrentHashMap<>();
+    /** The latest start of each coordinator. */
+    final Map<String, CoordinatorContext> coordinatorsById = new ConcurrentHashMap<>();
     /** The coordinators that would have exited. */
     final Set<String> failedIds = ConcurrentHashMap.newKeySet();
     /** Runs on a coordinator's thread that reads the wall clock, as each append of a record does. */
     volatile Runnable wallClockListener = () -> {};
 
+    private volatile Set<String> partitionedIds = Set.of();
     private final Map<String, Runnable> stopActions = new LinkedHashMap<>();
     private final Map<String, Transport> nodeTransports = new LinkedHashMap<>();
     private final AtomicLong wallClockOffsetMillis = new AtomicLong();
@@ -121,8 +126,9 @@ final class EmbeddedCluster implements AutoCloseable {
         nodeTransports.put(id, node);
         switch (node.getConfig().getSelf().role()) {
             case COORDINATOR -> {
-                var coordinator =
-                        CoordinatorMain.startCoordinator(node, this::readWallClock, ticker, () -> failedIds.add(id));
+                var coordinator = CoordinatorMain.startCoordinator(
+                        node, this::readWallClock, ticker, peerId -> areConnected(id, peerId), () -> failedIds.add(id));
+                coordinatorsById.put(id, coordinator);
                 stopActions.put(id, coordinator::close);
             }
             case GATEWAY -> addStopAction(node, GatewayMain.startGateway(node)::close);
@@ -189,6 +195,16 @@ final class EmbeddedCluster implements AutoCloseable {
     /** Closes all of a coordinator's connections but those of Raft. */
     void cutProbes(String id) {
         nodeTransports.get(id).close();
+    }
+
+    /** Separates {@code ids} from the other coordinators, for Raft and the probes. Replaces the previous partition. */
+    void partitionCoordinators(Collection<String> ids) {
+        partitionedIds = Set.copyOf(ids);
+    }
+
+    private boolean areConnected(String firstId, String secondId) {
+        Set<String> ids = partitionedIds;
+        return ids.contains(firstId) == ids.contains(secondId);
     }
 
     void advanceClock(Duration duration) {
