@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -54,7 +55,7 @@ class PlacementTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, -643341", "true, 0", "false, 0", "false, 86400000000000"})
+    @CsvSource({"true, -643341", "true, 0", "false, 0"})
     void wrongFirstCpuTimesDoNotSlowTheNight(boolean isTrusted, long wrongNanos) {
         List<JobModel> jobs = Collections.nCopies(20, TEXT);
         AtomicInteger sampleCount = new AtomicInteger();
@@ -67,6 +68,15 @@ class PlacementTest {
             }
         });
         assertThat(seconds).isLessThan(1.25 * run(jobs, Placement.PLACEMENT_AUTO, 2e9, _ -> {}));
+    }
+
+    @Test
+    void untrustedCpuTimeIsAtMostTheElapsedTime() {
+        Simulation simulation = createSimulation(2e9);
+        simulation.misreportUntrustedNanos = _ -> TimeUnit.DAYS.toNanos(1);
+        long jobId = simulation.addJob(TEXT, Placement.PLACEMENT_AUTO, 0, "night");
+        double seconds = simulation.runToEnd(10_000);
+        assertThat(simulation.endedJobs.get(jobId).getCpuSecondsUntrusted()).isBetween(0.2, BLOCK_COUNT * seconds);
     }
 
     @Test

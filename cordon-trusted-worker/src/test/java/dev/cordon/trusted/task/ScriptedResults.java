@@ -26,15 +26,19 @@ import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.hadoop.isolation.JobClassLoaders;
 import dev.cordon.runtime.job.JobRuntime;
+import dev.cordon.text.SharedCalls;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.apache.hadoop.io.LongWritable;
@@ -79,8 +83,23 @@ final class ScriptedResults extends ResultServiceGrpc.ResultServiceImplBase {
         @Override
         protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
             String[] fields = line.toString().split(",", -1);
+            if (context.getConfiguration().get("pauses") != null) {
+                simulateContention(SharedCalls.toLowerCase(new String(fields[1].toCharArray()), Locale.ROOT), context);
+            }
             boolean readsClock = context.getConfiguration().getBoolean("unstable", false) || fields[1].equals("clock");
             context.write(new Text(fields[0]), new Text(readsClock ? Long.toString(System.nanoTime()) : "1"));
+        }
+
+        /** One row in 100 computes for a while, or with the setting "pauses" waits as on a contended core. */
+        private void simulateContention(String amount, Context context) throws InterruptedException {
+            if (!amount.endsWith("00")) {
+                return;
+            }
+            if (context.getConfiguration().getBoolean("pauses", false)) {
+                Thread.sleep(30);
+            } else {
+                Objects.checkIndex(0, BigInteger.valueOf(7).pow(100_000).signum());
+            }
         }
     }
 

@@ -585,6 +585,28 @@ class TaskRunnerTest {
                 .isEqualTo(expectedFailure);
     }
 
+    /** A job that pauses, as on a contended core, is charged most of the CPU time of the rounds that it shares. */
+    @Test
+    void comparisonIsWithinTheCpuTimeOfAnInterleavedSlice(@TempDir Path directory) throws Exception {
+        JobDefinition.Builder definition = results.prepareResults(
+                directory, 0, List.of(ScriptedResults.Kind.RIGHT), ScriptedResults.BlockKind.LARGE);
+        MapTask.Builder task = results.createTask(files);
+        for (boolean pauses : List.of(false, false, false, true)) {
+            definition.getSpecBuilder().putSettings("pauses", Boolean.toString(pauses));
+            workers[0].send(WorkerCommand.newBuilder().setDefineJob(definition.setJobId(++jobId)));
+            task.addJobs(JobSlice.newBuilder().setJobId(jobId).setStoreId(1));
+        }
+
+        MapFinished finished =
+                workers[0].runTask(WorkerCommand.newBuilder().setMap(task)).getMapFinished();
+
+        assertThat(finished.getOutcomesList()).hasSize(4).allSatisfy(outcome -> {
+            assertThat(outcome.hasFailure()).as("%s", outcome).isFalse();
+            assertThat(outcome.getVerificationCpuNanos())
+                    .isBetween(1L, outcome.getStatistics().getCpuNanos());
+        });
+    }
+
     /** Returns the number of splits. */
     private int defineJob(Class<?> mapper, MapStrategy strategy, int reduceCount, int splitSize) {
         return defineJob(mapper, strategy, reduceCount, splitSize, Map.of());
