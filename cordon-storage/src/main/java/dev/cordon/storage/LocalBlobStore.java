@@ -4,13 +4,17 @@ import static dev.cordon.storage.PageChecksums.PAGE_BYTES;
 import static dev.cordon.storage.PageChecksums.computePageChecksum;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import dev.cordon.protocol.files.Block;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Collection;
 import java.util.HashSet;
@@ -49,6 +53,7 @@ public final class LocalBlobStore {
     private final Path dataDirectory;
     private final Path incomingDirectory;
     private final FileStore fileStore;
+    private final boolean supportsDirectReads;
     private final AtomicLong temporaryFileCount = new AtomicLong();
     private final PageChecksums pageChecksums;
     private final Map<String, FileStamp> verifiedStampsByBlobId = new ConcurrentHashMap<>();
@@ -80,6 +85,7 @@ public final class LocalBlobStore {
             Files.delete(incomingDirectory.resolve(name));
         }
         fileStore = Files.getFileStore(directory);
+        supportsDirectReads = tryDirectRead();
         pageChecksums = new PageChecksums(directory.resolve("pages"), listBlobIds());
     }
 
@@ -268,6 +274,38 @@ public final class LocalBlobStore {
             damagedBlobIds.remove(blobId);
         }
         DurableFiles.syncDirectory(dataDirectory);
+    }
+
+    /**
+     * Throws if the disk is unmounted or has failed as a whole.
+     *
+     * @param bypassesCache whether to read the device too, since a failed one still serves cached pages
+     */
+    public void verifyReadable(boolean bypassesCache) throws IOException {
+        Files.readAttributes(dataDirectory, BasicFileAttributes.class);
+        if (bypassesCache) {
+            readFormatFile(supportsDirectReads);
+        }
+    }
+
+    private void readFormatFile(boolean isDirect) throws IOException {
+        try (FileChannel channel = FileChannel.open(
+                dataDirectory.resolveSibling("format"),
+                isDirect ? ExtendedOpenOption.DIRECT : StandardOpenOption.READ)) {
+            int blockBytes = Math.toIntExact(fileStore.getBlockSize());
+            try (Arena arena = Arena.ofConfined()) {
+                channel.read(arena.allocate(blockBytes, blockBytes).asByteBuffer());
+            }
+        }
+    }
+
+    private boolean tryDirectRead() {
+        try {
+            readFormatFile(true);
+            return true;
+        } catch (IOException | UnsupportedOperationException e) {
+            return false;
+        }
     }
 
     public long getUsableBytes() throws IOException {

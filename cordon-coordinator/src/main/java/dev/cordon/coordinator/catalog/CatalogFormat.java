@@ -38,11 +38,11 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A snapshot and a publication hold each distinct table once ({@link TableReferences}), and a job's files and splits
- * are packed ({@link InputManifest}). Versions 2, 3, 5 and 6 are subsets of
+ * are packed ({@link InputManifest}). Versions 2, 3 and 5 to 7 are subsets of
  * the current one, so their records and snapshots are read as they are.
  */
 public final class CatalogFormat {
-    public static final int VERSION = 7;
+    public static final int VERSION = 8;
     public static final int OLDEST_READABLE_VERSION = 2;
 
     /** Its rules for a task's rollback differed, so only its snapshots without a running job are readable. */

@@ -79,6 +79,24 @@ record JobOutputs(Namespace namespace, Publisher publisher) {
             }
         }
         namespace.validateDirectoryPath(path);
+        validateReplacement(spec);
+    }
+
+    /** No job writes an ingested file, so a directory that holds one is no earlier output. */
+    private void validateReplacement(JobSpec spec) {
+        if (spec.getReplaceOutput() && !addsFiles(spec) && namespace.protectsReplacedFiles()) {
+            namespace
+                    .streamCurrentFiles(spec.getOutputPath())
+                    .filter(file -> file.getMetadata().hasTable())
+                    .findFirst()
+                    .ifPresent(file -> {
+                        throw reject(
+                                Status.ALREADY_EXISTS,
+                                "Output directory %s holds the ingested file %s, which --replace-output does not delete",
+                                spec.getOutputPath(),
+                                file.getPath());
+                    });
+        }
     }
 
     /** Returns the number of files published, which have consecutive versions. */
@@ -89,6 +107,7 @@ record JobOutputs(Namespace namespace, Publisher publisher) {
         JobSpec spec = job.getSpec();
         String directory = spec.getOutputPath();
         namespace.validateDirectoryPath(directory);
+        validateReplacement(spec);
         List<String> stageFiles = listStageFiles(job, directory);
         Publish.Builder publish = Publish.newBuilder();
         if (spec.getReplaceOutput() && !addsFiles(spec)) {

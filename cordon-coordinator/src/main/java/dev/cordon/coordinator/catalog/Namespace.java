@@ -95,6 +95,11 @@ final class Namespace {
         return formatVersion >= 7;
     }
 
+    /** Whether a backup keeps every version that it names, and a job's output replaces no ingested file. */
+    boolean protectsReplacedFiles() {
+        return formatVersion >= 8;
+    }
+
     long getWallMillis() {
         return wallMillis;
     }
@@ -525,8 +530,8 @@ final class Namespace {
      */
     void dropRetiredFiles() {
         stagedFiles.dropExpiredFiles();
-        List<SnapshotHeader> backups =
-                List.of(recoverySettings.getLatestBackup(), recoverySettings.getLaggingCatalog());
+        SnapshotHeader backup = recoverySettings.getLatestBackup();
+        SnapshotHeader lagging = recoverySettings.getLaggingCatalog();
         Set<List<Object>> keptContents = new HashSet<>();
         Set<PathNode> restorable = history.getUndoLog().listNodes();
         long renamedCount =
@@ -536,7 +541,8 @@ final class Namespace {
             if (file.isPinned()
                     || restorable.contains(file)
                     || file.getRetiredMillis() >= blockIndex.getHorizonMillis()
-                    || backups.stream().anyMatch(backup -> isNeededByBackup(file, backup))) {
+                    || (isNamedBy(file, backup) && (protectsReplacedFiles() || hasCurrentContent(file)))
+                    || (isNamedBy(file, lagging) && hasCurrentContent(file))) {
                 continue;
             }
             retiredFiles.remove(file);
@@ -590,13 +596,16 @@ final class Namespace {
         return lastVersion;
     }
 
-    /** A relabeling, a release or a repeated write stores a file's content again, and a restore would otherwise lose both versions. */
-    private boolean isNeededByBackup(FileVersion retired, SnapshotHeader backup) {
+    /** A recovery from {@code snapshot} loses every later version, so it needs the blobs of this one. */
+    private static boolean isNamedBy(FileVersion retired, SnapshotHeader snapshot) {
         return !retired.getBlocks().isEmpty()
-                && retired.getVersion() <= backup.getLastVersion()
-                && retired.getRetiredMillis() >= backup.getCatalogMillis()
-                && findNode(retired.getPath()) instanceof FileVersion current
-                && current.hasSameContent(retired);
+                && retired.getVersion() <= snapshot.getLastVersion()
+                && retired.getRetiredMillis() >= snapshot.getCatalogMillis();
+    }
+
+    /** A relabeling, a release or a repeated write stores a file's content again. */
+    private boolean hasCurrentContent(FileVersion retired) {
+        return findNode(retired.getPath()) instanceof FileVersion current && current.hasSameContent(retired);
     }
 
     RecoverySettings getRecoverySettings() {

@@ -61,7 +61,9 @@ final class LeaderState {
                                     .setState(NodeState.NODE_STATE_DOWN)
                                     .setIsLost(silenceMillis >= LOST_TIMEOUT_MILLIS)
                                     .build());
-            if (silenceMillis >= LOST_TIMEOUT_MILLIS) {
+            if (silenceMillis >= LOST_TIMEOUT_MILLIS
+                    || heartbeat.status.getHasLostDisk()
+                    || heartbeat.status.getHasOtherCatalog()) {
                 lostWorkerIds.add(id);
             }
         });

@@ -16,11 +16,13 @@ import dev.cordon.protocol.catalog.Blocks;
 import dev.cordon.protocol.catalog.FilePaths;
 import dev.cordon.protocol.catalog.FindFilesRequest;
 import dev.cordon.protocol.catalog.ListAssignedBlocksRequest;
+import dev.cordon.protocol.catalog.ListReplicaMovesRequest;
 import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.catalog.Orphans;
 import dev.cordon.protocol.catalog.RecordContactRequest;
 import dev.cordon.protocol.catalog.RecordContactResponse;
 import dev.cordon.protocol.catalog.RemoveReplicasResponse;
+import dev.cordon.protocol.catalog.ReplicaMoves;
 import dev.cordon.protocol.catalog.ReplicaServiceGrpc;
 import dev.cordon.protocol.catalog.WorkerHeartbeat;
 import dev.cordon.protocol.catalog.WorkerHeartbeatResponse;
@@ -180,6 +182,16 @@ final class ReplicaEndpoint extends ReplicaServiceGrpc.ReplicaServiceImplBase {
                         .join();
             }
             return AddReplicasResponse.getDefaultInstance();
+        });
+    }
+
+    @Override
+    public void listReplicaMoves(ListReplicaMovesRequest request, StreamObserver<ReplicaMoves> response) {
+        String workerId = Identity.getCaller().id();
+        sendResponse(response, () -> {
+            WorkerView workers = manager.getLeaderState().getWorkers();
+            return catalog.readLocally(
+                    state -> ReplicaBalance.planMoves(state, workers, workerId, request.getIsContinued()));
         });
     }
 

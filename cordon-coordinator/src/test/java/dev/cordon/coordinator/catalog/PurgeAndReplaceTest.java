@@ -30,6 +30,8 @@ import dev.cordon.storage.RecoveryPaths;
 import io.grpc.Status;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -238,10 +240,10 @@ class PurgeAndReplaceTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void versionThatABackupNamesOutlastsOnlyAReplacementWithEqualBytes(boolean isEqual) {
+    void versionThatALaggingCatalogNamesOutlastsOnlyAReplacementWithEqualBytes(boolean isEqual) {
         writeFiles("/file");
         FileEntry backedUp = driver.getFile("/file", 0);
-        recordBackup();
+        recordSnapshot(RecoverySettings.LAGGING_CATALOG);
         FileEntry.Builder replacement = driver.createFile("/file", "").toBuilder();
         replacement.getBlocksBuilder(0).setStoredCrc32C(isEqual ? 0 : 1);
         driver.replaceFiles(replacement.build());
@@ -252,30 +254,30 @@ class PurgeAndReplaceTest {
 
     @ParameterizedTest
     @CsvSource({"abcdef, true", "a|bcde|f, true", "abc|deg, false", "def|abc, false", "abc|def|g, false"})
-    void versionThatABackupNamesIsComparedRegardlessOfBlockBoundaries(String blockContents, boolean isKept) {
+    void versionThatALaggingCatalogNamesIsComparedRegardlessOfBlockBoundaries(String blockContents, boolean isKept) {
         assertThat(isKeptAfterReplacement(createRawFile("abc|def"), createRawFile(blockContents)))
                 .isEqualTo(isKept);
     }
 
     @ParameterizedTest
     @CsvSource({"a, true", "ab, false"})
-    void rawVersionThatABackupNamesOutlastsAnIngestOfEqualLength(String content, boolean isKept) {
+    void rawVersionThatALaggingCatalogNamesOutlastsAnIngestOfEqualLength(String content, boolean isKept) {
         assertThat(isKeptAfterReplacement(createRawFile(content), driver.createFile("/file", "ab", "block")))
                 .isEqualTo(isKept);
     }
 
     private boolean isKeptAfterReplacement(FileEntry original, FileEntry replacement) {
         driver.replaceFiles(original);
-        recordBackup();
+        recordSnapshot(RecoverySettings.LAGGING_CATALOG);
         driver.replaceFiles(replacement);
         driver.advanceHorizonToNow();
         return !driver.catalog.isOrphan(original.getBlocks(0).getBlobId());
     }
 
-    private void recordBackup() {
+    private void recordSnapshot(String settingName) {
         driver.applyChange(driver.createChange()
                 .setPutSetting(ClusterSetting.newBuilder()
-                        .setName(RecoverySettings.LATEST_BACKUP)
+                        .setName(settingName)
                         .setValue(RecoverySettings.describeBackup(
                                 driver.catalog.createSnapshot().getFirst().getHeader()))));
     }
@@ -383,6 +385,46 @@ class PurgeAndReplaceTest {
         assertThat(driver.listFilePaths())
                 .containsExactly(
                         "/input", isOldRecord ? "/out/a" : "/out/a/data", isOldRecord ? "/out/b/data" : "/out/b");
+    }
+
+    @Test
+    void outputReplacesNoIngestedFile() {
+        long jobId = driver.submitJob(driver.createJob("/data").setReplaceOutput(true))
+                .getJobReport()
+                .getId();
+        driver.replaceFiles(driver.createFile("/data/visits/day=1/a.csv", "aa", "block"));
+
+        assertThat(driver.endJob(jobId, JobState.JOB_STATE_SUCCEEDED, driver.createFile("part", ""))
+                        .getJobReport()
+                        .getFailure())
+                .contains("holds the ingested file /data/visits/day=1/a.csv");
+        assertThat(driver.submitJob(driver.createJob("/data/visits").setReplaceOutput(true))
+                        .toString())
+                .contains("holds the ingested file");
+        assertThat(driver.listFilePaths()).containsExactly("/data/visits/day=1/a.csv");
+    }
+
+    @Test
+    void latestBackupKeepsEveryFileThatItNamesButAPurgedOne() {
+        List<FileEntry> named = Stream.of("/replaced", "/deleted", "/purged")
+                .map(path -> driver.createFile(path, "%x".formatted(path.length() + path.charAt(1)), path))
+                .toList();
+        named.forEach(driver::replaceFiles);
+        recordSnapshot(RecoverySettings.LATEST_BACKUP);
+        FileEntry later = driver.createFile("/later", "");
+        driver.replaceFiles(later, driver.createFile("/replaced", "bb", "other"));
+        driver.deletePath("/deleted");
+        driver.deletePath("/later");
+        driver.purgePath("/purged");
+        driver.advanceHorizonToNow();
+        Predicate<FileEntry> isCollected =
+                file -> driver.catalog.isOrphan(file.getBlocks(0).getBlobId());
+
+        assertThat(isCollected.test(later)).isTrue();
+        assertThat(named).filteredOn(isCollected).containsExactly(named.getLast());
+        recordSnapshot(RecoverySettings.LATEST_BACKUP);
+        driver.advanceHorizonToNow();
+        assertThat(named).allMatch(isCollected);
     }
 
     @Test

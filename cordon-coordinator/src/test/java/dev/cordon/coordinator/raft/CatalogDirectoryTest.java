@@ -27,11 +27,11 @@ class CatalogDirectoryTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3, 5, 6, 7})
+    @ValueSource(ints = {2, 3, 5, 6, 7, 8})
     void opensReleasedFormatsAndMarksThemAsCurrent(int version) throws IOException {
         Path marker = writeMarker(version);
         new CatalogDirectory(directory).recoverRaftDirectory(List.of());
-        assertThat(marker).hasContent("cordon-catalog 7");
+        assertThat(marker).hasContent("cordon-catalog 8");
         assertThat(decodeRecord(version)).isEqualTo(RECORD);
     }
 

@@ -321,8 +321,8 @@ class CatalogIncarnationTest {
             FileEntry backedUp = cluster.catalog.getFile("/table/0.csv");
             FileEntry segment =
                     cluster.catalog.listFiles(DictionaryPaths.CONTENTS).getFirst();
-            FileEntry deleted = cluster.writeFile("/deleted", new byte[1]);
             takeBackup(cluster, "first");
+            FileEntry deleted = cluster.writeFile("/deleted", new byte[1]);
 
             FileEntry copy = cluster.writeBlobs(backedUp.getPath(), new byte[1]).toBuilder()
                     .setContentHash(backedUp.getContentHash())

@@ -7,6 +7,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.cordon.coordinator.raft.CatalogDirectory;
 import dev.cordon.local.ClusterHealth;
 import dev.cordon.protocol.blob.BlobServiceGrpc;
@@ -49,6 +51,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaRecoveryTest {
     private static final byte[] CONTENT = "canary-content".getBytes(UTF_8);
@@ -96,6 +100,65 @@ class ReplicaRecoveryTest {
                     .matches(worker -> worker.getState() == NodeState.NODE_STATE_DOWN);
             cluster.startNode(holders.get(2));
             waitUntil("the surplus replica is deleted", () -> cluster.countReplicas(blobId) == 3);
+        }
+    }
+
+    /** No clock advances, so the worker is never lost by its silence. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copiesTheBlocksOfAnUnreadableDiskWhileItsWorkerRuns(boolean isMounted) throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root, 1, 4)) {
+            String blobId = cluster.writeFile("/file", CONTENT).getBlocks(0).getBlobId();
+            waitUntil(
+                    "three replicas are listed",
+                    () -> cluster.catalog.getBlock(blobId).getReplicasCount() == 3);
+            String holderId = cluster.catalog.getBlock(blobId).getReplicas(0);
+            if (isMounted) {
+                // Every read and write of a directory fails.
+                for (String name : List.of("blobs/format", "blobs/disk-probe")) {
+                    waitUntil(name + " is replaced", () -> {
+                        Files.deleteIfExists(cluster.getPath(holderId, name));
+                        return cluster.getPath(holderId, name).toFile().mkdir();
+                    });
+                }
+            } else {
+                Files.move(cluster.getPath(holderId, "blobs/data"), root.resolve("unmounted"));
+            }
+
+            waitUntil("another worker has the replica", () -> {
+                List<String> holderIds = cluster.catalog.getBlock(blobId).getReplicasList();
+                return holderIds.size() == 3 && !holderIds.contains(holderId);
+            });
+            assertThat(cluster.catalog.listWorkers())
+                    .filteredOn(worker -> worker.getState() == NodeState.NODE_STATE_RECOVERING)
+                    .singleElement()
+                    .matches(worker -> worker.getRecoveryReason().startsWith("its disk is unreadable"));
+        }
+    }
+
+    @Test
+    void replacedWorkerGetsItsShareOfTheBlocks() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root, 1, 4)) {
+            cluster.stopNode("trusted-4");
+            byte[] content = new byte[4 << 20];
+            List<String> blobIds = new ArrayList<>();
+            for (int index = 0; index < 24; index++) {
+                blobIds.add(cluster.writeFile("/" + index, content).getBlocks(0).getBlobId());
+            }
+
+            cluster.startNode("trusted-4");
+
+            waitUntil("each worker has three quarters of the blocks", () -> {
+                Multiset<String> holderIds = HashMultiset.create();
+                for (String blobId : blobIds) {
+                    holderIds.addAll(cluster.catalog.getBlock(blobId).getReplicasList());
+                }
+                return holderIds.size() == 72 && holderIds.count("trusted-4") == 18;
+            });
+            for (String blobId : blobIds) {
+                assertThat(cluster.catalog.getBlock(blobId).getReplicasList())
+                        .allMatch(id -> Files.exists(cluster.getReplicaPath(id, blobId)));
+            }
         }
     }
 

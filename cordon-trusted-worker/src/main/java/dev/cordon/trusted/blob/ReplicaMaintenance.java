@@ -50,6 +50,9 @@ final class ReplicaMaintenance {
     /** Verifies 725 GB a day. */
     private static final long SCRUB_BYTES_PER_SECOND = 8 << 20;
 
+    /** Refills a replaced worker's 1.7 TB in 15 hours. */
+    private static final long MOVE_BYTES_PER_SECOND = 32 << 20;
+
     private static final Duration MINIMUM_SCRUB_DELAY = Duration.ofSeconds(1);
 
     private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(
@@ -65,6 +68,7 @@ final class ReplicaMaintenance {
     private volatile @Nullable Reconciliation lastReconciliation;
     private volatile String bindingFailure = "";
     private volatile boolean isDiskFull;
+    private volatile String readFailure = "";
 
     private volatile @Nullable WorkerHeartbeatResponse lastResponse;
     private @Nullable Trigger lastTrigger;
@@ -72,6 +76,9 @@ final class ReplicaMaintenance {
     private long earliestReconcileNanos = System.nanoTime();
     private long triggerNanos = System.nanoTime();
     private long triggerDelayNanos;
+    private long moveNanos = System.nanoTime();
+    private boolean isMoveDue;
+    private boolean isMoving;
     private long scrubNanos = System.nanoTime() + RECONCILE_PERIOD.toNanos();
 
     private record Trigger(WorkerHeartbeatResponse response, long failedReadCount) {}
@@ -112,7 +119,7 @@ final class ReplicaMaintenance {
         Reconciliation last = lastReconciliation;
         String reason = disk.isStalled()
                 ? "its disk has completed no write for " + DiskMonitor.STALL_SECONDS + " s"
-                : bindingFailure;
+                : readFailure.isEmpty() ? bindingFailure : readFailure;
         boolean isUp = last != null && last.incarnationId.equals(getIncarnationId()) && reason.isEmpty();
         return WorkerStatus.newBuilder()
                 .setState(isUp ? NodeState.NODE_STATE_UP : NodeState.NODE_STATE_RECOVERING)
@@ -120,6 +127,7 @@ final class ReplicaMaintenance {
                 .setRecoveryReason(reason)
                 .setDiskFault(disk.findFailure().map(Failures::describe).orElse(isDiskFull ? "its disk is full" : ""))
                 .setBoundMillis(binding.getBoundMillis())
+                .setHasLostDisk(!readFailure.isEmpty())
                 .setHasOtherCatalog(binding.hasOtherCatalog())
                 .build();
     }
@@ -150,7 +158,8 @@ final class ReplicaMaintenance {
             return;
         }
         try {
-            long usableBytes = disk.findFailure().isPresent() ? 0 : store.getUsableBytes();
+            readFailure = findReadFailure();
+            long usableBytes = disk.findFailure().isPresent() || !readFailure.isEmpty() ? 0 : store.getUsableBytes();
             isDiskFull = usableBytes == 0;
             WorkerHeartbeat heartbeat = WorkerHeartbeat.newBuilder()
                     .setProtocolVersion(ProtocolVersion.CURRENT)
@@ -163,6 +172,16 @@ final class ReplicaMaintenance {
                     .sendHeartbeat(heartbeat)));
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
             logFailure("The heartbeat", e);
+        }
+    }
+
+    /** A disk that is only full or read-only still serves its replicas. */
+    private String findReadFailure() {
+        try {
+            store.verifyReadable(disk.findFailure().isPresent());
+            return "";
+        } catch (IOException e) {
+            return "its disk is unreadable: " + e;
         }
     }
 
@@ -203,6 +222,8 @@ final class ReplicaMaintenance {
                             && nowNanos - triggerNanos >= triggerDelayNanos)) {
                 lastTrigger = trigger;
                 reconcile(response);
+            } else if (isMoveDue && nowNanos - moveNanos >= 0) {
+                takeOverReplicas();
             } else if (nowNanos - scrubNanos >= 0 && !scrubQueue.isEmpty()) {
                 Block block = scrubQueue.remove();
                 long delayNanos = Duration.ofSeconds(block.getStoredBytes())
@@ -215,6 +236,16 @@ final class ReplicaMaintenance {
             // A job can exhaust the heap, and an exception would cancel this periodic task.
             logFailure("Replica maintenance", e);
         }
+    }
+
+    /** A failure is retried after the next reconciliation. */
+    private void takeOverReplicas() throws IOException {
+        isMoveDue = false;
+        long byteCount = reconciler.takeOverReplicas(isMoving);
+        isMoving = byteCount > 0;
+        isMoveDue = isMoving;
+        moveNanos = System.nanoTime()
+                + Duration.ofSeconds(byteCount).dividedBy(MOVE_BYTES_PER_SECOND).toNanos();
     }
 
     private void reconcile(WorkerHeartbeatResponse leader) throws IOException {
@@ -233,6 +264,7 @@ final class ReplicaMaintenance {
             Collections.shuffle(blocks);
             scrubQueue.addAll(blocks);
         }
+        isMoveDue = true;
         Reconciliation previous = lastReconciliation;
         lastReconciliation = new Reconciliation(leader.getIncarnationId(), result.missingBlockCount());
         if (previous == null) {

@@ -5,7 +5,9 @@ import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import dev.cordon.protocol.catalog.BlobIds;
+import dev.cordon.protocol.catalog.ListReplicaMovesRequest;
 import dev.cordon.protocol.catalog.Orphans;
+import dev.cordon.protocol.catalog.ReplicaMoves;
 import dev.cordon.protocol.catalog.ReplicaServiceGrpc;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.transport.CoordinatorCaller;
@@ -114,6 +116,26 @@ final class ReplicaReconciler {
         }
         int missingBlockCount = assignedBlocks.size() - heldBlocks.size();
         return new Result(heldBlocks, missingBlockCount, missingBlockCount > 0 || !areSettled);
+    }
+
+    /** Copies the next replicas that this worker takes over from a fuller one, and returns their size. */
+    long takeOverReplicas(boolean isContinued) throws IOException {
+        ReplicaMoves moves = coordinator.call(channel -> ReplicaServiceGrpc.newBlockingStub(channel)
+                .listReplicaMoves(ListReplicaMovesRequest.newBuilder()
+                        .setIsContinued(isContinued)
+                        .build()));
+        List<Block> copiedBlocks;
+        copyLock.lock();
+        try {
+            copiedBlocks = copyConcurrently(moves.getBlocksList()).get(CopyOutcome.STORED);
+            // The source deletes its copy only once three listed workers confirm the block.
+            addReplicas(listIds(copiedBlocks), List.of(moves.getSourceWorkerId()));
+            // A purge may have overtaken the copy, and is confirmed under the lock.
+            settleBlobs(listIds(copiedBlocks));
+        } finally {
+            copyLock.unlock();
+        }
+        return copiedBlocks.stream().mapToLong(Block::getStoredBytes).sum();
     }
 
     /** Deletes every blob that the catalog gives up, and returns their number. No copy brings one back afterwards. */
