@@ -53,10 +53,8 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapreduce.MRJobConfig;
-import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -98,35 +96,6 @@ class TaskRunnerTest {
             synchronized (BlockingComparator.class) {
                 return super.compare(left, leftStart, leftLength, right, rightStart, rightLength);
             }
-        }
-    }
-
-    /** Waits for the file that {@code gate} names. */
-    public static class GatedMapper extends BracketingMapper {
-        @Override
-        protected void cleanup(Context context) throws InterruptedException {
-            while (!Files.exists(Path.of(context.getConfiguration().get("gate")))) {
-                Thread.sleep(50);
-            }
-        }
-    }
-
-    public static class BracketingMapper extends Mapper<LongWritable, Text, Text, Text> {
-        @Override
-        protected void setup(Context context) throws IOException, InterruptedException {
-            context.getCounter("test", "setups").increment(1);
-            context.write(new Text("1"), new Text("setup"));
-        }
-
-        @Override
-        protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
-            context.write(new Text(line.getLength() < 2 ? "1" : "2"), new Text(offset + ":" + line));
-        }
-
-        @Override
-        protected void cleanup(Context context) throws IOException, InterruptedException {
-            context.getCounter("test", "cleanups").increment(1);
-            context.write(new Text("1"), new Text("cleanup"));
         }
     }
 
