@@ -211,6 +211,11 @@
         <version>33.8.0-jre</version>
       </dependency>
       <dependency>
+        <groupId>com.googlecode.libphonenumber</groupId>
+        <artifactId>libphonenumber</artifactId>
+        <version>9.0.43</version>
+      </dependency>
+      <dependency>
         <groupId>org.unbescape</groupId>
         <artifactId>unbescape</artifactId>
         <version>1.1.6.RELEASE</version>

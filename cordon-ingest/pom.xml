@@ -33,5 +33,10 @@
       <groupId>org.unbescape</groupId>
       <artifactId>unbescape</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.googlecode.libphonenumber</groupId>
+      <artifactId>libphonenumber</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

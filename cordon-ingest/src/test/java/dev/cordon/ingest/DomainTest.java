@@ -94,8 +94,10 @@ class DomainTest {
         assertThatThrownBy(() -> sanitize(policy.formatted(""), file)).hasMessageContaining("title_rows");
         assertThat(sanitize(policy.formatted(", domains: {ward: [ER, ICU]}"), file))
                 .hasSize(3);
-        assertThat(sanitize("{format: csv, columns: {name: sensitive, ward: public}}", file))
-                .hasSize(3);
+        // The line could also be the header of a second export, after an empty one.
+        String listed = "{format: csv, columns: {name: sensitive, ward: public}%s}";
+        assertThatThrownBy(() -> sanitize(listed.formatted(""), file)).hasMessageContaining("single_header");
+        assertThat(sanitize(listed.formatted(", single_header: true"), file)).hasSize(3);
     }
 
     @ParameterizedTest

@@ -4,6 +4,8 @@ import static dev.cordon.ingest.Blocks.sanitize;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.ImmutableMap;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.ingest.label.dictionary.Dictionary;
 import dev.cordon.ingest.label.index.LaterLabels;
@@ -240,7 +242,7 @@ class ExcludedValueTest {
             })
     void keepsSubjectOfRecordInJsonEnvelope(String envelope) throws IOException {
         String policy = "{format: jsonl, subject: id, match_words: [name], columns: {note: scan}}";
-        String row = "{\"id\": \"%s\", \"name\": \"\", \"note\": \"Mrs Drevany called\"}\n";
+        String row = "{\"id\": \"%s\", \"name\": \"\", \"note\": \"Drevany called\"}\n";
         String file = row.formatted("P70001")
                 + row.formatted("P70002")
                 + envelope.formatted("{\"id\": \"P70001\", \"name\": \"Zelda Drevany\"}")
@@ -252,6 +254,21 @@ class ExcludedValueTest {
     @Test
     void keepsSubjectOfLastRecordInLargeEnvelope() throws IOException {
         keepsSubjectOfRecordInJsonEnvelope("{\"records\": [" + "{\"id\": \"P80001\"}, ".repeat(100) + "%s]}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"3 }", "3 {", "a \"}\" b", "a \\", "{{ \n }"})
+    void keepsSubjectOfEscapedRecordWithBraceInString(String note) throws IOException {
+        ObjectMapper json = new ObjectMapper();
+        String line = json.writeValueAsString(ImmutableMap.of("note", note, "id", "P70004", "name", "Qi"));
+        for (int level = 0; level < 3; level++) {
+            line = json.writeValueAsString(ImmutableMap.of("message", line));
+            String file = "{\"id\":\"P70004\",\"name\":\"\",\"note\":\"Qi was discharged\"}\n" + line + "\n";
+
+            assertThat(sanitize("{format: jsonl, subject: id, columns: {note: scan}}", file))
+                    .as(line)
+                    .noneMatch(row -> row.contains("Qi"));
+        }
     }
 
     @Test

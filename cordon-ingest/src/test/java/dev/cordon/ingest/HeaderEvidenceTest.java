@@ -321,6 +321,22 @@ class HeaderEvidenceTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 5, 40})
+    void refusesRenamedHeaderAfterEmptyExportOrPlaceholders(int placeholderCount) throws IOException {
+        String policy = "{format: csv, columns: {mrn: sensitive, ward: public, visit: public}}";
+        String firstExport = IntStream.range(0, placeholderCount)
+                .mapToObj(row ->
+                        "74000%1$d,ICU,84000%1$d\nunknown,ward %2$s,pending\n".formatted(row, "b".repeat(row + 1)))
+                .collect(Collectors.joining("", "mrn,ward,visit\n", ""));
+        String records = "8500010,ICU,7600010\n8500011,ICU,7600011\n";
+
+        assertThatThrownBy(() -> sanitize(policy, firstExport + "Encounter,Unit,Record Number\n" + records))
+                .hasMessageContaining("a second header");
+        assertThat(sanitize(policy, firstExport + "unknown,Annex,pending\n" + records))
+                .hasSize(2 * placeholderCount + 3);
+    }
+
     /** Each of the two value templates formats the first two fields from a row number. */
     private static String joinExports(String firstValues, String boundary, String secondValues) {
         return IntStream.range(10, 29)

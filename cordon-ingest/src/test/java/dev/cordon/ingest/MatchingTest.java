@@ -137,15 +137,15 @@ class MatchingTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            a7001 | Mr Wu | true
-            318 | Ms Xi | true
-            0000318 | Ms Xi | true
+            a7001 | met Wu | true
+            318 | met Xi | true
+            0000318 | met Xi | true
             A-7001 | born 1948/11/02 | true
             A-7001 | old TB | true
             A-7001 | room 4711 | true
             A-7001 | 4711 | false
             A-7002 | Karen | true
-            A-7002 | Ms ODOWD | true
+            A-7002 | met ODOWD | true
             A-7002 | on aspirin | true
             A-7004 | born 1955-05-06 | true
             A-7004 | lot 54321 | true

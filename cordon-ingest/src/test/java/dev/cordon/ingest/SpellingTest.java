@@ -490,7 +490,7 @@ class SpellingTest {
             drevany;pell ! met Drevany ! true ! true
             Pell-Drevany ! met Drevany ! true ! true
             Mrs. Drevany ! met Drevany ! true ! true
-            Self-Pay ! self care ! false ! false
+            Self-Pay ! self care ! true ! false
             Patient/8812010 ! the patient is stable ! false ! false
             Pain in leg. The hip is fine ! the plan ! false ! false
             """)

@@ -47,8 +47,8 @@ import java.util.stream.Collectors;
  * their originals are gone. A file that cannot be read keeps its segments too, and all its blocks are withdrawn.
  */
 final class DictionaryUpgrade {
-    private static final String REBUILT_VERSION_SETTING = "upgrade-7-rebuilt-file-version";
-    private static final String CHECKED_VERSION_SETTING = "upgrade-7-checked-file-version";
+    private static final String REBUILT_VERSION_SETTING = "upgrade-8-rebuilt-file-version";
+    private static final String CHECKED_VERSION_SETTING = "upgrade-8-checked-file-version";
     private static final int FILES_PER_STEP = 200;
     private static final int PATHS_PER_CHANGE = 10_000;
 

@@ -40,7 +40,7 @@ public final class DictionaryPaths {
     public static final String REVISION = STATE + "/revision";
 
     /** An empty file. Without it, the segments may follow the matching rules of an earlier release. */
-    public static final String COMPLETE = STATE + "/complete-7";
+    public static final String COMPLETE = STATE + "/complete-8";
 
     /** As {@link #COMPLETE}, for the third release. The change that marks the dictionary as complete writes it. */
     public static final String THIRD_RELEASE_COMPLETE = STATE + "/complete-6";

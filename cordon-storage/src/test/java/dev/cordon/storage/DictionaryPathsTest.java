@@ -13,6 +13,7 @@ class DictionaryPathsTest {
                         DictionaryPaths.STATE + "/complete-3",
                         DictionaryPaths.STATE + "/complete-4",
                         DictionaryPaths.STATE + "/complete-5",
+                        DictionaryPaths.STATE + "/complete-7",
                         DictionaryPaths.THIRD_RELEASE_COMPLETE)))
                 .isTrue();
         assertThat(DictionaryPaths.needsUpgrade(List.of(DictionaryPaths.EARLIER_COMPLETE, DictionaryPaths.COMPLETE)))

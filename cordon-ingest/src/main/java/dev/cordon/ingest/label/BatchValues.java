@@ -14,6 +14,7 @@ import dev.cordon.ingest.label.record.JoinedRecords;
 import dev.cordon.ingest.label.record.LabelReader;
 import dev.cordon.ingest.label.record.LabeledValue;
 import dev.cordon.ingest.label.text.CutText;
+import dev.cordon.ingest.label.text.Identifiers;
 import dev.cordon.ingest.label.text.NormalizedText;
 import dev.cordon.ingest.label.text.Pieces;
 import dev.cordon.ingest.label.text.Reading;
@@ -62,6 +63,7 @@ final class BatchValues {
     private final LabeledValue value;
     private final PropertyNames propertyNames = new PropertyNames();
     private final FrequentWords frequentWords = new FrequentWords();
+    private final NameEntries names = new NameEntries();
     private @Nullable StockPhrases stockPhrases;
     private boolean hasNullWord;
 
@@ -97,6 +99,7 @@ final class BatchValues {
      */
     private void addRecord(RecordParser record, boolean mayJoinFields) {
         long[] subjectKeys = labels.readSubjectKeys(record, text);
+        names.startRecord();
         for (int field = 0; field < record.getFieldCount(); field++) {
             if (labels.fields.holdsLabeledValue(field) && record.getFieldLength(field) > 0) {
                 Schema.Column column = schema.getValueColumn(record, field);
@@ -111,6 +114,10 @@ final class BatchValues {
                     boolean isFoundEverywhere = addDictionaryValue(column, subjectKeys);
                     for (long subjectKey : subjectKeys) {
                         addSubjectValues(column, subjectKey, isFoundEverywhere);
+                    }
+                    List<String> words = addOwnWords(subjectKeys);
+                    if (value.getOrigin() == Reading.Origin.WHOLE && column.isSensitive() && !column.common()) {
+                        names.listFieldPairs(words, field, entryConsumer);
                     }
                 }
             } else if (!hasNullWord && labels.fields.holdsLabeledNullMarker(field)) {
@@ -143,6 +150,10 @@ final class BatchValues {
         int tokenCount = text.getTokenCount();
         if (!text.isOwnValue(0, tokenCount) || !value.entersDictionary()) {
             return false;
+        }
+        if (tokenCount == 1 && text.getLength() == 2 && column.isSensitive() && !column.common()) {
+            // Too short for the dictionary, but a name after a title or beside another word of its record.
+            addNameEntries(Entries.VALUE, entryConsumer);
         }
         if (value.getOrigin() == Reading.Origin.AMBIGUOUS) {
             if (!column.common() && isDictionaryValue(text, column)) {
@@ -197,10 +208,9 @@ final class BatchValues {
                     Entries.PUBLIC_VALUE,
                     isFieldOnly,
                     entry -> candidates.add(candidate).add(entry));
-            ValueMatcher.addFieldEntries(
-                    text,
-                    Entries.SHORT_VALUE,
-                    entry -> scanCandidates.add(candidate).add(entry));
+            LongConsumer scanEntries = entry -> scanCandidates.add(candidate).add(entry);
+            ValueMatcher.addFieldEntries(text, Entries.SHORT_VALUE, scanEntries);
+            addNameEntries(Entries.SHORT_VALUE, scanEntries);
         }
     }
 
@@ -213,6 +223,8 @@ final class BatchValues {
         if (value.getOrigin() == Reading.Origin.WORD) {
             ValueMatcher.addFieldEntries(text, Entries.SHORT_VALUE, consumer);
             consumer.accept(text.computeKey() | Entries.SHORT_VALUE);
+            addNameEntries(Entries.SHORT_VALUE, consumer);
+            addDigitsEntry(Entries.SHORT_VALUE, consumer);
             return false;
         }
         int identifierFlag = text.isIdentifier(0, tokenCount) ? Entries.IDENTIFIER : 0;
@@ -221,7 +233,42 @@ final class BatchValues {
             return false;
         }
         ValueMatcher.addEntries(text, 0, tokenCount, valueFlag | identifierFlag, consumer);
+        addNameEntries(valueFlag, consumer);
+        addDigitsEntry(valueFlag, consumer);
         return identifierFlag != 0;
+    }
+
+    private void addNameEntries(int flag, LongConsumer consumer) {
+        if (value.getOrigin().mayBeName()) {
+            names.listEntries(value.listNameWords(), flag, consumer);
+        }
+    }
+
+    /** Makes the words of a name own values, and returns them. */
+    private List<String> addOwnWords(long[] subjectKeys) {
+        if (!value.getOrigin().mayBeName()) {
+            return List.of();
+        }
+        List<String> words = value.listNameWords();
+        if (text.getTokenCount() > 1) {
+            names.listOwnEntries(words, value.getOrigin().countsInPublicFields(), subjectKeys, entryConsumer);
+        }
+        return words;
+    }
+
+    /**
+     * A public field that is only the digits of an ID with letters equals a dense series of IDs by chance, unless they are many.
+     * So do the digits of a public column's value.
+     */
+    private void addDigitsEntry(int valueFlag, LongConsumer consumer) {
+        int token = Identifiers.findSerialToken(text);
+        int count = token < 0 ? 0 : text.getTokenStart(token + 1) - text.getUnpaddedStart(token);
+        if (count >= NormalizedText.DISTINCTIVE_LENGTH) {
+            boolean countsInPublicFields = valueFlag == Entries.VALUE
+                    && (text.getTokenCount() == 1 || count >= NormalizedText.IDENTIFIER_DIGITS);
+            consumer.accept(Identifiers.computeDigitsKey(text, text.getUnpaddedStart(token), count)
+                    | (countsInPublicFields ? Entries.VALUE : Entries.SHORT_VALUE));
+        }
     }
 
     private void addShortValue(int firstToken, int endToken) {
@@ -239,12 +286,25 @@ final class BatchValues {
         }
         if (text.getTokenCount() == 1 && text.getUnpaddedStart(0) > 0) {
             addSubjectValue(text.getUnpaddedStart(0), text.getLength(), subjectKey);
+        } else {
+            addSubjectDigits(subjectKey);
         }
         if (column.matchWords()) {
             OwnValues.listWords(
                     text,
                     (firstToken, endToken) ->
                             addSubjectValue(text.getTokenStart(firstToken), text.getTokenStart(endToken), subjectKey));
+        }
+    }
+
+    private void addSubjectDigits(long subjectKey) {
+        int token = Identifiers.findSerialToken(text);
+        int count = token < 0 ? 0 : text.getTokenStart(token + 1) - text.getUnpaddedStart(token);
+        if (count >= NormalizedText.MIN_DIGITS) {
+            long key = Identifiers.computeDigitsKey(text, text.getUnpaddedStart(token), count);
+            entries.addEntry(key | Entries.OWN_VALUE | Entries.MARKER);
+            entries.addEntry(Entries.combineKeys(key, subjectKey)
+                    | (value.getOrigin().countsInPublicFields() ? Entries.OWN_VALUE : Entries.SHORT_VALUE));
         }
     }
 
@@ -479,8 +539,11 @@ final class BatchValues {
                         || fragment.text().matches("\\p{Lu}{3}"))) {
             addDictionaryValue(column, subjectKeys);
         }
-        for (long subjectKey : isOrdinary && !fragment.isCertain() ? new long[0] : subjectKeys) {
-            addSubjectValues(column, subjectKey, false);
+        if (!isOrdinary || fragment.isCertain()) {
+            for (long subjectKey : subjectKeys) {
+                addSubjectValues(column, subjectKey, false);
+            }
+            addOwnWords(subjectKeys);
         }
     }
 

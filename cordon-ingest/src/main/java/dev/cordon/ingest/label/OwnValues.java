@@ -1,10 +1,13 @@
 package dev.cordon.ingest.label;
 
 import com.google.common.base.CharMatcher;
+import dev.cordon.ingest.label.text.Identifiers;
 import dev.cordon.ingest.label.text.NormalizedText;
+import dev.cordon.ingest.label.text.PersonNames;
 import dev.cordon.ingest.label.text.Reading;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -13,6 +16,13 @@ final class OwnValues {
     /** In a signature, stands for a number that may hold another or be held by one. */
     private static final long LONG_NUMBER_BIT = 1;
 
+    /** The digits of a shorter code, such as E11.9, are a measurement of too many notes. */
+    private static final int MIN_SERIAL_DIGITS = 4;
+
+    /** Fewer digits after a code make another code, as in E11.95; this many are the next field of a fixed-width line. */
+    private static final int MIN_FOLLOWING_DIGITS = 3;
+
+    private final NormalizedText word = new NormalizedText();
     private final PrefixIndex<Value> values =
             new PrefixIndex<>(Value::bytes, Comparator.comparing(Value::publicFields));
     private final PrefixIndex<byte[]> longNumbers = new PrefixIndex<>(Function.identity(), (_, _) -> 0);
@@ -43,6 +53,17 @@ final class OwnValues {
                 case WITH_WORD -> publicText.hasWord();
                 case NONE -> false;
             };
+        }
+
+        /** Whether the value is a code of letters and digits that starts at {@code token}, and that other digits follow. */
+        boolean precedesDigits(NormalizedText text, int token) {
+            int end = text.getTokenStart(token) + bytes.length;
+            return bytes.length >= 3
+                    && !text.isNumber(token)
+                    && end + MIN_FOLLOWING_DIGITS <= text.getLength()
+                    && Arrays.equals(text.getBytes(), text.getTokenStart(token), end, bytes, 0, bytes.length)
+                    && text.hasOnlyDigits(end - 1, 1)
+                    && text.getTokenStart(text.findToken(end - 1) + 1) >= end + MIN_FOLLOWING_DIGITS;
         }
 
         /** For a text that starts with the value. A fraction of zeros may follow it. */
@@ -81,7 +102,7 @@ final class OwnValues {
         publicSignature = 0;
     }
 
-    /** Adds a field's current spelling, and a number also without its leading zeros. */
+    /** Adds a field's current spelling, its significant digits, and the words of a name. */
     void addValue(NormalizedText value, Reading.Origin origin, boolean isSubject) {
         int tokenCount = value.getTokenCount();
         if (tokenCount == 0) {
@@ -96,6 +117,24 @@ final class OwnValues {
         addBytes(value.copyTokens(0, tokenCount), isNumber, isSubject, hasSign, isPart);
         if (tokenCount == 1 && value.getUnpaddedStart(0) > 0) {
             addBytes(value.copyUnpaddedToken(0), true, isSubject, false, isPart);
+        } else if (!isNumber && tokenCount > 1) {
+            addSerialNumber(value, isPart);
+        }
+        if (tokenCount > 1 && origin.mayBeName()) {
+            List<String> words = PersonNames.listWords(value);
+            for (int index = 0; index < words.size(); index++) {
+                word.setValue(words.get(index));
+                boolean isInnerWord = !NameEntries.isOuterWord(words, index);
+                addBytes(word.copyTokens(0, word.getTokenCount()), false, false, false, isPart || isInnerWord);
+            }
+        }
+    }
+
+    private void addSerialNumber(NormalizedText value, boolean isPart) {
+        int token = Identifiers.findSerialToken(value);
+        if (token >= 0 && value.getTokenStart(token + 1) - value.getUnpaddedStart(token) >= MIN_SERIAL_DIGITS) {
+            byte[] digits = value.copyUnpaddedToken(token);
+            addBytes(digits, true, false, false, isPart || digits.length < NormalizedText.MIN_DIGITS);
         }
     }
 
@@ -166,18 +205,20 @@ final class OwnValues {
                 text.getBytes(),
                 text.getTokenStart(token),
                 text.getLength(),
-                value -> text.matchesAt(token, value.bytes) && (!isPublic || value.countsIn(text, token)))) {
+                value -> text.matchesAt(token, value.bytes)
+                        ? !isPublic || value.countsIn(text, token)
+                        : !isPublic && value.precedesDigits(text, token))) {
             return true;
         }
         if (!text.isPadded(token)) {
             return false;
         }
-        byte[] unpadded = text.copyUnpaddedToken(token);
+        int start = text.getUnpaddedStart(token);
         return values.anyMatch(
-                unpadded,
-                0,
-                unpadded.length,
-                value -> Arrays.equals(unpadded, value.bytes) && (!isPublic || value.countsIn(text, token)));
+                text.getBytes(),
+                start,
+                text.getLength(),
+                value -> text.matchesUnpaddedAt(token, value.bytes) && (!isPublic || value.countsIn(text, token)));
     }
 
     private boolean containsLongNumber(NormalizedText text, int firstToken, int endToken) {

@@ -402,6 +402,10 @@ final class JsonLinesParser extends LineParser {
                 values.add(parser.getText());
             } else if (token == JsonToken.FIELD_NAME && (column < 0 || column != labelColumn)) {
                 mapKeysByColumn.openTexts(column).add(parser.currentName());
+            } else if (token == JsonToken.FIELD_NAME
+                    && schema.listLabeledColumns(parser.currentName()).anyMatch(named -> named >= 0)) {
+                // A label that is an object names columns by its members too.
+                values.add(parser.currentName());
             }
             if (depth == 0) {
                 return values;

@@ -156,6 +156,37 @@ class ReleasedClusterTest {
         }
     }
 
+    /** Commit bbf7751b wrote this directory, with {@code upgrade/write-fourth-fixture}. */
+    @Test
+    void upgradeOfFourthReleaseWithdrawsOtherSpellingsOfNumbersDatesAndNames(@TempDir Path directory)
+            throws IOException, InterruptedException {
+        extractFixture("fourth-release.zip", directory);
+        NodeConfig config = new ClusterDirectory(directory.resolve("cluster")).readClusterConfig();
+        issueCredentials(config, directory);
+        String[] copies = {"Pellworth, Ignatius", "Ignatius feels", "555-0131", "UTC 1961"};
+
+        try (var _ = lockHost(config.members().getFirst().host());
+                TestCluster cordon = TestCluster.open(directory)) {
+            assertThat(inspectUntrustedNode(cordon)).contains(copies);
+
+            assertThat(cordon.run("cluster", "start").assertSuccess().errors())
+                    .contains("/notes/name.csv: 1 block(s)")
+                    .doesNotContain("/notes/ordinary.csv");
+
+            assertThat(inspectUntrustedNode(cordon))
+                    .contains("an ordinary note")
+                    .doesNotContain(copies);
+            Path actual = Files.createDirectory(directory.resolve("actual"));
+            cordon.run("fs", "-get", "/patients", "/notes", actual).assertSuccess();
+            assertThat(TestCluster.readTree(actual)).isEqualTo(TestCluster.readTree(directory.resolve("expected")));
+            Files.writeString(
+                    directory.resolve("new.csv"),
+                    "id,note\n9,met Zelda Quillfeather\n9,met Pellworth Ignatius\n9,met nobody\n");
+            cordon.run("ingest", "--wait", "new.csv", "/notes").assertSuccess();
+            assertThat(inspectUntrustedNode(cordon)).contains("met nobody").doesNotContain("Zelda", "Pellworth");
+        }
+    }
+
     /** Interrupts an upgrade in its last phase, and returns the phases that it began. */
     private static Set<String> runUpgradeUntilBlockCheck(TestCluster cordon) throws IOException {
         Set<String> phases = ConcurrentHashMap.newKeySet();

@@ -112,7 +112,7 @@ final class Runs {
                 && text.isNumber(firstToken + 1, endToken);
     }
 
-    private static boolean isInRandomId(NormalizedText text, int firstToken, int endToken) {
+    static boolean isInRandomId(NormalizedText text, int firstToken, int endToken) {
         if (!text.isHexadecimal(firstToken, endToken)) {
             return false;
         }

@@ -7,10 +7,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.cordon.ingest.label.entry.Entries;
+import dev.cordon.ingest.label.text.Identifiers;
 import dev.cordon.ingest.label.text.NormalizedText;
+import dev.cordon.ingest.label.text.PersonNames;
 import dev.cordon.ingest.label.text.Subject;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -35,6 +38,12 @@ public final class ValueMatcher {
     /** A longer number is found within a run of digits by this many of its first digits. */
     private static final int MAX_WINDOW_DIGITS = 32;
 
+    /** A longer run of groups is a timestamp or a list. */
+    private static final int MAX_GROUPED_DIGITS = 12;
+
+    /** A middle name or an initial may be between two words of a name. */
+    private static final int MAX_INNER_TOKENS = 1;
+
     /** In the dictionary while it has segments of the first release. */
     private static final long FIRST_RELEASE_KEY = computeLengthKey(1);
 
@@ -56,12 +65,17 @@ public final class ValueMatcher {
         NAME
     }
 
+    private record Word(long key, int firstToken, int endToken, boolean isAllowed) {}
+
     private final Dictionary dictionary;
     private final boolean hasFirstReleaseEntries;
     private final Probes values = new Probes();
 
     /** The end token of each is the first that the marker's prefix does not pass. */
     private final Probes markers = new Probes();
+
+    /** The words of the text that are someone's own values, and so may be those of a name. */
+    private final List<Word> words = new ArrayList<>();
 
     private NormalizedText text = new NormalizedText();
     private Scope scope = Scope.SCAN;
@@ -183,8 +197,10 @@ public final class ValueMatcher {
         hasFoundEntry = false;
         values.clear();
         markers.clear();
+        words.clear();
         for (int token = 0; token < text.getTokenCount(); token++) {
-            if (text.isNumber(token) && (containsLongNumber(token) || isPaddedSubjectValue(token))) {
+            if (text.isNumber(token)
+                    && (containsLongNumber(token) || matchesPaddedNumber(token) || matchesDigits(token))) {
                 return reason;
             }
             if (hasFirstReleaseEntries && matchesFirstReleaseValue(token)) {
@@ -195,7 +211,7 @@ public final class ValueMatcher {
         for (int prefix = DISTINCTIVE_LENGTH; !matchesValues(); prefix *= 2) {
             int markedCount = markers.retainCandidates(dictionary);
             if (markedCount == 0) {
-                return findEmbeddedIdentifier();
+                return matchesName() ? reason : findEmbeddedIdentifier();
             }
             markers.clear();
             for (int index = 0; index < markedCount; index++) {
@@ -306,20 +322,130 @@ public final class ValueMatcher {
         return recordMatch(token, token + 1, 0);
     }
 
-    private boolean isPaddedSubjectValue(int token) {
-        if (!text.isPadded(token)) {
-            return false;
-        }
+    /** Looks for a value that equals a number from {@code token} on without its leading zeros. Returns whether the search ends. */
+    private boolean matchesPaddedNumber(int token) {
         int start = text.getUnpaddedStart(token);
-        int size = text.getTokenStart(token + 1) - start;
-        if (scope == Scope.PUBLIC && size < MIN_CODE_DIGITS) {
+        // Two digits are a part of a date or a time, unless they start a long number such as a French phone's.
+        boolean isPadded = text.isPadded(token);
+        if (!isPadded && (start == text.getTokenStart(token) || (token > 0 && text.isNumber(token - 1)))) {
             return false;
         }
-        long key = text.computeKey(start, size);
-        int flags = dictionary.getFlags(key);
+        for (int end = token + 1; end <= text.getTokenCount() && text.isNumber(end - 1); end++) {
+            int size = text.getTokenStart(end) - start;
+            if (end > token + 1 && (size > MAX_GROUPED_DIGITS || text.isZero(token))) {
+                return false;
+            }
+            int minSize = end > token + 1 ? DISTINCTIVE_LENGTH : scope == Scope.PUBLIC ? MIN_CODE_DIGITS : 1;
+            if (size < (isPadded ? minSize : IDENTIFIER_DIGITS)) {
+                continue;
+            }
+            long key = text.computeKey(start, size);
+            int flags = dictionary.getFlags(key);
+            hasFoundEntry |= flags != 0;
+            if (isSubjectValue(key, flags, size < NormalizedText.MIN_DIGITS)) {
+                return reportMatch(WithholdingReason.OWN_SUBJECT, token, end);
+            }
+            if (size >= DISTINCTIVE_LENGTH
+                    && flags != 0
+                    && isDictionaryValue(key, addFieldFlags(key, flags), token, end)
+                    && !isUnlabeledInItsColumn(text.computeKey(), flags)
+                    && reportMatch(WithholdingReason.DICTIONARY, token, end)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Looks for the {@link Identifiers#computeDigitsKey significant digits} of an ID in {@code token}, and in a long number whose
+     * groups start there. Returns whether the search ends.
+     */
+    private boolean matchesDigits(int token) {
+        int start = text.getUnpaddedStart(token);
+        if (text.getTokenStart(token + 1) - start >= NormalizedText.MIN_DIGITS
+                && matchesDigits(start, token, token + 1)) {
+            return true;
+        }
+        if (text.getLength(token, text.getTokenCount()) < IDENTIFIER_DIGITS
+                || (token > 0 && text.isNumber(token - 1))) {
+            return false;
+        }
+        int end = token + 1;
+        while (end < text.getTokenCount() && text.isNumber(end)) {
+            end++;
+        }
+        int size = text.getLength(token, end);
+        return end > token + 2
+                && size >= IDENTIFIER_DIGITS
+                && size <= MAX_GROUPED_DIGITS
+                && matchesDigits(start, token, end);
+    }
+
+    private boolean matchesDigits(int start, int firstToken, int endToken) {
+        long key = Identifiers.computeDigitsKey(text, start, text.getTokenStart(endToken) - start);
+        int flags = scope == Scope.NAME ? 0 : dictionary.getFlags(key);
         hasFoundEntry |= flags != 0;
-        reason = isSubjectValue(key, flags, size < NormalizedText.MIN_DIGITS) ? WithholdingReason.OWN_SUBJECT : null;
-        return reason != null;
+        if (isSubjectValue(key, flags, false)) {
+            return reportMatch(WithholdingReason.OWN_SUBJECT, firstToken, endToken);
+        }
+        return countsInScope(flags)
+                && (scope != Scope.PUBLIC || isWhole(firstToken, endToken))
+                && !(isInField() && Runs.isInRandomId(text, firstToken, endToken))
+                && reportMatch(WithholdingReason.DICTIONARY, firstToken, endToken);
+    }
+
+    /** Looks for a name among {@link #words}: one after a title, or two that are adjacent. Returns whether the search ends. */
+    private boolean matchesName() {
+        if (words.isEmpty() || (matches != null && !matches.isEmpty())) {
+            return false;
+        }
+        words.sort(Comparator.comparingInt(Word::firstToken));
+        for (int index = 0; index < words.size(); index++) {
+            Word word = words.get(index);
+            if (word.firstToken() > 0
+                    && !word.isAllowed()
+                    && PersonNames.isTitle(text, word.firstToken() - 1)
+                    && text.findRunStart(word.firstToken()) == word.firstToken()
+                    && matchesNameKey(
+                            PersonNames.computeTitledKey(word.key()), word.firstToken() - 1, word.endToken())) {
+                return true;
+            }
+            for (int next = index + 1; next < words.size(); next++) {
+                Word other = words.get(next);
+                int innerCount = other.firstToken() - word.endToken();
+                if (innerCount > MAX_INNER_TOKENS) {
+                    break;
+                }
+                if (innerCount >= 0
+                        && !(word.isAllowed() && other.isAllowed())
+                        && (innerCount == 0 || !text.isNumber(word.endToken()))
+                        && matchesNameKey(
+                                PersonNames.computePairKey(word.key(), other.key()),
+                                word.firstToken(),
+                                other.endToken())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private boolean matchesNameKey(long key, int firstToken, int endToken) {
+        int flags = dictionary.getFlags(key);
+        return countsInScope(flags)
+                && !(scope == Scope.PUBLIC && isUnlabeledInItsColumn(text.computeKey(), flags))
+                && reportMatch(WithholdingReason.DICTIONARY, firstToken, endToken);
+    }
+
+    /** For the flags of a derived key, on which {@link Entries#SHORT_VALUE} marks a value that counts in scan fields only. */
+    private boolean countsInScope(int flags) {
+        return (flags & (Entries.VALUE | Entries.PUBLIC_VALUE | (scope == Scope.SCAN ? Entries.SHORT_VALUE : 0))) != 0;
+    }
+
+    /** Returns whether the search ends. */
+    private boolean reportMatch(WithholdingReason matchReason, int firstToken, int endToken) {
+        reason = matchReason;
+        return recordMatch(firstToken, endToken, 0);
     }
 
     /** Looks up and removes the pending values. Returns whether the search ends. */
@@ -365,11 +491,10 @@ public final class ValueMatcher {
             return false;
         }
         hasFoundEntry = true;
-        // An allowed word has no marker, so it does not reach the flags of addFieldEntries.
-        if ((flags & Entries.MARKER) != 0 && isInField()) {
-            int fieldFlags = dictionary.getFlags(Entries.combineKeys(key, Subject.ANY_KEY));
-            flags |= fieldFlags | (scope == Scope.SCAN && (fieldFlags & Entries.SHORT_VALUE) != 0 ? Entries.VALUE : 0);
+        if ((flags & Entries.OWN_VALUE) != 0 && scope != Scope.NAME && !text.isNumber(firstToken)) {
+            words.add(new Word(key, firstToken, endToken, (flags & Entries.MARKER) == 0));
         }
+        flags = addFieldFlags(key, flags);
         boolean isAmount =
                 text.getLength(firstToken, endToken) < NormalizedText.MIN_DIGITS && text.isNumber(firstToken, endToken);
         if (isSubjectValue(key, flags, isAmount)) {
@@ -381,6 +506,17 @@ public final class ValueMatcher {
             return false;
         }
         return recordMatch(firstToken, endToken, findSuffixLength(key, firstToken, endToken));
+    }
+
+    /** Returns {@code flags} with those of {@link #addFieldEntries}. An allowed word has no marker, so it does not reach them. */
+    private int addFieldFlags(long key, int flags) {
+        if ((flags & Entries.MARKER) == 0 || !isInField()) {
+            return flags;
+        }
+        int fieldFlags = dictionary.getFlags(Entries.combineKeys(key, Subject.ANY_KEY));
+        return flags
+                | fieldFlags
+                | (scope == Scope.SCAN && (fieldFlags & Entries.SHORT_VALUE) != 0 ? Entries.VALUE : 0);
     }
 
     /** Returns the length of the suffix without which the tokens have {@code key}, or 0. */

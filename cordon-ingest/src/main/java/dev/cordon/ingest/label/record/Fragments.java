@@ -26,7 +26,11 @@ public final class Fragments {
     /** Bounds the total length of the inner objects that are read, as a multiple of their line's length. */
     private static final long MAX_LINE_READS = 64;
 
-    private static final Pattern JSON_OBJECT_START = Pattern.compile("\\{\\s*+\"[^\"]");
+    /** The group is the object's spelling of a quote, which each level of escaping by backslashes or by doubling lengthens. */
+    private static final Pattern JSON_OBJECT_START = Pattern.compile("\\{(?:\\s|\\\\++[nrt])*+(?<quote>\\\\*+\"++)");
+
+    private static final Pattern JSON_STRING = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"");
+
     /** A string, which may lack its closing quote, or a bare word. */
     private static final Pattern JSON_VALUE =
             Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\\\\?(\")?|[^\"{}\\[\\],\\t]++");
@@ -237,18 +241,24 @@ public final class Fragments {
 
     /** Returns the index after the brace that closes the one at {@code start}, or the length of {@code line}. */
     private static int findObjectEnd(String line, int start) {
-        boolean isJson =
-                JSON_OBJECT_START.matcher(line).region(start, line.length()).lookingAt();
+        Matcher object = JSON_OBJECT_START.matcher(line).region(start, line.length());
+        String quote = object.lookingAt() ? object.group("quote") : "";
+        // One more backslash than the quote has spells a backslash of the object.
+        String backslash = "\\".repeat(quote.indexOf('"') + 1);
         boolean isInString = false;
         int end = start + 1;
-        for (int depth = 1; depth > 0 && end < line.length(); end++) {
-            char character = line.charAt(end);
-            if (isInString && character == '\\') {
-                end++;
-            } else if (isJson && character == '"') {
+        for (int depth = 1; depth > 0 && end < line.length(); ) {
+            if (!quote.isEmpty() && line.startsWith(quote, end)) {
                 isInString = !isInString;
-            } else if (!isInString) {
-                depth += character == '{' ? 1 : character == '}' ? -1 : 0;
+                end += quote.length();
+            } else if (isInString && line.startsWith(backslash, end)) {
+                end += backslash.length();
+                end += line.startsWith(quote, end)
+                        ? quote.length()
+                        : line.startsWith(backslash, end) ? backslash.length() : 1;
+            } else {
+                char character = line.charAt(end++);
+                depth += isInString ? 0 : character == '{' ? 1 : character == '}' ? -1 : 0;
             }
         }
         return Math.min(end, line.length());
@@ -266,7 +276,8 @@ public final class Fragments {
             int nameStart = beforeName.lookingAt() ? beforeName.end() : nameEnd.start();
             String values = line.substring(start, nameStart);
             addValues(values, column, schema, fragments);
-            depth += CharMatcher.is('{').countIn(values) - CharMatcher.is('}').countIn(values);
+            String syntax = JSON_STRING.matcher(values).replaceAll("");
+            depth += CharMatcher.is('{').countIn(syntax) - CharMatcher.is('}').countIn(syntax);
             String name = line.substring(nameStart, nameEnd.start());
             if (depth > 1) {
                 // The depth is in doubt, so a nested member that may leave counts as unlisted.

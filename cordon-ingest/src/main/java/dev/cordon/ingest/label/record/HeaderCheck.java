@@ -139,7 +139,9 @@ public final class HeaderCheck {
      * if they keep the {@link ColumnOrder}. A batch without its context has too little evidence to be refused on doubt.
      */
     private boolean isOutsideDomains(RecordParser line, boolean hasName, boolean mayBeFragment) {
-        RecordDomains sample = getDomains(line, hasName);
+        // After an empty export, only the later records can show that the line is none of them.
+        boolean isFirstRecord = getDomains(line, false).isEmpty();
+        RecordDomains sample = getDomains(line, hasName || isFirstRecord);
         if (!hasName && !sample.hasClosedDomain() && !hasStructuredField(line)) {
             return false;
         }
@@ -166,6 +168,9 @@ public final class HeaderCheck {
         if (2 * filledCount < fields.size()) {
             return false;
         }
+        if (isFirstRecord && isOutside && records.context() != null) {
+            return !isTitle(line);
+        }
         Iterable<RecordParser> later = listLaterLines(
                 line,
                 next -> !sample.hasStructuredRecords() || sample.hasUsualWordRecords() || hasStructuredField(next));
@@ -173,8 +178,7 @@ public final class HeaderCheck {
             case KEPT -> false;
             case CHANGED -> isOutside || hasMovedFields(later, sample);
             case UNDECIDED ->
-                (isOutside && records.context() != null && !sample.hasUsualWordRecords() && !endsFile(line, later))
-                        || hasMovedFields(later, sample);
+                (isOutside && records.context() != null && !endsFile(line, later)) || hasMovedFields(later, sample);
         };
         return isHeader && !isTitle(line);
     }

@@ -1,11 +1,13 @@
 package dev.cordon.ingest.label.record;
 
 import dev.cordon.ingest.label.text.NormalizedText;
+import dev.cordon.ingest.label.text.PersonNames;
 import dev.cordon.ingest.label.text.Reading.Origin;
 import dev.cordon.ingest.label.text.Subject;
 import dev.cordon.ingest.table.FieldKinds;
 import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.Schema;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor over the spellings and pieces of a labeled field, which applies the rules that depend on its column. */
@@ -19,6 +21,7 @@ public final class LabeledValue {
     private boolean isAtStart;
     private boolean isReference;
     private Origin origin = Origin.WHOLE;
+    private @Nullable List<String> nameWords;
 
     /** @param text receives each spelling */
     public LabeledValue(Schema schema, NormalizedText text) {
@@ -64,6 +67,7 @@ public final class LabeledValue {
         }
         isAtStart = false;
         origin = resolveOrigin();
+        nameWords = null;
         return true;
     }
 
@@ -78,6 +82,14 @@ public final class LabeledValue {
 
     public Origin getOrigin() {
         return origin;
+    }
+
+    /** The {@link PersonNames#listWords words} of the current spelling. */
+    public List<String> listNameWords() {
+        if (nameWords == null) {
+            nameWords = PersonNames.listWords(text);
+        }
+        return nameWords;
     }
 
     /** Weakens the origin of the current spelling. */

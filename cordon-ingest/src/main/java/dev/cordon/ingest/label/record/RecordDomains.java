@@ -68,11 +68,15 @@ final class RecordDomains {
         return order;
     }
 
+    boolean isEmpty() {
+        return recordCount == 0;
+    }
+
     boolean hasStructuredRecords() {
         return wordRecordCount < recordCount;
     }
 
-    /** Whether numbers or codes close a domain, and yet several records have none, so that one more is no sign of a header. */
+    /** Whether numbers or codes close a domain, and yet several records have none. */
     boolean hasUsualWordRecords() {
         return wordRecordCount > MAX_UNUSUAL_RECORDS && hasStructuredRecords();
     }

@@ -24,6 +24,7 @@ public final class CutText {
 
     static final Pattern COLLECTION = Pattern.compile("(?s)" + ENCLOSED + ".*[\\]})][\"'\\s]*+");
     static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
+    static final CharMatcher ZERO = CharMatcher.is('0');
     static final CharMatcher LIST_SEPARATOR = CharMatcher.anyOf(";|").or(CharMatcher.javaIsoControl());
     static final CharMatcher QUOTE = CharMatcher.anyOf("\"'“”‘’");
 

@@ -86,6 +86,17 @@ public final class Escapes {
 
     private static final Pattern WORD = Pattern.compile("[\\p{L}?\\uFFFD]++");
     private static final Pattern LOST_OR_ACCENTED = Pattern.compile("([?\\uFFFD]++)|[^a-z?\\uFFFD]++");
+
+    /** Lost letters within a word that is no parameter of a URL. In a value they may also start or end the word. */
+    private static final Pattern LOST_IN_TEXT = Pattern.compile("(?<=\\p{L})\\?{1,2}+(?=\\p{L}++(?![\\w-]*+=))");
+
+    private static final Pattern LOST_IN_VALUE =
+            Pattern.compile("(?<=\\p{L})[?\\uFFFD]{1,3}+|[?\\uFFFD]{1,3}+(?=\\p{L})");
+
+    /** What people type for the accented letters of names. */
+    private static final List<String> UNACCENTED_LETTERS = List.of("a c e i l n o r s u y z ae oe ue ss".split(" "));
+
+    private static final int MAX_FILLED_VALUE_LENGTH = 64;
     private static final CharMatcher ASCII_LETTER = CharMatcher.inRange('a', 'z');
 
     private static final Pattern FLOATING_POINT = Pattern.compile(
@@ -146,7 +157,11 @@ public final class Escapes {
             OTHER_CODE_PAGES.forEach(codePage -> decodings.add(codePage.restoreUtf8(text)));
         }
         if (text.contains("<") || text.contains("[")) {
+            // A tag may separate two words, or be within the text that a pattern describes.
             decodings.add(MARKUP.matcher(text).replaceAll(" "));
+            if (!isValue) {
+                decodings.add(MARKUP.matcher(text).replaceAll(""));
+            }
         }
         if (text.contains(isValue ? "{\\rtf" : "\\")) {
             decodings.add(replaceMatches(
@@ -207,6 +222,33 @@ public final class Escapes {
                                 word.group(),
                                 run -> (run.group(1) != null) == isValue ? "qxq" : "qzq"));
         return masked.equals(lowerCase) ? Optional.empty() : Optional.of(masked);
+    }
+
+    /**
+     * Returns {@code text} with each of the {@link #UNACCENTED_LETTERS} in place of its lost letters. The first lost letter of
+     * a value is filled independently of the others.
+     */
+    static List<String> fillLetters(String text, boolean isValue) {
+        if ((!text.contains("?") && !text.contains("\uFFFD")) || (isValue && text.length() > MAX_FILLED_VALUE_LENGTH)) {
+            return List.of();
+        }
+        Pattern lost = isValue ? LOST_IN_VALUE : LOST_IN_TEXT;
+        if (!lost.matcher(text).find()) {
+            return List.of();
+        }
+        Stream<String> texts =
+                isValue ? UNACCENTED_LETTERS.stream().map(letter -> fillFirstLetter(text, letter)) : Stream.of(text);
+        return texts.flatMap(partial -> UNACCENTED_LETTERS.stream()
+                        .map(letter -> lost.matcher(partial).replaceAll(letter)))
+                .distinct()
+                .toList();
+    }
+
+    /** A letter that starts the value is a capital, so that the value keeps the form of a name. */
+    private static String fillFirstLetter(String value, String letter) {
+        return LOST_IN_VALUE
+                .matcher(value)
+                .replaceFirst(match -> match.start() == 0 ? letter.toUpperCase(Locale.ROOT) : letter);
     }
 
     /** Whether {@code text} has a notation or a damage that may hide a value, and that no decoding undoes. */

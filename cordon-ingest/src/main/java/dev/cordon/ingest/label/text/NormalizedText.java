@@ -129,7 +129,8 @@ public final class NormalizedText {
                         && (mayHaveEscapes
                                 || ((spellings == null || !spellings.isCut())
                                         && Pieces.mayHavePieces(source, sourceOffset, sourceOffset + sourceLength))));
-        if (!mayHaveEscapes && !mayHaveReadings) {
+        boolean mayBeNumber = !splitsCamelCase && Identifiers.mayHaveReadings(this);
+        if (!mayHaveEscapes && !mayHaveReadings && !mayBeNumber) {
             return;
         }
         if (spellings == null) {
@@ -143,6 +144,9 @@ public final class NormalizedText {
                 spellings.addTexts(TypedValues.listSpellings(this));
             } else if (mayHaveReadings) {
                 spellings.addReadings(isFreeText);
+            }
+            if (mayBeNumber) {
+                spellings.addNumbers(Identifiers.listReadings(this));
             }
         }
         mayHaveEscapes = false;
@@ -526,6 +530,20 @@ public final class NormalizedText {
         int position = Arrays.binarySearch(starts, token, tokenCount + 1, end);
         int endToken = -position - 1;
         return position >= 0 || starts[endToken] - end <= countSuffixBytes(token, endToken);
+    }
+
+    /**
+     * Whether {@code value} equals the significant digits of {@code token}, or is a long number that equals those of the groups
+     * from {@code token} on.
+     */
+    public boolean matchesUnpaddedAt(int token, byte[] value) {
+        int start = getUnpaddedStart(token);
+        int end = start + value.length;
+        return end <= length
+                && Arrays.equals(bytes, start, end, value, 0, value.length)
+                && (end == starts[token + 1]
+                        || (value.length >= DISTINCTIVE_LENGTH
+                                && Arrays.binarySearch(starts, token, tokenCount + 1, end) >= 0));
     }
 
     /** The length of the longest ending of a plural that the tokens have: 2 as in Joneses, 1 as in Smiths, or 0. */

@@ -56,10 +56,7 @@ final class NumericForms {
                 index++;
             }
             int length = index + 1 - runStart;
-            // A separator has one character, and at most a space after it.
-            int separator = secondLength > 0 && runStart - previousEnd <= 2 && isSeparator(bytes[previousEnd])
-                    ? bytes[previousEnd]
-                    : 0;
+            int separator = secondLength > 0 ? readSeparator(bytes, previousEnd, runStart) : 0;
             if (secondLength <= 2 && separator != 0 && firstSeparator != 0 && firstSeparator != ',') {
                 forms |= firstLength == 4 || length == 4 ? LONG_DATE : 0;
                 forms |= firstLength <= 2 && length == 2 && separator == firstSeparator ? SHORT_DATE : 0;
@@ -93,7 +90,22 @@ final class NumericForms {
         return bytes[index] == ',' && isDigit(bytes[index - 1]) && isDigit(bytes[index + 1]);
     }
 
-    private static boolean isSeparator(byte character) {
-        return character == ' ' || (character >= ',' && character <= '/');
+    /**
+     * Returns the punctuation in {@code bytes[start, end)}, a space if it has only whitespace, or 0 if it cannot separate the
+     * fields of a date. A character outside ASCII may be a dash or a space.
+     */
+    private static int readSeparator(byte[] bytes, int start, int end) {
+        int separator = ' ';
+        for (int index = start; index < end; index++) {
+            int character = bytes[index];
+            if (character == '_' || (character >= ',' && character <= '/')) {
+                separator = character;
+            } else if (character > ' ') {
+                return 0;
+            } else if (character < 0 && separator == ' ') {
+                separator = '-';
+            }
+        }
+        return separator;
     }
 }

@@ -28,6 +28,11 @@ public record Reading(String text, Origin origin) {
             return this != WORD && this != AMBIGUOUS && this != PART;
         }
 
+        /** Whether a reading of this origin has the entries of {@link PersonNames} if it has their form. */
+        public boolean mayBeName() {
+            return compareTo(WORD) <= 0;
+        }
+
         /** The origin of a reading that is derived from one of origin {@code parent}. */
         public Origin limitTo(Origin parent) {
             Origin weaker = compareTo(parent) < 0 ? parent : this;

@@ -15,12 +15,13 @@ final class Spellings {
 
     private static final long MAX_TOTAL_LENGTH = 64 << 20;
     private static final int MAX_ITEM_DEPTH = 16;
+    private static final int MIN_FILLED_LENGTH = 5;
 
     /** The last step that produced a spelling. */
     private enum Step {
         DECODING,
         CUTTING,
-        /** {@link Escapes#maskLetters}, whose result is not decoded further. */
+        /** One whose result is not decoded further: {@link Escapes#maskLetters}, {@link Escapes#fillLetters} or {@link Identifiers}. */
         MASKING
     }
 
@@ -78,6 +79,14 @@ final class Spellings {
                         masked, reading.isOwnValueOnly() ? reading.origin().limitTo(Origin.GUESS) : dictionaryOrigin))
                 .ifPresent(masked ->
                         addSpelling(new Spelling(masked, current.piece(), current.itemDepth(), Step.MASKING)));
+        for (String filled : Escapes.fillLetters(reading.text(), isValue)) {
+            // A short word with one guessed letter is too often an ordinary one.
+            Origin origin =
+                    isValue && filled.chars().filter(Character::isLetter).count() < MIN_FILLED_LENGTH
+                            ? reading.origin().limitTo(Origin.GUESS)
+                            : reading.origin();
+            addSpelling(new Spelling(new Reading(filled, origin), current.piece(), current.itemDepth(), Step.MASKING));
+        }
         isIncomplete = isIncomplete || Escapes.isUndecodable(reading.text());
         addTexts(Escapes.listDecodings(reading.text(), isValue));
     }
@@ -115,6 +124,18 @@ final class Spellings {
                 remainingCount += MAX_COUNT_PER_ITEM;
             }
         });
+    }
+
+    /** Adds the {@link Identifiers} of the current spelling of a value. */
+    void addNumbers(List<Reading> numbers) {
+        if (current.isMasked()) {
+            return;
+        }
+        for (Reading number : numbers) {
+            Reading reading = new Reading(
+                    number.text(), number.origin().limitTo(current.reading().origin()));
+            addSpelling(new Spelling(reading, current.piece(), current.itemDepth(), Step.MASKING));
+        }
     }
 
     private boolean addSpelling(Spelling spelling) {

@@ -1,5 +1,6 @@
 package dev.cordon.ingest.label.text;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import dev.cordon.ingest.label.text.Reading.Origin;
 import dev.cordon.ingest.table.AsciiClasses;
@@ -28,23 +29,49 @@ final class TypedValues {
             "(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?"
                     + "|sep(?:t(?:ember)?)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)";
 
+    /** An underscore separates the fields in a file's name. Several spaces have become one; see {@link #normalizeDates}. */
+    private static final String SEPARATOR = "(?: ?[-/._] ?| )";
+
     /** Three fields in any usual order, and an optional time of day. {@link #formatDate} validates the fields. */
-    private static final Pattern DATE = Pattern.compile(("(?i)(?:(?<!\\d)(?=\\d)|\\b(?=[a-z]))"
-                    + "(?<first>\\d{4}|\\d\\d?|#)(?:st|nd|rd|th)?(?:[-/.]|\\.? (?:of )?|(?<=\\d)(?=[a-z]))"
-                    + "(?<second>\\d\\d?|#)(?:st|nd|rd|th)?(?:[-/.]|[.,]? |,|(?<=[a-z])(?=\\d))(?<third>\\d{4}|\\d\\d?)(?!\\d|:\\d\\d?\\b(?!:))"
-                    + "(?:(?:T|:|,? (?:at )?)(?<hour>\\d\\d?)[:.](?<minute>\\d\\d)(?:[:.](?<seconds>\\d\\d)(?:[.,]\\d++)?)?"
+    private static final Pattern DATE = Pattern.compile(("(?i)(?:(?<!\\d)(?=\\d)|(?<![a-z])(?=[a-z]))"
+                    + "(?<first>\\d{4}|\\d\\d?|#)(?:st|nd|rd|th)?(?:~(?:(?:day )?of |the )?|(?<=[a-z]), ?|(?<=\\d)(?=[a-z]))"
+                    + "(?<second>\\d\\d?|#)(?:st|nd|rd|th)?(?:(?:~|\\.? ?, ?)(?:of |')?|(?<=[a-z])'?(?=\\d))"
+                    + "(?<third>\\d{4}|\\d\\d?)(?!\\d|:\\d\\d?\\b(?!:))"
+                    + "(?:(?:T|:|,? (?:at )?)(?<hour>\\d\\d?)[:.](?<minute>\\d\\d)(?:[:.](?<seconds>\\d\\d)(?:[.,:]\\d++)?)?"
                     + "(?: ?(?<period>[ap])\\.?m\\b\\.?)?)?")
+            .replace("#", MONTH)
+            .replace("~", SEPARATOR));
+
+    private static final Pattern WEEKDAY =
+            Pattern.compile("(?i)\\b(?:(?:mon|tues?|wed(?:nes)?|thu(?:rs?)?|fri|sat(?:ur)?|sun)"
+                    + "(?:day)?)\\b\\.?,? ?(?:the )?(?=\\d|" + MONTH + ")");
+
+    /** The notation of C's ctime, {@code java.util.Date} and Unix's date, in which a time and a zone precede the year. */
+    private static final Pattern YEAR_AFTER_TIME = Pattern.compile(("(?i)\\b(?<day># \\d\\d?|\\d\\d? #),? "
+                    + "(?<time>\\d\\d?:\\d\\d(?::\\d\\d)?(?:\\.\\d++)?(?: ?[ap]m)?)"
+                    + "(?: [a-z]{1,5})?(?: ?[-+]\\d\\d(?::?\\d\\d)?)? (?<year>\\d{4})(?!\\d)")
             .replace("#", MONTH));
 
+    /** The timestamp of HL7 and DICOM, to the minute or further. */
+    private static final Pattern COMPACT_TIMESTAMP = Pattern.compile(
+            "(?<!\\d)(?<year>(?:19|20)\\d\\d)(?<month>0\\d|1[0-2])"
+                    + "(?<day>[0-3]\\d)T?(?<hour>[01]\\d|2[0-3])(?<minute>[0-5]\\d)(?:(?<seconds>[0-5]\\d)(?:\\d{3})?)?(?!\\d)");
+
+    /** A month's name may be this many tokens before its year, as in {@code Mar 14 09:30:15 AM GMT+01:00 1961}. */
+    private static final int MAX_MONTH_DISTANCE = 9;
+
+    private static final Set<String> ORDINAL_SUFFIXES = Set.of("st", "nd", "rd", "th");
+
     /** Three numbers with two equal separators, unlike a range such as {@code 10-12.50}. */
-    private static final Pattern SHORT_DATE = Pattern.compile("\\d++([-/.])\\d++\\1|.*/");
+    private static final Pattern SHORT_DATE = Pattern.compile("\\d++ ?([-/._]) ?\\d++ ?\\1|.*/");
 
     private static final Pattern EQUAL_SEPARATORS = Pattern.compile("\\w++([-/.])\\w++\\1");
     private static final Pattern ISO_TEXT = Pattern.compile("\\d{4}-\\d\\d-\\d\\d(?: \\d\\d:.*)?");
     private static final Pattern ISO_TIMESTAMP =
             Pattern.compile("(?<date>\\d{4}-\\d\\d-\\d\\d)[T ](?<time>\\d\\d:\\d\\d:\\d\\d)Z?");
     private static final Pattern ZONE =
-            Pattern.compile(" ?(?:Z|[A-Z]{3,4})?(?:[-+]\\d\\d(?::?\\d\\d)?)?(?:\\[[\\w/]++])?");
+            Pattern.compile(" ?(?:Z|[A-Z]{3,4})? ?(?:[-+]\\d\\d(?::?\\d\\d)?)?(?:\\[[\\w/]++]| ?[A-Z]\\w++/\\w++"
+                    + "| ?\\((?:[A-Z]{3,4}|[A-Z][\\w ]+ Time)\\)| ?[A-Z][\\w ]+ Time)?");
     private static final Pattern DECIMAL =
             Pattern.compile("[-+]?(?<whole>\\d++(?:,\\d{3})*+)\\.(?<fraction>\\d{0,30}[1-9])0*+");
 
@@ -58,6 +85,7 @@ final class TypedValues {
             Pattern.compile("(?<!\\d)(?<first>[0-3]\\d)(?<second>[0-3]\\d)(?<year>(?:19|20)\\d\\d)(?!\\d)");
 
     private static final int COMPACT_DATE_LENGTH = "14032026".length();
+    private static final int MAX_TIMESTAMP_LENGTH = 96;
     private static final int DATE_LENGTH = "2026-03-14".length();
     private static final int MINUTE_LENGTH = "2026-03-14 09:30".length();
 
@@ -77,6 +105,7 @@ final class TypedValues {
         for (int token = 0; token < tokenCount; token++) {
             if (text.isNumber(token)
                     && (mayBeCompactDate(text, token)
+                            || mayBeCompactTimestamp(text, token)
                             || (token > 0 && !isValue && mayBePaddedFraction(text, token))
                             || (token > 1 && mayEndDate(text, token)))) {
                 return true;
@@ -91,6 +120,35 @@ final class TypedValues {
                 && (text.getBigram(start + 4) == ('1' | '9' << 8) || text.getBigram(start + 4) == ('2' | '0' << 8))
                 && (text.getBigram(start) & 0xFF) <= '3'
                 && (text.getBigram(start + 2) & 0xFF) <= '3';
+    }
+
+    private static boolean mayBeCompactTimestamp(NormalizedText text, int token) {
+        int length = text.getLength(token, token + 1);
+        boolean hasTime = length == COMPACT_DATE_LENGTH
+                ? token + 2 < text.getTokenCount() && text.getLength(token + 1, token + 2) == 1
+                : length == "202603140930".length()
+                        || length == "20260314093015".length()
+                        || length == "20260314093015000".length();
+        return hasTime
+                && startsWithCentury(text, token)
+                && (text.getBigram(text.getTokenStart(token) + 4) & 0xFF) <= '1';
+    }
+
+    private static boolean startsWithCentury(NormalizedText text, int token) {
+        int bigram = text.getBigram(text.getTokenStart(token));
+        return bigram == ('1' | '9' << 8) || bigram == ('2' | '0' << 8);
+    }
+
+    /** Whether the tokens from {@code token} are a year and two short numbers, with the year first or last. */
+    static boolean startsWithNumericDate(NormalizedText text, int token) {
+        if (token + 3 > text.getTokenCount() || text.getLength(token + 1, token + 2) > 2) {
+            return false;
+        }
+        int firstLength = text.getLength(token, token + 1);
+        int lastLength = text.getLength(token + 2, token + 3);
+        return firstLength == 4
+                ? lastLength <= 2 && startsWithCentury(text, token)
+                : firstLength <= 2 && (lastLength == 4 ? startsWithCentury(text, token + 2) : text.hasCharacter('/'));
     }
 
     private static boolean mayBePaddedFraction(NormalizedText text, int token) {
@@ -108,12 +166,17 @@ final class TypedValues {
         if (length == 3 || length > 4) {
             return false;
         }
-        if (!text.isNumber(token - 1)) {
-            // Two letters may be the suffix of an ordinal.
-            return isMonth(text, token - 1) || (secondLength == 2 && token > 2 && isMonth(text, token - 3));
+        boolean isYear = length == 4 && startsWithCentury(text, token);
+        for (int month = Math.max(0, token - (isYear ? MAX_MONTH_DISTANCE : 3)); month < token; month++) {
+            if (isMonth(text, month) && (month + 1 == token || isYear || text.isNumber(month + 1))) {
+                return true;
+            }
         }
-        if (secondLength > 2 || !text.isNumber(token - 2)) {
-            return secondLength <= 2 && isMonth(text, token - 2);
+        if (!text.isNumber(token - 1) || secondLength > 2) {
+            return false;
+        }
+        if (!text.isNumber(token - 2)) {
+            return isYear && firstLength == 2 && ORDINAL_SUFFIXES.contains(text.formatTokens(token - 2, token - 1));
         }
         return firstLength == 4
                 ? length <= 2
@@ -140,7 +203,8 @@ final class TypedValues {
     private static boolean isMonth(NormalizedText text, int token) {
         int length = text.getLength(token, token + 1);
         int bigram = text.getBigram(text.getTokenStart(token));
-        for (int month = 0; month < MONTHS.size() && length >= 3 && length <= "september".length(); month++) {
+        boolean mayBeMonth = length >= 3 && length <= "september".length() && !text.isNumber(token);
+        for (int month = 0; month < MONTHS.size() && mayBeMonth; month++) {
             String name = MONTHS.get(month);
             if (bigram == (name.charAt(0) | name.charAt(1) << 8)) {
                 return MONTHS.contains(text.formatTokens(token, token + 1).substring(0, 3));
@@ -151,9 +215,10 @@ final class TypedValues {
 
     /** Returns a searched {@code text} with its dates in ISO 8601, and with its decimals without trailing zeros. */
     static List<String> listSpellings(NormalizedText text) {
-        boolean mayHaveDate = IntStream.range(2, text.getTokenCount())
-                .anyMatch(token -> text.isNumber(token) && mayEndDate(text, token));
-        List<String> spellings = mayHaveDate ? listIsoSpellings(text.getSpelling()) : new ArrayList<>();
+        boolean mayHaveDate = IntStream.range(0, text.getTokenCount())
+                .anyMatch(token -> text.isNumber(token)
+                        && ((token > 1 && mayEndDate(text, token)) || mayBeCompactTimestamp(text, token)));
+        List<String> spellings = mayHaveDate ? listIsoSpellings(normalizeDates(text.getSpelling())) : new ArrayList<>();
         if (text.mayHaveForm(NumericForms.PADDED_DECIMAL)) {
             spellings.add(PADDED_DECIMAL.matcher(text.getSpelling()).replaceAll("${whole}${fraction}"));
         }
@@ -161,6 +226,48 @@ final class TypedValues {
             spellings.add(separateCompactDates(text.getSpelling()));
         }
         return spellings;
+    }
+
+    /** Returns {@code text} with single ASCII spaces and without weekdays, and with each time after its date and apart from it. */
+    private static String normalizeDates(String text) {
+        String normalized = CharMatcher.whitespace()
+                .collapseFrom(CharMatcher.ascii().matchesAllOf(text) ? text : foldSeparators(text), ' ');
+        if (hasDigitRun(normalized, COMPACT_DATE_LENGTH)) {
+            normalized = COMPACT_TIMESTAMP
+                    .matcher(normalized)
+                    .replaceAll(time -> "${year}-${month}-${day} ${hour}:${minute}"
+                            + (time.group("seconds") == null ? "" : ":${seconds}"));
+        }
+        // A weekday only keeps a date from being the whole text.
+        if (normalized.length() <= MAX_TIMESTAMP_LENGTH) {
+            normalized = WEEKDAY.matcher(normalized).replaceAll("");
+        }
+        return normalized.contains(":")
+                ? YEAR_AFTER_TIME.matcher(normalized).replaceAll("${day} ${year} ${time}")
+                : normalized;
+    }
+
+    /** Keeps the letters, whose other spellings {@link Escapes} derives from the original. */
+    private static String foldSeparators(String text) {
+        StringBuilder folded = new StringBuilder(text.length());
+        text.codePoints().forEach(character -> {
+            if (Character.getType(character) == Character.DASH_PUNCTUATION || character == '\u2212') {
+                folded.append('-');
+            } else if (character >= 0x80 && (Character.isDigit(character) || character == '\uFF0F')) {
+                folded.append(Escapes.foldUnicode(Character.toString(character)));
+            } else {
+                folded.appendCodePoint(character == '’' ? '\'' : character);
+            }
+        });
+        return folded.toString();
+    }
+
+    private static boolean hasDigitRun(String text, int minLength) {
+        int length = 0;
+        for (int index = 0; index < text.length() && length < minLength; index++) {
+            length = AsciiClasses.isDigit(text.charAt(index)) ? length + 1 : 0;
+        }
+        return length == minLength;
     }
 
     private static String separateCompactDates(String text) {
@@ -300,9 +407,15 @@ final class TypedValues {
             return listTimestampReadings(iso.group("date") + " " + iso.group("time"))
                     .toList();
         }
-        Matcher date = DATE.matcher(value);
+        if (value.length() > MAX_TIMESTAMP_LENGTH || CutText.DIGIT.countIn(value) < 3) {
+            return List.of();
+        }
+        String normalized = normalizeDates(value);
+        Matcher date = DATE.matcher(normalized);
         if (!date.lookingAt()
-                || !ZONE.matcher(value).region(date.end(), value.length()).matches()) {
+                || !ZONE.matcher(normalized)
+                        .region(date.end(), normalized.length())
+                        .matches()) {
             return List.of();
         }
         return listIsoSpellings(date.group()).stream()

@@ -1,0 +1,142 @@
+package dev.cordon.ingest.label.text;
+
+import dev.cordon.ingest.label.entry.Entries;
+import dev.cordon.ingest.label.text.Reading.Origin;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Reduces a labeled number to its significant digits: those without letters before or after them, leading zeros, a country
+ * code or an extension. A grouped number gives {@link Reading}s. The digits of an unbroken one have {@link #computeDigitsKey
+ * their own key}, since serial numbers are dense and would otherwise match amounts, dates and parts of other IDs.
+ */
+public final class Identifiers {
+    /** The longest number of E.164. */
+    private static final int MAX_GROUPED_DIGITS = 15;
+
+    private static final int MAX_PREFIX_TOKENS = 3;
+    private static final int MIN_NATIONAL_DIGITS = 7;
+    private static final long DIGITS_SCOPE_KEY = 2;
+
+    /** The calling codes of E.164, none of which is a prefix of another. */
+    private static final Pattern COUNTRY_CODE =
+            Pattern.compile("[17]|2[07]|3[0-469]|4[013-9]|5[1-8]|6[0-6]|8[1246]|9[0-58]|\\d{3}");
+
+    private static final Pattern NORTH_AMERICAN_PHONE =
+            Pattern.compile("1?(?<national>[2-9]\\d\\d(?<local>[2-9]\\d{6}))");
+    private static final Pattern ZIP_PLUS_FOUR = Pattern.compile("(?<zip>\\d{5})[- ]\\d{4}");
+
+    private Identifiers() {}
+
+    /** The key of the {@code count} significant digits from {@code start}. No value has it. */
+    public static long computeDigitsKey(NormalizedText text, int start, int count) {
+        return Entries.combineKeys(text.computeKey(start, count), DIGITS_SCOPE_KEY);
+    }
+
+    /** Returns the token of the unbroken number of {@code value} if letters or leading zeros are beside it, and otherwise -1. */
+    public static int findSerialToken(NormalizedText value) {
+        int first = findNumberStart(value);
+        if (first < 0 || findNumberEnd(value, first) != first + 1) {
+            return -1;
+        }
+        return value.getTokenCount() > 1 || value.getUnpaddedStart(first) > 0 ? first : -1;
+    }
+
+    /** Returns false only if {@link #listReadings} gives nothing. */
+    static boolean mayHaveReadings(NormalizedText value) {
+        int first = value.getLength() < NormalizedText.IDENTIFIER_DIGITS ? -1 : findNumberStart(value);
+        if (first < 0) {
+            return false;
+        }
+        int end = findNumberEnd(value, first);
+        int digitCount = value.getLength(first, end);
+        if (end == first + 1) {
+            // Only a phone number has readings. Letters before one are separated from it, unlike an ID's prefix.
+            return digitCount > NormalizedText.IDENTIFIER_DIGITS
+                    && digitCount <= MAX_GROUPED_DIGITS
+                    && value.findRunStart(first) == first
+                    && !value.isPadded(first);
+        }
+        if (digitCount == NormalizedText.IDENTIFIER_DIGITS && value.getTokenCount() == end - first) {
+            return value.getUnpaddedStart(0) > 0 || value.getLength(0, 1) == NormalizedText.MIN_DIGITS;
+        }
+        return digitCount >= NormalizedText.IDENTIFIER_DIGITS
+                && digitCount <= MAX_GROUPED_DIGITS + "011".length()
+                && !(end == first + 2 && value.hasCharacter('.') && !value.hasCharacter('+'))
+                && !TypedValues.startsWithNumericDate(value, first);
+    }
+
+    /** For a {@code value} that {@link #mayHaveReadings}. */
+    static List<Reading> listReadings(NormalizedText value) {
+        int first = findNumberStart(value);
+        int end = findNumberEnd(value, first);
+        String groups = value.formatTokens(first, end);
+        String digits = groups.replace(" ", "");
+        List<Reading> readings = new ArrayList<>();
+        if (end > first + 1) {
+            addNumber(digits, Origin.WHOLE, readings);
+            addNumber(removeZeros(digits), Origin.WHOLE, readings);
+        }
+        Matcher zip = ZIP_PLUS_FOUR.matcher(groups);
+        if (zip.matches()) {
+            readings.add(new Reading(zip.group("zip"), Origin.WORD));
+            readings.add(new Reading(zip.group("zip"), Origin.GUESS));
+        }
+        boolean hasExitCode = end > first + 1 && (digits.startsWith("00") || groups.startsWith("011 "));
+        boolean isInternational = hasExitCode || value.hasCharacter('+');
+        String number = !hasExitCode ? digits : digits.substring(digits.startsWith("00") ? 2 : 3);
+        Matcher phone = NORTH_AMERICAN_PHONE.matcher(number);
+        Matcher countryCode = COUNTRY_CODE.matcher(number);
+        if (phone.matches() && (!isInternational || number.startsWith("1"))) {
+            addNumber(phone.group("national"), Origin.WHOLE, readings);
+            // Ten unbroken digits are more often an ID.
+            if (end > first + 1 || phone.start("national") > 0) {
+                addNumber(phone.group("local"), Origin.GUESS, readings);
+            }
+        } else if ((isInternational || number.length() > NormalizedText.IDENTIFIER_DIGITS + 1)
+                && countryCode.lookingAt()) {
+            Origin origin = isInternational ? Origin.WHOLE : Origin.GUESS;
+            addNumber(number, origin, readings);
+            addNumber(removeZeros(number.substring(countryCode.end())), origin, readings);
+        }
+        readings.removeIf(reading -> reading.text().equals(digits) && value.getTokenCount() == end - first);
+        return readings;
+    }
+
+    private static void addNumber(String digits, Origin origin, List<Reading> readings) {
+        if (digits.length() >= MIN_NATIONAL_DIGITS) {
+            readings.add(new Reading(digits, origin));
+        }
+    }
+
+    private static String removeZeros(String digits) {
+        return CutText.ZERO.trimLeadingFrom(digits);
+    }
+
+    /**
+     * Returns the first token of the number, or -1 unless {@code value} is a few words, one number, and at most a suffix such as
+     * {@code A}, {@code home} or {@code ext 12}.
+     */
+    private static int findNumberStart(NormalizedText value) {
+        int first = 0;
+        while (first < value.getTokenCount() && first < MAX_PREFIX_TOKENS && !value.isNumber(first)) {
+            first++;
+        }
+        if (first == value.getTokenCount() || !value.isNumber(first)) {
+            return -1;
+        }
+        int end = findNumberEnd(value, first);
+        int suffixCount = value.getTokenCount() - end;
+        return suffixCount <= 1 || (suffixCount == 2 && value.isNumber(end + 1)) ? first : -1;
+    }
+
+    private static int findNumberEnd(NormalizedText text, int firstToken) {
+        int end = firstToken + 1;
+        while (end < text.getTokenCount() && text.isNumber(end)) {
+            end++;
+        }
+        return end;
+    }
+}

@@ -1,0 +1,122 @@
+package dev.cordon.ingest.label.text;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import dev.cordon.ingest.label.entry.Entries;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Finds the words of a labeled value that has the form of a person's name, and defines the keys under which the dictionary
+ * holds them: two words in any order, and one word after a title.
+ */
+public final class PersonNames {
+    private static final int MAX_WORDS = 6;
+
+    /** A longer value in lower case is a phrase. */
+    private static final int MAX_LOWER_CASE_WORDS = 3;
+
+    private static final int MIN_CODE_WORD_LENGTH = 4;
+    private static final int MAX_LENGTH = 96;
+    private static final long TITLE_SCOPE_KEY = 3;
+
+    /** HL7 separates the components of a name with a caret. */
+    private static final Splitter WORDS =
+            Splitter.on(CharMatcher.anyOf(" \u00A0,.^\"()-\u2010\u2011")).omitEmptyStrings();
+
+    /** As in {@code Zelda Quill (wife)}. */
+    private static final Pattern REMARK = Pattern.compile("\\([\\p{Ll} ]++\\)");
+
+    private static final CharMatcher NAME_CHARACTER = CharMatcher.anyOf("'’?\uFFFD")
+            .or(CharMatcher.forPredicate(character -> Character.isLetter(character)
+                    || Character.isSurrogate(character)
+                    || Character.getType(character) == Character.NON_SPACING_MARK
+                    || Character.getType(character) == Character.COMBINING_SPACING_MARK));
+
+    /** Without Dr, which more often precedes a physician who shares a patient's surname. */
+    private static final Set<String> TITLES = Set.of("mr", "mrs", "ms", "miss", "mx");
+
+    /** The other titles and suffixes, and the words that show a capitalized value to be a street or a phrase. */
+    private static final Set<String> AFFIXES = Set.of(
+            "dr", "prof", "rev", "jr", "sr", "ii", "iii", "iv", "md", "phd", "rn", "esq", "st", "rd", "ave", "apt",
+            "of", "the", "and", "with", "for", "in");
+
+    private PersonNames() {}
+
+    /**
+     * Returns the words of the current spelling of {@code value} without initials, particles and affixes, or none unless it
+     * is a few words without digits, of which the first and the last both start in upper case, or all are in lower case.
+     */
+    public static List<String> listWords(NormalizedText value) {
+        if (value.getLength() > MAX_LENGTH
+                || value.getLength() < 2
+                || value.countDigits(0, value.getTokenCount()) > 0) {
+            return List.of();
+        }
+        String spelling = value.getSpelling();
+        List<String> words = WORDS.splitToList(
+                spelling.contains("(") ? REMARK.matcher(spelling).replaceAll("") : spelling);
+        if (words.isEmpty() || words.size() > MAX_WORDS + 2 || !words.stream().allMatch(NAME_CHARACTER::matchesAllOf)) {
+            return List.of();
+        }
+        boolean isLowerCase = !hasCapital(spelling) && CutText.startsInLowerCase(words.getFirst());
+        if (isLowerCase ? words.size() > MAX_LOWER_CASE_WORDS : !isCapitalized(words.getLast())) {
+            return List.of();
+        }
+        // A code such as AS-REF has the form of a double surname.
+        boolean isCode = !value.hasCharacter(' ')
+                && value.hasCharacter('-')
+                && spelling.chars().noneMatch(Character::isLowerCase);
+        int minLength = isCode ? MIN_CODE_WORD_LENGTH : 2;
+        List<String> names = new ArrayList<>();
+        for (String word : words) {
+            String lowerCase = word.toLowerCase(Locale.ROOT);
+            if (word.length() >= minLength
+                    && (isLowerCase || isCapitalized(word))
+                    && !TITLES.contains(lowerCase)
+                    && !AFFIXES.contains(lowerCase)) {
+                names.add(word);
+            }
+        }
+        // More words in lower case around a comma are a list of phrases.
+        return names.size() > (isLowerCase && spelling.contains(",") ? 2 : MAX_WORDS) ? List.of() : names;
+    }
+
+    /** As {@code Quill} and {@code d'Arc} are, and a word of a script without case. */
+    private static boolean isCapitalized(String word) {
+        return !CutText.startsInLowerCase(word) || hasCapital(word);
+    }
+
+    private static boolean hasCapital(String text) {
+        return text.chars().anyMatch(Character::isUpperCase);
+    }
+
+    public static boolean isTitle(String word) {
+        return TITLES.contains(word.toLowerCase(Locale.ROOT));
+    }
+
+    /** The verb of "miss work" is no title. */
+    public static boolean isTitle(NormalizedText text, int token) {
+        if (text.getLength(token, token + 1) > "miss".length()
+                || (text.getBigram(text.getTokenStart(token)) & 0xFF) != 'm') {
+            return false;
+        }
+        String word = text.formatTokens(token, token + 1);
+        return word.equals("miss")
+                ? text.getSpelling().contains("Miss") || text.getSpelling().contains("MISS")
+                : TITLES.contains(word);
+    }
+
+    /** The key of two words of one name, in either order. */
+    public static long computePairKey(long wordKey, long otherWordKey) {
+        return Entries.combineKeys(Entries.mix(Math.min(wordKey, otherWordKey)), ~Math.max(wordKey, otherWordKey));
+    }
+
+    /** The key of a word of a name that follows a title. */
+    public static long computeTitledKey(long wordKey) {
+        return Entries.combineKeys(wordKey, TITLE_SCOPE_KEY);
+    }
+}
