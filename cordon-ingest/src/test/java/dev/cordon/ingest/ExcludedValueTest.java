@@ -251,6 +251,18 @@ class ExcludedValueTest {
         assertThat(sanitize(policy, file)).map(line -> line.contains("Drevany")).containsExactly(false, true, false);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"stable", "\"stable, home\""})
+    void labelsJoinedRecordThatStartsWithQuotedField(String lastField) throws IOException {
+        String file = "name,id,ward,note\n" + "Al Bo,P70001,ICU,fine\n".repeat(30) + "Al Bo,P70002,ICU," + lastField
+                + "\"Qi, Zelda\",P70003,ER,fine\n" + "Al Bo,P70001,ICU,fine\n".repeat(3)
+                + ",P70003,ER,Qi called\n,P70001,Zelda Qi,fine\n";
+
+        assertThat(sanitize("{format: csv, subject: id, columns: {ward: public, note: scan}}", file))
+                .contains("#|#|ICU|fine")
+                .endsWith("#|#|ER|#", "#|#|#|fine");
+    }
+
     @Test
     void keepsSubjectOfLastRecordInLargeEnvelope() throws IOException {
         keepsSubjectOfRecordInJsonEnvelope("{\"records\": [" + "{\"id\": \"P80001\"}, ".repeat(100) + "%s]}");

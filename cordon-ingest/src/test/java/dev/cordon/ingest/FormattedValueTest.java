@@ -1,11 +1,15 @@
 package dev.cordon.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberFormat;
 import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberType;
 import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
+import dev.cordon.ingest.label.dictionary.AllowedWords;
+import dev.cordon.ingest.label.dictionary.Dictionary;
+import dev.cordon.ingest.testing.MemoryIngest;
 import java.io.IOException;
 import java.sql.Timestamp;
 import java.text.SimpleDateFormat;
@@ -195,6 +199,16 @@ class FormattedValueTest {
             MRN00418273 | 418273 | OTHER_NOTE
             MRN00418273 | 0000418273 | OTHER_NOTE
             7200126 | MRN0007200126 | OTHER_NOTE
+            MRN-700-0005 | 7000005 | OTHER_NOTE
+            012-345-67 | 1234567 | OTHER_NOTE
+            Maria Cruz | Maria de la Cruz | OTHER_FIELD
+            7000005-01 | 7000005 | OTHER_NOTE
+            1961-03-14 | [1961,3,14] | OTHER_FIELD
+            1961-03-14 | datetime.date(1961, 3, 14) | OTHER_NOTE
+            1961-03-14 | 1961年3月14日 | OTHER_NOTE
+            DREVANY/ZELDA | Zelda Drevany | OTHER_FIELD
+            maria de la cruz | Cruz | OWN_FIELD
+            Ann Ng | Ng, Ann | OTHER_FIELD
             XYZ987654321 | 987654321 | OTHER_FIELD
             123-45-6789A | 123-45-6789 | OTHER_FIELD
             123456789A | 123-45-6789 | OTHER_FIELD
@@ -245,6 +259,55 @@ class FormattedValueTest {
 
         assertThat(Blocks.sanitize("{format: csv, columns: {guarantor: public}}", file))
                 .containsExactly("#|#|#|x", "#|#|#|#", "#|#|#|#", "#|#|#|Oswin Quillfeather");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            she came in today with her son Tobiah and is not well at all | Tobiah | true
+            she came in today with a cough and her granddaughter, Tobiah, drove | Tobiah | true
+            we spoke with Drevany about the results of the last two weeks | Drevany | true
+            we told Mrs. Drevany about the results of the last two weeks | Drevany | true
+            she came in today with a cough and takes Digoxin every day | Digoxin | false
+            we saw her for Congestive Heart Failure again over the last two weeks | heart failure | false
+            """)
+    void nameThatProseIntroducesIsWithheldFromNotesOfOtherSubjects(String prose, String word, boolean expected)
+            throws IOException {
+        String file = "id,text,note,labels\nAA," + quote(prose) + ",,text\nBB,," + word + " again,\n";
+        for (String textClass : List.of("sensitive", "scan")) {
+            String policy = "{format: csv, subject: id, label_column: labels, columns: {note: scan, text: %s}}";
+
+            assertThat(Blocks.sanitize(policy.formatted(textClass), file)
+                            .getLast()
+                            .contains(word))
+                    .as(textClass)
+                    .isEqualTo(!expected);
+        }
+    }
+
+    @Test
+    void unlabeledCopyCancelsNoLabelOfFullNameForNotes() throws IOException {
+        String policy = "{format: csv, label_column: labels, columns: {contact: public, note: scan}}";
+        String file = """
+                contact,note,labels
+                Zelda Quill,,contact
+                Aspirin,,contact
+                Zelda Quill,takes Aspirin,
+                Aspirin,"met Quill, Zelda",
+                """;
+
+        assertThat(Blocks.sanitize(policy, file))
+                .containsExactly("#||#", "#||#", "Zelda Quill|takes Aspirin|#", "Aspirin|#|#");
+    }
+
+    @Test
+    void allowedWordsAreNoName() throws IOException {
+        Dictionary dictionary = MemoryIngest.ingest("format: csv", "id,name\n1,Will Call\n".getBytes(UTF_8))
+                .dictionary();
+
+        assertThat(dictionary.findValuesInConstant("call, will")).isNotEmpty();
+        assertThat(dictionary.findValuesInConstant("Mr Call")).isNotEmpty();
+        assertThat(new AllowedWords(dictionary, List.of("will", "call")).findValuesInConstant("Mr Call, will"))
+                .isEmpty();
     }
 
     @Test

@@ -295,6 +295,7 @@ class SpellingTest {
                 "MARTÍNOZ",
                 "Weißkopf",
                 "Nguyễn",
+                "TRỊNH",
                 "Łukasz",
                 "Čapek",
                 "Simões",
@@ -366,6 +367,7 @@ class SpellingTest {
             1944-03-14T05:00:00.000+00:00 | born 1944-03-14
             1944-03-31T23:00:00Z | born 1944-04-01
             1944-03-13 18:30:00 UTC | born 1944-03-14
+            1944-03-13 23:00:00 | born 1944-03-14
             4a6f73e9 | met José
             2026-03-14T09:31:00Z | died 2026-03-14 09:31
             2026-03-14T09:31:16Z | died 3/14/2026

@@ -208,7 +208,12 @@ final class BatchValues {
                     Entries.PUBLIC_VALUE,
                     isFieldOnly,
                     entry -> candidates.add(candidate).add(entry));
-            LongConsumer scanEntries = entry -> scanCandidates.add(candidate).add(entry);
+            // An unlabeled copy shows that a word or a code is ordinary, but not that a full name or a long number is.
+            boolean isPersonal =
+                    (value.listNameWords().size() > 1 && text.hasCharacter(' ')) || Identifiers.isLongNumber(text);
+            LongConsumer scanEntries = isPersonal
+                    ? entryConsumer
+                    : entry -> scanCandidates.add(candidate).add(entry);
             ValueMatcher.addFieldEntries(text, Entries.SHORT_VALUE, scanEntries);
             addNameEntries(Entries.SHORT_VALUE, scanEntries);
         }
@@ -240,7 +245,10 @@ final class BatchValues {
 
     private void addNameEntries(int flag, LongConsumer consumer) {
         if (value.getOrigin().mayBeName()) {
-            names.listEntries(value.listNameWords(), flag, consumer);
+            List<String> words = value.listNameWords();
+            // Capitalized words within a text are more often a heading, whose inner pairs are ordinary phrases.
+            boolean hasInnerWords = value.getOrigin() == Reading.Origin.WORD && words.size() > 2;
+            names.listEntries(hasInnerWords ? List.of(words.getFirst(), words.getLast()) : words, flag, consumer);
         }
     }
 
@@ -363,6 +371,7 @@ final class BatchValues {
         if (parsed.getStatus() == Status.MISALIGNED) {
             removeStrayQuotes(line).ifPresent(this::addFields);
             removePadding(line).ifPresent(this::addFields);
+            splitAtQuote(line).forEach(this::addFields);
             JoinedRecords.splitRecords(parsed, schema.getColumnCount(), labels.framing.getShapes())
                     .forEach(this::addFragments);
         }
@@ -435,6 +444,17 @@ final class BatchValues {
                 .filter(text -> text.contains(delimiter + " "))
                 .map(text -> parseLine(text.replaceAll("(?<=" + Pattern.quote(delimiter) + ") ++(?=\")", "")))
                 .filter(record -> record.getStatus() == Status.WELL_FORMED);
+    }
+
+    /** Returns the two records that {@code line} joins if the second starts with a quoted field, and otherwise none. */
+    private List<RecordParser> splitAtQuote(String line) {
+        return IntStream.range(1, line.length())
+                .filter(index -> line.charAt(index) == '"')
+                .limit(2L * schema.getColumnCount() + MAX_TRIED_QUOTES)
+                .mapToObj(index -> List.of(parseLine(line.substring(0, index)), parseLine(line.substring(index))))
+                .filter(halves -> halves.stream().allMatch(half -> half.getStatus() == Status.WELL_FORMED))
+                .findFirst()
+                .orElse(List.of());
     }
 
     /** Returns the line without one of its quotes, or without all, if it then fits the columns. */

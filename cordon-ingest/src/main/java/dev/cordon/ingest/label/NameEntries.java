@@ -17,6 +17,9 @@ final class NameEntries {
     /** A field with more words is a whole name. */
     private static final int MAX_PART_WORDS = 2;
 
+    /** Two words of two letters are too often a phrase such as "to do". */
+    private static final int MIN_PAIR_LENGTH = 5;
+
     private record Word(long key, int length, int field) {}
 
     private final NormalizedText text = new NormalizedText();
@@ -87,7 +90,7 @@ final class NameEntries {
     }
 
     private static void listPair(Word word, Word other, int flag, LongConsumer entries) {
-        if (word.length() + other.length() >= NormalizedText.DISTINCTIVE_LENGTH && word.key() != other.key()) {
+        if (word.length() + other.length() >= MIN_PAIR_LENGTH && word.key() != other.key()) {
             entries.accept(PersonNames.computePairKey(word.key(), other.key()) | flag);
         }
     }

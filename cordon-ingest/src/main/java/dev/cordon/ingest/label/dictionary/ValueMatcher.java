@@ -41,8 +41,8 @@ public final class ValueMatcher {
     /** A longer run of groups is a timestamp or a list. */
     private static final int MAX_GROUPED_DIGITS = 12;
 
-    /** A middle name or an initial may be between two words of a name. */
-    private static final int MAX_INNER_TOKENS = 1;
+    /** Between two words of a name may be one middle name, or initials and particles of this many bytes, as in "de la". */
+    private static final int MAX_INNER_LENGTH = 4;
 
     /** In the dictionary while it has segments of the first release. */
     private static final long FIRST_RELEASE_KEY = computeLengthKey(1);
@@ -363,11 +363,10 @@ public final class ValueMatcher {
     private boolean matchesDigits(int token) {
         int start = text.getUnpaddedStart(token);
         if (text.getTokenStart(token + 1) - start >= NormalizedText.MIN_DIGITS
-                && matchesDigits(start, token, token + 1)) {
+                && matchesDigits(start, token, token + 1, false)) {
             return true;
         }
-        if (text.getLength(token, text.getTokenCount()) < IDENTIFIER_DIGITS
-                || (token > 0 && text.isNumber(token - 1))) {
+        if (token > 0 && text.isNumber(token - 1)) {
             return false;
         }
         int end = token + 1;
@@ -375,20 +374,23 @@ public final class ValueMatcher {
             end++;
         }
         int size = text.getLength(token, end);
-        return end > token + 2
-                && size >= IDENTIFIER_DIGITS
-                && size <= MAX_GROUPED_DIGITS
-                && matchesDigits(start, token, end);
+        if (end == token + 1 || size < DISTINCTIVE_LENGTH || size > MAX_GROUPED_DIGITS) {
+            return false;
+        }
+        // Other groups are mostly those of an amount or a date.
+        boolean isIdentifier = end > token + 2 && size >= IDENTIFIER_DIGITS;
+        return (isIdentifier || scope == Scope.SCAN) && matchesDigits(start, token, end, !isIdentifier);
     }
 
-    private boolean matchesDigits(int start, int firstToken, int endToken) {
+    private boolean matchesDigits(int start, int firstToken, int endToken, boolean isOwnValueOnly) {
         long key = Identifiers.computeDigitsKey(text, start, text.getTokenStart(endToken) - start);
         int flags = scope == Scope.NAME ? 0 : dictionary.getFlags(key);
         hasFoundEntry |= flags != 0;
         if (isSubjectValue(key, flags, false)) {
             return reportMatch(WithholdingReason.OWN_SUBJECT, firstToken, endToken);
         }
-        return countsInScope(flags)
+        return !isOwnValueOnly
+                && countsInScope(flags)
                 && (scope != Scope.PUBLIC || isWhole(firstToken, endToken))
                 && !(isInField() && Runs.isInRandomId(text, firstToken, endToken))
                 && reportMatch(WithholdingReason.DICTIONARY, firstToken, endToken);
@@ -413,12 +415,12 @@ public final class ValueMatcher {
             for (int next = index + 1; next < words.size(); next++) {
                 Word other = words.get(next);
                 int innerCount = other.firstToken() - word.endToken();
-                if (innerCount > MAX_INNER_TOKENS) {
+                if (innerCount > 1 && text.getLength(word.endToken(), other.firstToken()) > MAX_INNER_LENGTH) {
                     break;
                 }
                 if (innerCount >= 0
                         && !(word.isAllowed() && other.isAllowed())
-                        && (innerCount == 0 || !text.isNumber(word.endToken()))
+                        && text.countDigits(word.endToken(), other.firstToken()) == 0
                         && matchesNameKey(
                                 PersonNames.computePairKey(word.key(), other.key()),
                                 word.firstToken(),

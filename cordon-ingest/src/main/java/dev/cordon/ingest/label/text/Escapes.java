@@ -71,9 +71,10 @@ public final class Escapes {
     private static final Pattern RECASED =
             Pattern.compile("([\\xC0-\\xFE])([\\x80-\\x9F" + CONTINUATION + "\u039C\u0191\u00FF]{1,3})");
 
-    /** Such a sequence of two bytes, whose second byte is not known: both cases of its letter are bytes. */
+    /** Such a sequence with a later byte that is not known: both cases of its letter are bytes. */
     private static final Pattern AMBIGUOUS_CASE =
             Pattern.compile("[\\xC3-\\xC5\\xCE-\\xD1][ŠŒŽ]|[\\xE3-\\xE5\\xEE-\\xF1](?:[šœž](?!#)|\\?\\p{L})"
+                    .concat("|[\\xC0-\\xCF\\xE0-\\xEF&&[^\\xC2\\xE2]](?:#[ŠŒŽšœž]|[ŠŒŽšœž]#)")
                     .replace("#", CONTINUATION));
 
     /** A whole text as a program prints it, such as {@code b'Name'}, {@code Decimal('42')} or {@code Some(Name)}. */
@@ -258,7 +259,7 @@ public final class Escapes {
                                 || text.contains("\\ansicpg")
                                 || (text.contains("?") && hasCharacterIn(text, '\u00C3', '\u00E1')))
                         && UNDECODABLE.matcher(text).find())
-                || (hasCharacterIn(text, '\u00C3', '\u00F1')
+                || (hasCharacterIn(text, '\u00C0', '\u00F1')
                         && AMBIGUOUS_CASE.matcher(text).find())
                 || (text.contains("&")
                         && ENTITY.matcher(text)

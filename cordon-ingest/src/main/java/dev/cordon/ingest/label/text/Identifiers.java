@@ -17,7 +17,6 @@ public final class Identifiers {
     private static final int MAX_GROUPED_DIGITS = 15;
 
     private static final int MAX_PREFIX_TOKENS = 3;
-    private static final int MIN_NATIONAL_DIGITS = 7;
     private static final long DIGITS_SCOPE_KEY = 2;
 
     /** The calling codes of E.164, none of which is a prefix of another. */
@@ -26,7 +25,9 @@ public final class Identifiers {
 
     private static final Pattern NORTH_AMERICAN_PHONE =
             Pattern.compile("1?(?<national>[2-9]\\d\\d(?<local>[2-9]\\d{6}))");
-    private static final Pattern ZIP_PLUS_FOUR = Pattern.compile("(?<zip>\\d{5})[- ]\\d{4}");
+
+    /** The groups of a ZIP+4 code, or of a number with a check digit or the index of a dependent. */
+    private static final Pattern SUFFIXED_NUMBER = Pattern.compile("(?:\\d{5}(?= \\d{4}$)|\\d{6,}+(?= \\d{1,3}$))");
 
     private Identifiers() {}
 
@@ -44,9 +45,21 @@ public final class Identifiers {
         return value.getTokenCount() > 1 || value.getUnpaddedStart(first) > 0 ? first : -1;
     }
 
+    /** Whether {@code value} is a number of an identifier's length, and neither a timestamp nor a decimal. */
+    public static boolean isLongNumber(NormalizedText value) {
+        return value.getLength() >= NormalizedText.IDENTIFIER_DIGITS
+                && value.isNumber(0, value.getTokenCount())
+                && !isDecimal(value, 0, value.getTokenCount())
+                && !TypedValues.isDateOrTime(value, 0);
+    }
+
+    private static boolean isDecimal(NormalizedText value, int firstToken, int endToken) {
+        return endToken == firstToken + 2 && value.hasCharacter('.') && !value.hasCharacter('+');
+    }
+
     /** Returns false only if {@link #listReadings} gives nothing. */
     static boolean mayHaveReadings(NormalizedText value) {
-        int first = value.getLength() < NormalizedText.IDENTIFIER_DIGITS ? -1 : findNumberStart(value);
+        int first = value.getLength() <= NormalizedText.DISTINCTIVE_LENGTH ? -1 : findNumberStart(value);
         if (first < 0) {
             return false;
         }
@@ -59,13 +72,15 @@ public final class Identifiers {
                     && value.findRunStart(first) == first
                     && !value.isPadded(first);
         }
-        if (digitCount == NormalizedText.IDENTIFIER_DIGITS && value.getTokenCount() == end - first) {
-            return value.getUnpaddedStart(0) > 0 || value.getLength(0, 1) == NormalizedText.MIN_DIGITS;
+        boolean mayHaveSuffix = end == first + 2 && value.getLength(first, first + 1) >= NormalizedText.MIN_DIGITS;
+        boolean isBare = value.getTokenCount() == end - first && !value.isPadded(first) && !value.hasCharacter('+');
+        if (isBare && digitCount <= NormalizedText.IDENTIFIER_DIGITS && !mayHaveSuffix) {
+            return false;
         }
-        return digitCount >= NormalizedText.IDENTIFIER_DIGITS
+        return digitCount >= NormalizedText.DISTINCTIVE_LENGTH
                 && digitCount <= MAX_GROUPED_DIGITS + "011".length()
-                && !(end == first + 2 && value.hasCharacter('.') && !value.hasCharacter('+'))
-                && !TypedValues.startsWithNumericDate(value, first);
+                && !isDecimal(value, first, end)
+                && !TypedValues.isDateOrTime(value, first);
     }
 
     /** For a {@code value} that {@link #mayHaveReadings}. */
@@ -75,14 +90,18 @@ public final class Identifiers {
         String groups = value.formatTokens(first, end);
         String digits = groups.replace(" ", "");
         List<Reading> readings = new ArrayList<>();
-        if (end > first + 1) {
-            addNumber(digits, Origin.WHOLE, readings);
-            addNumber(removeZeros(digits), Origin.WHOLE, readings);
+        // A shorter number equals an amount in too many public fields of other subjects.
+        List<Origin> origins = digits.length() >= NormalizedText.IDENTIFIER_DIGITS
+                ? List.of(Origin.WHOLE)
+                : List.of(Origin.WORD, Origin.GUESS);
+        for (Origin origin : end > first + 1 ? origins : List.<Origin>of()) {
+            addNumber(digits, origin, readings);
+            addNumber(removeZeros(digits), origin, readings);
         }
-        Matcher zip = ZIP_PLUS_FOUR.matcher(groups);
-        if (zip.matches()) {
-            readings.add(new Reading(zip.group("zip"), Origin.WORD));
-            readings.add(new Reading(zip.group("zip"), Origin.GUESS));
+        Matcher base = SUFFIXED_NUMBER.matcher(groups);
+        if (base.lookingAt()) {
+            readings.add(new Reading(base.group(), Origin.WORD));
+            readings.add(new Reading(base.group(), Origin.GUESS));
         }
         boolean hasExitCode = end > first + 1 && (digits.startsWith("00") || groups.startsWith("011 "));
         boolean isInternational = hasExitCode || value.hasCharacter('+');
@@ -106,7 +125,7 @@ public final class Identifiers {
     }
 
     private static void addNumber(String digits, Origin origin, List<Reading> readings) {
-        if (digits.length() >= MIN_NATIONAL_DIGITS) {
+        if (digits.length() >= NormalizedText.DISTINCTIVE_LENGTH) {
             readings.add(new Reading(digits, origin));
         }
     }

@@ -57,9 +57,11 @@ final class NumericForms {
             }
             int length = index + 1 - runStart;
             int separator = secondLength > 0 ? readSeparator(bytes, previousEnd, runStart) : 0;
-            if (secondLength <= 2 && separator != 0 && firstSeparator != 0 && firstSeparator != ',') {
+            if (secondLength <= 2 && separator != 0 && firstSeparator != 0) {
                 forms |= firstLength == 4 || length == 4 ? LONG_DATE : 0;
-                forms |= firstLength <= 2 && length == 2 && separator == firstSeparator ? SHORT_DATE : 0;
+                forms |= firstLength <= 2 && length == 2 && separator == firstSeparator && separator != ','
+                        ? SHORT_DATE
+                        : 0;
             }
             boolean isFraction = (separator == '.' && !isSeconds(bytes, start, runStart - 1))
                     || (separator == ','
@@ -98,7 +100,7 @@ final class NumericForms {
         int separator = ' ';
         for (int index = start; index < end; index++) {
             int character = bytes[index];
-            if (character == '_' || (character >= ',' && character <= '/')) {
+            if (character == '_' || character == '\\' || (character >= ',' && character <= '/')) {
                 separator = character;
             } else if (character > ' ') {
                 return 0;

@@ -25,11 +25,12 @@ public final class PersonNames {
 
     /** HL7 separates the components of a name with a caret. */
     private static final Splitter WORDS =
-            Splitter.on(CharMatcher.anyOf(" \u00A0,.^\"()-\u2010\u2011")).omitEmptyStrings();
+            Splitter.on(CharMatcher.anyOf(" \u00A0,.^&/_\"()-\u2010\u2011")).omitEmptyStrings();
 
     /** As in {@code Zelda Quill (wife)}. */
     private static final Pattern REMARK = Pattern.compile("\\([\\p{Ll} ]++\\)");
 
+    private static final CharMatcher CODE_SEPARATOR = CharMatcher.anyOf("-/_&");
     private static final CharMatcher NAME_CHARACTER = CharMatcher.anyOf("'’?\uFFFD")
             .or(CharMatcher.forPredicate(character -> Character.isLetter(character)
                     || Character.isSurrogate(character)
@@ -43,6 +44,9 @@ public final class PersonNames {
     private static final Set<String> AFFIXES = Set.of(
             "dr", "prof", "rev", "jr", "sr", "ii", "iii", "iv", "md", "phd", "rn", "esq", "st", "rd", "ave", "apt",
             "of", "the", "and", "with", "for", "in");
+
+    private static final Set<String> PARTICLES =
+            Set.of("al", "bin", "da", "de", "del", "der", "di", "dos", "el", "la", "van", "von");
 
     private PersonNames() {}
 
@@ -63,12 +67,18 @@ public final class PersonNames {
             return List.of();
         }
         boolean isLowerCase = !hasCapital(spelling) && CutText.startsInLowerCase(words.getFirst());
-        if (isLowerCase ? words.size() > MAX_LOWER_CASE_WORDS : !isCapitalized(words.getLast())) {
+        if (isLowerCase && words.size() > 2) {
+            words = words.stream().filter(word -> !PARTICLES.contains(word)).toList();
+        }
+        // A slash or an underscore between words in lower case is that of a unit or a constant.
+        if (isLowerCase
+                ? words.size() > MAX_LOWER_CASE_WORDS || value.hasCharacter('/') || value.hasCharacter('_')
+                : !isCapitalized(words.getLast())) {
             return List.of();
         }
         // A code such as AS-REF has the form of a double surname.
         boolean isCode = !value.hasCharacter(' ')
-                && value.hasCharacter('-')
+                && CODE_SEPARATOR.matchesAnyOf(spelling)
                 && spelling.chars().noneMatch(Character::isLowerCase);
         int minLength = isCode ? MIN_CODE_WORD_LENGTH : 2;
         List<String> names = new ArrayList<>();

@@ -35,6 +35,11 @@ public final class Pieces {
     private static final CharMatcher NAME_SEPARATOR = CharMatcher.anyOf(".\u2010\u2011-");
     private static final Pattern KEY_SUFFIX = Pattern.compile("[\"'\\s]*+(?::(?!:|//)|=|->|\\x03)");
     private static final Pattern HEADING_SUFFIX = Pattern.compile("\\h*+[:\\r\\n\\\\]");
+    private static final Pattern INTRODUCTION = Pattern.compile(
+            "(?i)(?: (?:(?:grand|step|god)-?)?"
+                    + "(?:son|daughter|child|mother|father|parent|sister|brother|wife|husband|spouse|partner|fianc[eé]e?|mom|dad"
+                    + "|aunt|uncle|niece|nephew|cousin|(?:boy|girl)?friend|neighbou?r|roommate|guardian|caregiver|baby|named|called|met)s?"
+                    + "(?:-in-law)?|(?:spoke|talked|lives|living|met) (?:with|to)|(?:accompanied|visited|brought) by|name is)$");
     private static final Pattern AMOUNT = Pattern.compile("[^\\d,]{0,4}\\d{1,2}(?:,\\d{3})++(?:\\.\\d++)?");
     private static final Pattern QUANTITY = Pattern.compile("\\d{1,3}(?:\\.\\d++)?\\p{Ll}{1,3}");
     private static final Pattern TIME = Pattern.compile("\\d\\d?:\\d\\d");
@@ -278,7 +283,9 @@ public final class Pieces {
             }
             if (words.isWithinProse(name)) {
                 addReading(name, isPersonalName(name, piece) ? Origin.WORD : Origin.PART);
-                if (isValueOfHeading(name, piece)) {
+                if (name.getWordCount() > 1 && PersonNames.isTitle(words.getWord(first))) {
+                    addText(words.getText(new Range(first + 1, end)), Origin.AMBIGUOUS);
+                } else if (isValueOfHeading(name, piece) || isIntroduced(name)) {
                     addText(words.getText(name), Origin.AMBIGUOUS);
                 }
                 continue;
@@ -299,6 +306,18 @@ public final class Pieces {
                 && !HEADING_SUFFIX.matcher(words.getSeparator(piece.end())).lookingAt()
                 && IntStream.of(name.first(), name.end() - 1)
                         .allMatch(index -> words.getWord(index).codePoints().anyMatch(Character::isLowerCase));
+    }
+
+    /** Whether a relation or a verb of contact precedes {@code name} in its sentence, as in "her son, Tobiah" or "spoke with Drevany". */
+    private boolean isIntroduced(Range name) {
+        int first = name.first();
+        if (first == 0
+                || !CutText.SPACE_OR_COMMA.or(CharMatcher.is('(')).matchesAllOf(words.getSeparator(first))
+                || words.getSeparator(first).contains(".")) {
+            return false;
+        }
+        String before = (first > 1 ? words.getWord(first - 2) : "") + " " + words.getWord(first - 1);
+        return INTRODUCTION.matcher(before).find();
     }
 
     /** Whether {@code name} ends a short piece after a colon, as in {@code kin: van Drevany}, or follows an equals sign. */

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /** What a labeled value may stand for or consist of, although it more often means just what it spells. */
 final class PossibleValues {
     private static final Pattern INSTANT = Pattern.compile("\\s*\"?(?<date>\\d{4}-\\d\\d-\\d\\d)"
-            + "[T ](?<hour>\\d\\d):(?:00|15|30)(?::00(?:\\.0+)?)? ?(?:Z|UTC|GMT|\\+00(?::?00)?)\"?\\s*");
+            + "[T ](?<hour>\\d\\d):(?:00|15|30)(?::00(?:\\.0+)?)? ?(?<zone>Z|UTC|GMT|\\+00(?::?00)?)?\"?\\s*");
 
     private static final int MIN_OFFSET_HOURS = -12;
     private static final int MAX_OFFSET_HOURS = 14;
@@ -46,11 +46,13 @@ final class PossibleValues {
                             .filter(piece -> !piece.text().equals(text));
         }
         Matcher instant = INSTANT.matcher(text);
+        if (!instant.matches()) {
+            return typedReadings.stream();
+        }
+        // Without a zone, it is more often a local time, whose date a public column may hold on purpose.
+        Origin origin = instant.group("zone") == null ? Origin.PART : Origin.GUESS;
         return Stream.concat(
-                typedReadings.stream(),
-                instant.matches()
-                        ? listLocalDates(instant).map(date -> new Reading(date.toString(), Origin.GUESS))
-                        : Stream.of());
+                typedReadings.stream(), listLocalDates(instant).map(date -> new Reading(date.toString(), origin)));
     }
 
     /** The dates whose midnight {@code instant} is in some zone. */

@@ -30,12 +30,12 @@ final class TypedValues {
                     + "|sep(?:t(?:ember)?)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)";
 
     /** An underscore separates the fields in a file's name. Several spaces have become one; see {@link #normalizeDates}. */
-    private static final String SEPARATOR = "(?: ?[-/._] ?| )";
+    private static final String SEPARATOR = "(?: ?[-/._,\\\\] ?| )";
 
     /** Three fields in any usual order, and an optional time of day. {@link #formatDate} validates the fields. */
     private static final Pattern DATE = Pattern.compile(("(?i)(?:(?<!\\d)(?=\\d)|(?<![a-z])(?=[a-z]))"
-                    + "(?<first>\\d{4}|\\d\\d?|#)(?:st|nd|rd|th)?(?:~(?:(?:day )?of |the )?|(?<=[a-z]), ?|(?<=\\d)(?=[a-z]))"
-                    + "(?<second>\\d\\d?|#)(?:st|nd|rd|th)?(?:(?:~|\\.? ?, ?)(?:of |')?|(?<=[a-z])'?(?=\\d))"
+                    + "(?<first>\\d{4}|\\d\\d?|#)(?:st|nd|rd|th)?(?:~(?:(?:day )?of |the )?|(?<=\\d)(?=[a-z]))"
+                    + "(?<second>\\d\\d?|#)(?:st|nd|rd|th)?(?:(?:~|\\., ?)(?:of |')?|(?<=[a-z])'?(?=\\d))"
                     + "(?<third>\\d{4}|\\d\\d?)(?!\\d|:\\d\\d?\\b(?!:))"
                     + "(?:(?:T|:|,? (?:at )?)(?<hour>\\d\\d?)[:.](?<minute>\\d\\d)(?:[:.](?<seconds>\\d\\d)(?:[.,:]\\d++)?)?"
                     + "(?: ?(?<period>[ap])\\.?m\\b\\.?)?)?")
@@ -47,9 +47,9 @@ final class TypedValues {
                     + "(?:day)?)\\b\\.?,? ?(?:the )?(?=\\d|" + MONTH + ")");
 
     /** The notation of C's ctime, {@code java.util.Date} and Unix's date, in which a time and a zone precede the year. */
-    private static final Pattern YEAR_AFTER_TIME = Pattern.compile(("(?i)\\b(?<day># \\d\\d?|\\d\\d? #),? "
+    private static final Pattern YEAR_AFTER_TIME = Pattern.compile(("(?i)\\b(?<day># \\d\\d?|\\d\\d? #),? (?:at )?"
                     + "(?<time>\\d\\d?:\\d\\d(?::\\d\\d)?(?:\\.\\d++)?(?: ?[ap]m)?)"
-                    + "(?: [a-z]{1,5})?(?: ?[-+]\\d\\d(?::?\\d\\d)?)? (?<year>\\d{4})(?!\\d)")
+                    + "(?: [a-z]{1,5})?(?: ?[-+]\\d\\d(?::?\\d\\d)?)?,? (?<year>\\d{4})(?!\\d)")
             .replace("#", MONTH));
 
     /** The timestamp of HL7 and DICOM, to the minute or further. */
@@ -60,6 +60,7 @@ final class TypedValues {
     /** A month's name may be this many tokens before its year, as in {@code Mar 14 09:30:15 AM GMT+01:00 1961}. */
     private static final int MAX_MONTH_DISTANCE = 9;
 
+    private static final Pattern TWO_DIGIT_FIELDS = Pattern.compile("\\d[/:]\\d");
     private static final Set<String> ORDINAL_SUFFIXES = Set.of("st", "nd", "rd", "th");
 
     /** Three numbers with two equal separators, unlike a range such as {@code 10-12.50}. */
@@ -139,8 +140,11 @@ final class TypedValues {
         return bigram == ('1' | '9' << 8) || bigram == ('2' | '0' << 8);
     }
 
-    /** Whether the tokens from {@code token} are a year and two short numbers, with the year first or last. */
-    static boolean startsWithNumericDate(NormalizedText text, int token) {
+    /** Whether the numbers from {@code token} follow a month's name, or start with a date or a time of day. */
+    static boolean isDateOrTime(NormalizedText text, int token) {
+        if (token > 0 && isMonth(text, token - 1)) {
+            return true;
+        }
         if (token + 3 > text.getTokenCount() || text.getLength(token + 1, token + 2) > 2) {
             return false;
         }
@@ -148,7 +152,10 @@ final class TypedValues {
         int lastLength = text.getLength(token + 2, token + 3);
         return firstLength == 4
                 ? lastLength <= 2 && startsWithCentury(text, token)
-                : firstLength <= 2 && (lastLength == 4 ? startsWithCentury(text, token + 2) : text.hasCharacter('/'));
+                : firstLength <= 2
+                        && (lastLength == 4
+                                ? startsWithCentury(text, token + 2)
+                                : TWO_DIGIT_FIELDS.matcher(text.getSpelling()).find());
     }
 
     private static boolean mayBePaddedFraction(NormalizedText text, int token) {
@@ -173,7 +180,11 @@ final class TypedValues {
             }
         }
         if (!text.isNumber(token - 1) || secondLength > 2) {
-            return false;
+            // As in 1961年3月14日.
+            return !text.isAscii()
+                    && token >= 4
+                    && text.getLength(token - 4, token - 3) == 4
+                    && startsWithCentury(text, token - 4);
         }
         if (!text.isNumber(token - 2)) {
             return isYear && firstLength == 2 && ORDINAL_SUFFIXES.contains(text.formatTokens(token - 2, token - 1));
@@ -251,7 +262,7 @@ final class TypedValues {
     private static String foldSeparators(String text) {
         StringBuilder folded = new StringBuilder(text.length());
         text.codePoints().forEach(character -> {
-            if (Character.getType(character) == Character.DASH_PUNCTUATION || character == '\u2212') {
+            if (Character.getType(character) == Character.DASH_PUNCTUATION || "\u2212年月년월".indexOf(character) >= 0) {
                 folded.append('-');
             } else if (character >= 0x80 && (Character.isDigit(character) || character == '\uFF0F')) {
                 folded.append(Escapes.foldUnicode(Character.toString(character)));
