@@ -589,7 +589,10 @@ public final class Scheduler implements UntrustedPool.Listener {
             releaseReservations(session.workerId);
         }
         outcomes.onMismatchesReported(hello);
-        jobs.getAll().forEach(job -> lifecycle.adoptStore(session, job));
+        for (ScheduledJob job : jobs.getAll()) {
+            lifecycle.adoptStore(session, job);
+            job.ledger.keepInterruptedInside(session.workerId);
+        }
         reuse.onSessionOpened(session);
         session.connection.send(HEARTBEAT);
     }

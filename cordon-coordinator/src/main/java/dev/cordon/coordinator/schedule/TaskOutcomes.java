@@ -375,6 +375,9 @@ final class TaskOutcomes {
                 assignment.ledger().removeSupersededTask(task.slice());
             } else if (assignment.attempts().recordFailure()) {
                 assignment.ledger().reserveSlice(session.workerId, task.slice());
+                if (staysInside(assignment.job(), task.slice())) {
+                    assignment.ledger().markInterrupted(session.workerId, task.slice());
+                }
             }
             assignment.job().addFailedAttempts(1);
         }
@@ -481,6 +484,11 @@ final class TaskOutcomes {
         }
     }
 
+    /** A request for such a slice alone would show that it has missed the cache, as after a change of a withheld field. */
+    private static boolean staysInside(ScheduledJob job, int slice) {
+        return job.ledger.isTrustedOnly(slice) || job.reuse.queues.wasQueued(slice);
+    }
+
     private void onSliceFailed(WorkerSession session, Task.Map task, Task.Assignment assignment, TaskFailure failure) {
         ScheduledJob job = assignment.job();
         FailureKind kind = failure.getKind();
@@ -488,11 +496,8 @@ final class TaskOutcomes {
                 || kind == FailureKind.FAILURE_KIND_MISMATCH
                 || kind == FailureKind.FAILURE_KIND_REWRITE_MISMATCH;
         boolean isJobFailure = kind == FailureKind.FAILURE_KIND_JOB || kind == FailureKind.FAILURE_KIND_OUT_OF_MEMORY;
-        // A request for this slice alone would show that it has missed the cache, as after a change of a withheld
-        // field.
         // A lost store's slices all become pending alike.
-        boolean staysInside = kind != FailureKind.FAILURE_KIND_STORE_LOST
-                && (job.ledger.isTrustedOnly(task.slice()) || job.reuse.queues.wasQueued(task.slice()));
+        boolean staysInside = kind != FailureKind.FAILURE_KIND_STORE_LOST && staysInside(job, task.slice());
         if (assignment.attempts().recordFailure()) {
             if (isUnusable || isJobFailure || staysInside) {
                 job.ledger.requeueTrustedOnly(task.slice());

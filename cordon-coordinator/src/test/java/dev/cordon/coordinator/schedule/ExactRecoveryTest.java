@@ -13,6 +13,7 @@ import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.job.Placement;
 import dev.cordon.protocol.task.BlockPlan;
+import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.JobSlice;
 import dev.cordon.protocol.task.MapFinished;
@@ -22,6 +23,7 @@ import dev.cordon.protocol.task.ReplayPlan;
 import dev.cordon.protocol.task.SealedCode;
 import dev.cordon.protocol.task.SliceOutcome;
 import dev.cordon.protocol.task.StoreState;
+import dev.cordon.protocol.task.TaskFailure;
 import dev.cordon.protocol.task.UntrustedResultReference;
 import dev.cordon.protocol.task.WorkerCommand;
 import dev.cordon.protocol.task.WorkerEvent;
@@ -410,6 +412,37 @@ class ExactRecoveryTest {
         assertThat(completeResult(4, 0))
                 .as("whether it is compared after its second restart")
                 .isTrue();
+    }
+
+    @Test
+    void blockThatStaysInsideIsNotRequestedAgainAfterALostSession() {
+        cluster.plan.setBlocks(BlockPlan.getDefaultInstance()).setUntrustedCode(SealedCode.getDefaultInstance());
+        cluster.clock.repeat(0.25, () -> cluster.deliver(scheduler -> scheduler.onGroupStatus(0, 8, 0)));
+        cluster.runFor(1);
+        cluster.intercepts = call -> call.command().hasMap();
+        cluster.submit("/input", JobSpec.newBuilder().setReduceCount(3).setPlacement(Placement.PLACEMENT_UNTRUSTED));
+        cluster.runFor(2);
+        UntrustedResultReference reference = UntrustedResultReference.newBuilder()
+                .setUntrustedWorkerId("u1")
+                .setTaskId(cluster.untrustedTasks.getFirst().getTaskId())
+                .build();
+        cluster.deliver(scheduler -> scheduler.onTaskFinished(new UntrustedPool.TaskResult(
+                reference, List.of(new UntrustedPool.JobResult(false, 10, 0, 1000, List.of())))));
+        cluster.runFor(0.2);
+        cluster.calls.getLast().fail(TaskFailure.newBuilder().setKind(FailureKind.FAILURE_KIND_RESULT_UNUSABLE));
+        cluster.runFor(0.5);
+        Call inside = cluster.calls.getLast();
+        assertThat(inside.command().getMap().hasUntrustedResult()).isFalse();
+
+        inside.worker().kill(0.1);
+        cluster.runFor(1);
+
+        assertThat(cluster.untrustedTasks).hasSize(ScriptedCluster.SLICE_COUNT);
+        assertThat(cluster.listCalls(call -> call.command()
+                        .getMap()
+                        .getBlock()
+                        .equals(inside.command().getMap().getBlock())))
+                .hasSize(3);
     }
 
     /** Returns whether the scheduler ordered a comparison of the result. */

@@ -9,10 +9,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BitSetUtil;
@@ -100,6 +102,10 @@ public final class SliceLedger {
     private final Map<Long, Store> stores = new LinkedHashMap<>();
     private final Map<String, Store> mainStoresByWorker = new HashMap<>();
     private final Map<String, RoaringBitmap> reservedByWorker = new HashMap<>();
+    /** The slices of each worker's lost tasks that must not be asked of the untrusted pool apart from its stored ones. */
+    private final Map<String, BitSet> interruptedByWorker = new HashMap<>();
+    /** The workers that had stored a slice when their session was lost. */
+    private final Set<String> filledWorkerIds = new HashSet<>();
     /** A cache of {@code mainStoresByWorker}, by {@link WorkerSession#workerIndex}. It may hold dropped stores. */
     private @Nullable Store[] mainStores = {};
 
@@ -305,11 +311,27 @@ public final class SliceLedger {
         List.copyOf(stores.values()).stream()
                 .filter(store -> store.workerId.equals(workerId))
                 .forEach(store -> dropStore(store.storeId));
+        if (storedCount < previousCount) {
+            filledWorkerIds.add(workerId);
+        }
         return storedCount < previousCount;
     }
 
     public void reserveSlice(String workerId, int slice) {
         reservedByWorker.computeIfAbsent(workerId, _ -> new RoaringBitmap()).add(slice);
+    }
+
+    /** Marks a slice of {@link #reserveSlice} for {@link #keepInterruptedInside}. */
+    public void markInterrupted(String workerId, int slice) {
+        interruptedByWorker.computeIfAbsent(workerId, _ -> new BitSet()).set(slice);
+    }
+
+    /** Follows a worker's return. If its store is lost, all its slices are pending alike, and a missing one would stand out. */
+    public void keepInterruptedInside(String workerId) {
+        boolean hasLostStore = filledWorkerIds.remove(workerId) && !mainStoresByWorker.containsKey(workerId);
+        if (interruptedByWorker.remove(workerId) instanceof BitSet slices && !hasLostStore) {
+            keepInside(slices);
+        }
     }
 
     public void releaseReservation(String workerId) {
