@@ -126,7 +126,7 @@ public final class RaftMember {
         PeerProber network = PeerProber.create(transport);
         PeerProber prober = history.exchangeRecoveryIds(
                 (id, request) -> isConnected.test(id) ? network.probeMember(id, request) : Optional.empty());
-        guard = new RestartGuard(config.id(), coordinatorIds, prober, this::beginRecovery, this::hasDroppedChanges);
+        guard = new RestartGuard(config.id(), coordinatorIds, prober, () -> beginRecovery("A majority of the voters have lost their logs"), this::hasDroppedChanges);
         leadership = new LeadershipCheck(config.id(), prober, stateMachine::getLeadingTerm, this::getRaftState);
         server = RaftServers.createServer(
                 transport,
@@ -232,8 +232,15 @@ public final class RaftMember {
         return history.hasDroppedChanges(recovery, getPosition(log.getLastEntryTermIndex()), log);
     }
 
-    private synchronized void beginRecovery() {
-        LOGGER.warn("A majority of the voters have lost their logs, so the catalog begins a new incarnation");
+    /** Does nothing if {@code incarnationId} has ended, or is about to. */
+    synchronized void beginRecoveryOnce(String incarnationId, String cause) {
+        if (history.listPendingRecoveryIds().isEmpty() && history.getIncarnationId().equals(incarnationId)) {
+            beginRecovery(cause);
+        }
+    }
+
+    private synchronized void beginRecovery(String cause) {
+        LOGGER.warn("{}, so the catalog begins a new incarnation", cause);
         try {
             mayHaveRecoveryIdFile = true;
             directory.createRecoveryId();
@@ -508,6 +515,15 @@ public final class RaftMember {
                 .toBuilder()
                 .setTerm(division.getInfo().getCurrentTerm())
                 .build();
+    }
+
+    /** The index of the last applied entry whose term is at most {@code term}, or a higher one if the log starts after it. */
+    long findLastIndex(long term) {
+        long index = stateMachine.getLastAppliedTermIndex().getIndex();
+        while (index >= 0 && division.getRaftLog().getTermIndex(index) instanceof TermIndex entry && entry.getTerm() > term) {
+            index--;
+        }
+        return index;
     }
 
     /** Zero while a log segment or a damaged file from before the latest purge is still on disk. */

@@ -7,6 +7,7 @@ import dev.cordon.coordinator.audit.AuditCopyEndpoint;
 import dev.cordon.coordinator.audit.WorkerCopies;
 import dev.cordon.coordinator.raft.CatalogClock;
 import dev.cordon.coordinator.raft.GroupSupervisor;
+import dev.cordon.coordinator.raft.HistoryEndpoint;
 import dev.cordon.coordinator.raft.LeaderEndpoint;
 import dev.cordon.coordinator.raft.MembershipEndpoint;
 import dev.cordon.coordinator.raft.RaftMember;
@@ -69,6 +70,7 @@ public final class CoordinatorMain {
         CoordinatorContext context = new CoordinatorContext(transport, catalog);
         context.addService(member.createStateService());
         context.addService(LeaderEndpoint.createService(member, clock));
+        context.addService(HistoryEndpoint.createService(member, catalog));
         GroupSupervisor supervisor = new GroupSupervisor(member, catalog);
         context.addService(MembershipEndpoint.createService(transport, member, supervisor));
         Path directory = transport.getConfig().directory();

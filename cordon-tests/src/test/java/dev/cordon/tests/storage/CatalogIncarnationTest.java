@@ -203,6 +203,37 @@ class CatalogIncarnationTest {
         }
     }
 
+    /** The workers stop before their next periodic mark, and the old catalog outgrows the lost one before they return. */
+    @Test
+    void oldDiskThatLacksOnlyTheLastPurgeBeginsAnIncarnation() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 1, 2)) {
+            cluster.writeFile("/file", new byte[1]);
+            cluster.copyCatalog("coordinator-1", root.resolve("old-disk"));
+            cluster.catalog.purgePath("/file");
+            List<String> workerIds = cluster.listIds(Role.TRUSTED_WORKER);
+            cluster.stopNode("coordinator-1");
+            workerIds.forEach(cluster::stopNode);
+            deleteTree(cluster.getPath("coordinator-1", "catalog"));
+            copyTree(root.resolve("old-disk"), cluster.getPath("coordinator-1", "catalog"));
+            cluster.startNode("coordinator-1");
+            for (int index = 0; index < 20; index++) {
+                cluster.catalog.makeDirectory("/later" + index);
+            }
+
+            for (String id : workerIds) {
+                cluster.startNode(id);
+            }
+
+            waitUntil(
+                    "an incarnation has begun",
+                    () -> cluster.getState("coordinator-1").getLatestRecovery().getIndex() > 0);
+            cluster.forgetIncarnation();
+            cluster.waitUntilWorkersAreUp();
+            assertThat(cluster.catalog.getSetting("recovery.incarnations").toStringUtf8())
+                    .containsOnlyOnce(",");
+        }
+    }
+
     @Test
     void workersServeNoEmptyCatalog() throws Exception {
         try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 1, 3)) {

@@ -43,7 +43,9 @@ class RecoveryProcedureTest {
         /** One coordinator has an old disk, one never returns, and the others have empty disks and are forced first. */
         FORCED,
         /** One coordinator has an old disk, all others have empty disks, and nobody is forced. */
-        MAJORITY_REPLACED
+        MAJORITY_REPLACED,
+        /** Every coordinator has an old disk, and nobody is forced. */
+        OLD_DISKS
     }
 
     @TempDir
@@ -53,7 +55,7 @@ class RecoveryProcedureTest {
     private EmbeddedCluster cluster;
 
     @ParameterizedTest
-    @CsvSource({"3, RESTORE_STARTS_LAST", "5, RESTORE_STARTS_FIRST", "5, FORCED", "3, MAJORITY_REPLACED"})
+    @CsvSource({"3, RESTORE_STARTS_LAST", "5, RESTORE_STARTS_FIRST", "5, FORCED", "3, MAJORITY_REPLACED", "3, OLD_DISKS"})
     void everyFileIsReadableJobsAreExactAndNoLabeledValueLeaves(int coordinatorCount, Procedure procedure)
             throws Exception {
         Path jar = TestJars.writeJar(root.resolve("job.jar"), NumberJobs.class);
@@ -79,6 +81,11 @@ class RecoveryProcedureTest {
             recoverCatalog(procedure, survivorId);
 
             cluster.waitForLeader();
+            if (procedure == Procedure.OLD_DISKS) {
+                waitUntil(
+                        "a worker has shown the loss",
+                        () -> cluster.getState(survivorId).getLatestRecovery().getIndex() > 0);
+            }
             assertThatThrownBy(() -> cluster.catalog.findStatus("/input"))
                     .hasMessageContaining("The catalog was restored");
             cluster.forgetIncarnation();
@@ -155,9 +162,14 @@ class RecoveryProcedureTest {
                         .restoreBackup(root.resolve("backup"));
             case FORCED, MAJORITY_REPLACED ->
                 copyTree(root.resolve("old-disk"), cluster.getPath(survivorId, "catalog"));
+            case OLD_DISKS -> {
+                for (String id : cluster.listIds(Role.COORDINATOR)) {
+                    copyTree(root.resolve("old-disk"), cluster.getPath(id, "catalog"));
+                }
+            }
         }
         switch (procedure) {
-            case RESTORE_STARTS_FIRST, MAJORITY_REPLACED -> {
+            case RESTORE_STARTS_FIRST, MAJORITY_REPLACED, OLD_DISKS -> {
                 cluster.startNode(survivorId);
                 startNodes(emptyIds);
             }

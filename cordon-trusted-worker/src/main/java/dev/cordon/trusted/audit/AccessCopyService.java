@@ -25,15 +25,17 @@ public final class AccessCopyService extends AuditCopyServiceGrpc.AuditCopyServi
     private static final Logger LOGGER = LoggerFactory.getLogger(AccessCopyService.class);
 
     private final RecordLog<AccessRecord> log;
+    private final HistoryWitness witness;
 
-    private AccessCopyService(RecordLog<AccessRecord> log) {
+    private AccessCopyService(RecordLog<AccessRecord> log, HistoryWitness witness) {
+        this.witness = witness;
         this.log = log;
     }
 
-    public static void register(WorkerContext context) throws IOException {
+    public static void register(WorkerContext context, HistoryWitness witness) throws IOException {
         RecordLog<AccessRecord> log = new RecordLog<>(
                 context.getConfig().directory().resolve("audit"), AccessRecord.parser(), AccessRecord::getTimeMillis);
-        AccessCopyService service = new AccessCopyService(log);
+        AccessCopyService service = new AccessCopyService(log, witness);
         context.addService(GuardedService.allow(service, Role.COORDINATOR));
         context.addService(GuardedService.allow(
                 new AccessAuditServiceGrpc.AccessAuditServiceImplBase() {
@@ -66,6 +68,8 @@ public final class AccessCopyService extends AuditCopyServiceGrpc.AuditCopyServi
                 log.appendRecord(_ -> record);
             }
             log.sync();
+            // The records describe changes that protect data, which are acknowledged after this answer.
+            witness.updateMark();
             response.onNext(AuditCopiesResponse.getDefaultInstance());
             response.onCompleted();
         } catch (IOException e) {

@@ -21,6 +21,7 @@ import dev.cordon.storage.BlobClient;
 import dev.cordon.storage.LocalBlobStore;
 import dev.cordon.storage.ResponseStreams;
 import dev.cordon.trusted.WorkerContext;
+import dev.cordon.trusted.audit.HistoryWitness;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -32,16 +33,18 @@ public final class SanitizedBlockService extends SanitizedBlockServiceGrpc.Sanit
     private final LocalBlobStore blobStore;
     private final Provenance provenance;
     private final WorkerDictionary dictionary;
+    private final HistoryWitness witness;
 
-    private SanitizedBlockService(LocalBlobStore blobStore, Provenance provenance, WorkerDictionary dictionary) {
+    private SanitizedBlockService(LocalBlobStore blobStore, Provenance provenance, WorkerDictionary dictionary, HistoryWitness witness) {
+        this.witness = witness;
         this.dictionary = dictionary;
         this.blobStore = blobStore;
         this.provenance = provenance;
     }
 
-    public static void register(WorkerContext context, WorkerDictionary dictionary) throws IOException {
+    public static void register(WorkerContext context, WorkerDictionary dictionary, HistoryWitness witness) throws IOException {
         context.addService(GuardedService.allow(
-                new SanitizedBlockService(context.getBlobStore(), Provenance.read(context.getConfig()), dictionary),
+                new SanitizedBlockService(context.getBlobStore(), Provenance.read(context.getConfig()), dictionary, witness),
                 Role.GATEWAY));
     }
 
@@ -75,6 +78,8 @@ public final class SanitizedBlockService extends SanitizedBlockServiceGrpc.Sanit
     /** A block may wait long for the link, or be sent again after a loss, while later ingests label more values. */
     private Status checkDictionary(OriginalBlock original, Table table) {
         try {
+            // A catalog that has gone back in time lacks labels.
+            witness.checkHistory();
             return holdsLaterLabels(original, table, dictionary) ? Status.FAILED_PRECONDITION : Status.OK;
         } catch (CorruptBlockException e) {
             return Status.NOT_FOUND.withDescription("The original block is corrupt: " + e.getMessage());

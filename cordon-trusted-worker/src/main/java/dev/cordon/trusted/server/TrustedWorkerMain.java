@@ -9,6 +9,7 @@ import dev.cordon.storage.hadoop.AccessListener;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import dev.cordon.trusted.WorkerContext;
 import dev.cordon.trusted.audit.AccessCopyService;
+import dev.cordon.trusted.audit.HistoryWitness;
 import dev.cordon.trusted.batch.BatchProcesses;
 import dev.cordon.trusted.blob.BlobService;
 import dev.cordon.trusted.ingest.IngestService;
@@ -45,11 +46,12 @@ public final class TrustedWorkerMain {
         WorkerContext context = new WorkerContext(transport);
         CordonFileSystem.install(context.getStorage(), AccessListener.NONE);
         BlobService.register(context);
-        AccessCopyService.register(context);
+        HistoryWitness witness = HistoryWitness.register(context);
+        AccessCopyService.register(context, witness);
         BatchProcesses.register(context);
         WorkerDictionary dictionary = new WorkerDictionary(context);
         IngestService.register(context, dictionary);
-        SanitizedBlockService.register(context, dictionary);
+        SanitizedBlockService.register(context, dictionary, witness);
         Provenance provenance = Provenance.read(context.getConfig());
         TaskRunner.register(
                 context,
