@@ -108,6 +108,8 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 ## Storage and recovery
 
 - [A coordinator on an old or empty disk](old-disk-rule.md)
+- [Absent voters keep their votes](absent-voters.md)
+- [The workers as witnesses of the catalog](workers-as-witnesses.md)
 - [A recovery holds every file](recovery-holds-every-file.md)
 - [The catalog clock](catalog-clock.md)
 - [The catalog at 100 TB](input-manifests.md)

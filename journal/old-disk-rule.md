@@ -118,6 +118,8 @@ detector now waits for an empty file, or for 5 s without a temporary one.
 
 ## Retiring a silent voter
 
+[Only three voters still retire one](absent-voters.md).
+
 Two voters need each other, as three with one dead do, so the retirement costs nothing while the third is away. It costs
 once that one returns: a second failure before the readmission stops a group that would have had a majority. Every voter that
 is silent for 20 s is retired all the same, since a restart of all members needs its report. Ratis's listeners would have recorded who may
@@ -159,7 +161,7 @@ and so lost the entry in one. The operator's remedy loses nothing if the disks a
 - With three members, a restart waits for both peers until one of them is retired: about a second after its process has stopped,
   and 20 s after its host has fallen silent.
 - With five, a restart of all waits for a voter that was lost during it, or in the 20 s before, until it is replaced.
-- A retired voter cannot help to elect a leader, although it may have returned.
+- A retired voter, one of three, cannot help to elect a leader, although it may have returned.
 
 ## Keeping a silent fifth voter
 
@@ -174,4 +176,4 @@ a majority after two others fail. The simulation of `RestartSimulationTest` ran 
 
 A dead host is silent, just like a paused one, so the third rule gains nothing. Under either proposal, one lost host and any power loss
 stop the cluster until that host is replaced. The present rule stops it only if three of five fail, the last two within a retirement's delay,
-and starting those two ends the outage. So the rule stays, and the manual states the outage as a limit.
+and starting those two ends the outage. So the rule stayed, until [a fourth rule](absent-voters.md) replaced it.

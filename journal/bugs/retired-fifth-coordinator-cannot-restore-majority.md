@@ -7,7 +7,7 @@ leader.
 
 **Cause.** Two of the four voters ran, and only a leader readmits X.
 
-**Not fixed**, since no rule gives all three of these once X has long been silent:
+**At first not fixed**, since no rule gives all three of these once X has long been silent:
 
 1. A, B, C and D can restart without X.
 2. C, D and X can elect a leader without A and B.
@@ -23,4 +23,8 @@ restarted in 2, since the rollback follows their commit. Nor does recording X's 
 record. The manual promises 1 and 3, and the retirement. So the outage remains a limit, and a regression in availability
 against bfbe6e28, which kept one silent voter of five and restarted on three reports.
 
-**Test.** `RestartSimulationTest` asserts 1, and `CoordinatorFaultTest` 3.
+**Fix.** Five voters [retire nobody](../absent-voters.md). That gives 1 and 2, and 3 except in the execution above, which the workers' marks expose.
+
+**Test.** `CoordinatorAvailabilityTest` asserts 1 and 2, and `CoordinatorFaultTest` 3.
+
+**Cost.** A third member cannot restart while two are down.

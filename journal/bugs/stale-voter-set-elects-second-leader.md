@@ -11,6 +11,6 @@ batch, and after a snapshot it holds the leader's latest configuration, which th
 entry, or of the snapshot. Ratis has no public method for that, so it calls one by reflection; a release without that method fails at
 the start. Delivering a truncating batch twice would have needed no reflection, but covers only the first of the three paths.
 
-**Test.** `CoordinatorGroupTest.memberWhoseLogIsTruncatedLearnsTheVotersOfTheSameBatch` failed without the fix.
+**Test.** `CoordinatorGroupTest.memberWhoseLogIsTruncatedLearnsTheVotersOfTheSameBatch` failed without the fix, and `RaftGroupFaultTest` [found the two leaders](../absent-voters.md#tests).
 
 **Cost.** A follower appends a batch on the thread that received it, and reads each entry once more from Ratis's cache.

@@ -66,8 +66,11 @@ final class CatalogCommand {
             List<String> ids = transport.getConfig().getMembers(Role.COORDINATOR).stream()
                     .map(Member::id)
                     .toList();
-            new CatalogClient(transport.getCoordinator()).setVoters(ids);
-            System.out.println("Voters: " + String.join(", ", ids));
+            List<String> voterIds = new CatalogClient(transport.getCoordinator()).setVoters(ids);
+            System.out.println("Voters: " + String.join(", ", voterIds));
+            ids.stream()
+                    .filter(id -> !voterIds.contains(id))
+                    .forEach(id -> System.out.println(id + " does not answer, and votes once it runs."));
         }
     }
 

@@ -12,6 +12,7 @@ import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.provision.ClusterDirectory;
+import dev.cordon.provision.FormatRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -47,6 +48,7 @@ final class ClusterCommand {
     void printStatus(
             @Mixin ClusterOption cluster, @Option(names = "--json", description = "Prints JSON.") boolean isJson)
             throws IOException {
+        new FormatRequest(new ClusterDirectory(cluster.getDirectory())).sendIfPending();
         ClusterStatus status = LocalCluster.exists(cluster.getDirectory())
                 ? LocalCluster.open(cluster.getDirectory()).getStatus()
                 : ClusterStatus.queryCoordinators(cluster.getExistingDirectory());

@@ -1,6 +1,9 @@
 package dev.cordon.gateway;
 
+import dev.cordon.protocol.catalog.RecordContactRequest;
+import dev.cordon.protocol.catalog.ReplicaServiceGrpc;
 import dev.cordon.protocol.link.LinkLimits;
+import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Provenance;
 import dev.cordon.protocol.node.Role;
@@ -29,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class Gateway implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
+    private static final Duration CONTACT_INTERVAL = Duration.ofSeconds(1);
     private static final Duration SYNC_INTERVAL = Duration.ofMillis(250);
     private static final int MAX_BUFFER_BYTES = 1 << 30;
 
@@ -38,7 +42,7 @@ public final class Gateway implements AutoCloseable {
     private final DiskMonitor disk;
 
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
-            4, Thread.ofPlatform().daemon().name("gateway-", 0).factory());
+            5, Thread.ofPlatform().daemon().name("gateway-", 0).factory());
 
     /**
      * Starts the services on {@code transport}, which the caller closes.
@@ -77,6 +81,11 @@ public final class Gateway implements AutoCloseable {
                 WorkerReachability.PROBE_INTERVAL.toMillis(),
                 TimeUnit.MILLISECONDS);
         threads.scheduleWithFixedDelay(
+                NodeProcess.reportFailures(this::contactCoordinators),
+                0,
+                CONTACT_INTERVAL.toMillis(),
+                TimeUnit.MILLISECONDS);
+        threads.scheduleWithFixedDelay(
                 NodeProcess.reportFailures(this::runSession), 0, RECONNECT_DELAY.toMillis(), TimeUnit.MILLISECONDS);
         threads.scheduleWithFixedDelay(
                 NodeProcess.reportFailures(this::syncAuditLog), 0, SYNC_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
@@ -92,6 +101,16 @@ public final class Gateway implements AutoCloseable {
         disk.close();
         syncLinkTotals();
         resources.auditLog().close();
+    }
+
+    /** A follower that a gateway reaches takes over from a leader that none reaches. */
+    private void contactCoordinators() {
+        Transport transport = resources.transport();
+        for (Member member : transport.getConfig().getMembers(Role.COORDINATOR)) {
+            var unused = ReplicaServiceGrpc.newFutureStub(transport.getChannel(member.id()))
+                    .withDeadlineAfter(CoordinatorCaller.ATTEMPT_TIMEOUT)
+                    .recordContact(RecordContactRequest.getDefaultInstance());
+        }
     }
 
     private void runSession() {

@@ -32,12 +32,14 @@ public record ClusterDirectory(Path root) {
         return provision(root, members, 1, null);
     }
 
-    /** Writes every node's configuration, and the credentials and keys that do not exist yet. */
+    /** For a cluster whose nodes run in these directories. A new one's coordinators may create a catalog. */
     public static ClusterDirectory provision(
             Path root, List<Member> members, int threadCount, @Nullable HostAndPort linkProxy) throws IOException {
+        new ClusterDirectory(root).writeFormatFiles(members);
         return provision(root, members, _ -> threadCount, linkProxy, RegionalSettings.UTC_EN_US);
     }
 
+    /** Writes every node's configuration, and the credentials and keys that do not exist yet. */
     public static ClusterDirectory provision(
             Path root,
             List<Member> members,
@@ -47,7 +49,6 @@ public record ClusterDirectory(Path root) {
             throws IOException {
         ClusterDirectory cluster = new ClusterDirectory(root.toAbsolutePath().normalize());
         CertificateAuthority authority = CertificateAuthority.open(cluster.getAuthorityDirectory());
-        cluster.writeFormatFiles(members);
         long poolVersion = cluster.computePoolVersion(members);
         new NodeConfig(
                         cluster.getAuthorityDirectory(),
@@ -97,15 +98,11 @@ public record ClusterDirectory(Path root) {
                 : Math.max(previous.poolVersion() + 1, System.currentTimeMillis());
     }
 
-    /** Any coordinator may be the first leader, so one that is added while the others have the file gets it too. */
+    /** Any coordinator may be the first leader. */
     private void writeFormatFiles(List<Member> members) throws IOException {
-        List<Path> files = listFormatFiles(members);
-        if (!Files.exists(getAuthorityDirectory().resolve(NodeConfig.CONFIG_FILE))
-                || files.stream().anyMatch(Files::exists)) {
-            for (Path file : files) {
-                if (!Files.exists(file.resolveSibling(NodeConfig.CONFIG_FILE))) {
-                    SecretFiles.write(file, new byte[0]);
-                }
+        if (!Files.exists(getAuthorityDirectory().resolve(NodeConfig.CONFIG_FILE))) {
+            for (Path file : listFormatFiles(members)) {
+                SecretFiles.write(file, new byte[0]);
             }
         }
     }
@@ -117,7 +114,7 @@ public record ClusterDirectory(Path root) {
                 .toList();
     }
 
-    /** For a cluster that has a catalog: no host that is installed from these node directories may create another. */
+    /** For a cluster that has a catalog. An earlier release's deployment left these files in the directories that hosts are installed from. */
     public void deleteFormatFiles(List<Member> members) throws IOException {
         for (Path file : listFormatFiles(members)) {
             if (Files.exists(file)) {

@@ -124,6 +124,9 @@ public final class Deployment {
     }
 
     private void writeConfiguration() throws IOException {
+        if (!Files.exists(cluster.getAuthorityDirectory().resolve(NodeConfig.CONFIG_FILE))) {
+            new FormatRequest(cluster).create();
+        }
         ClusterDirectory.provision(
                 cluster.root(), members, pool -> file.threadCounts().getOrDefault(pool, 1), null, regionalSettings);
         for (String name : file.users().keySet()) {

@@ -180,22 +180,21 @@ class DeploymentTest {
                 .containsExactly((isSafe ? after : before).split(" "));
     }
 
-    @ParameterizedTest
-    @CsvSource({"false", "true"})
-    void addedCoordinatorsMayFormatOnlyUntilACatalogExists(boolean hasCatalog) throws IOException {
+    @Test
+    void noNodeDirectoryMayCreateACatalogAndALaterDeploymentRenewsNoRequest() throws IOException {
         deploy(CLUSTER + "coordinators: [a, b, c]");
         ClusterDirectory cluster = new ClusterDirectory(directory.resolve("out"));
-        if (hasCatalog) {
-            cluster.deleteFormatFiles(readConfig("").members());
-        }
+        Path request = cluster.getAuthorityDirectory().resolve("format-request");
+        Files.delete(request);
         Path file = Files.writeString(directory.resolve("cluster.yaml"), CLUSTER + "coordinators: [a, b, c, d, e]");
 
         new Deployment(ClusterFile.read(file), cluster.root(), true).apply(Set.of(), Set.of());
 
+        assertThat(request).doesNotExist();
         assertThat(readConfig("").getMembers(Role.COORDINATOR))
-                .filteredOn(member ->
-                        Files.exists(cluster.getNodeDirectory(member.id()).resolve(NodeConfig.FORMAT_FILE)))
-                .hasSize(hasCatalog ? 0 : 5);
+                .hasSize(5)
+                .noneMatch(member ->
+                        Files.exists(cluster.getNodeDirectory(member.id()).resolve(NodeConfig.FORMAT_FILE)));
     }
 
     @Test

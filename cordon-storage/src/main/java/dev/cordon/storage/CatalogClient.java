@@ -504,12 +504,14 @@ public final class CatalogClient {
         return failure;
     }
 
-    /** Makes exactly these coordinators vote, once the new ones have copied the catalog. */
-    public void setVoters(List<String> coordinatorIds) throws IOException {
+    /** Makes exactly those of these coordinators vote that run, once the new ones have copied the catalog, and returns them. */
+    public List<String> setVoters(List<String> coordinatorIds) throws IOException {
         Voters voters = Voters.newBuilder().addAllCoordinatorIds(coordinatorIds).build();
-        coordinator.call(channel -> MembershipServiceGrpc.newBlockingStub(channel)
-                .withDeadlineAfter(STREAM_TIMEOUT)
-                .setVoters(voters));
+        return coordinator
+                .call(channel -> MembershipServiceGrpc.newBlockingStub(channel)
+                        .withDeadlineAfter(STREAM_TIMEOUT)
+                        .setVoters(voters))
+                .getCoordinatorIdsList();
     }
 
     private ChangeResult applyChange(Change.Builder builder) throws IOException {

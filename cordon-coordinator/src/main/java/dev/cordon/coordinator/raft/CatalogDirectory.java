@@ -28,6 +28,7 @@ import org.apache.ratis.util.SizeInBytes;
  * damaged/          optional; see {@link DamagedFiles}
  * force-recovery    optional and empty; created by an operator, and deleted at the next start
  * recovery-id       the incarnation that a forced recovery or the loss of a majority begins, until the catalog has recorded it
+ * absent-voters     see {@link AbsentVoters}
  * disk-probe        see {@link DiskMonitor}
  * </pre>
  */
@@ -96,6 +97,10 @@ public final class CatalogDirectory {
     /** Whether an operator has asked for a new catalog. Without that, empty disks mean that the catalog was lost. */
     boolean isFormatRequested() {
         return Files.exists(formatFile);
+    }
+
+    void createFormatRequest() throws IOException {
+        DurableFiles.writeText(formatFile, "");
     }
 
     /** Also deletes a file that a later copy of the node's configuration has brought back. */

@@ -22,7 +22,8 @@ import org.apache.ratis.server.raftlog.RaftLog;
 final class CatalogHistory {
     static final String NO_CATALOG_ERROR =
             "the coordinators have no catalog yet. If theirs was lost, restore the catalog"
-                    + " from a backup; only for a new cluster, create the file " + NodeConfig.FORMAT_FILE
+                    + " from a backup; only for a new cluster, run 'cordon cluster status' in the directory that"
+                    + " 'deploy' wrote, or create the file " + NodeConfig.FORMAT_FILE
                     + " in each coordinator's directory";
 
     private final Incarnation incarnation;

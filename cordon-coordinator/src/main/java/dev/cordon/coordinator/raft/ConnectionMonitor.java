@@ -20,6 +20,7 @@ final class ConnectionMonitor {
     private final Ticker ticker;
     private int failedProbeCount;
     private long firstFailureNanos;
+    private volatile boolean isUnreachable;
     private volatile Duration silence = Duration.ZERO;
     private volatile CoordinatorState lastState = CoordinatorState.getDefaultInstance();
 
@@ -38,9 +39,9 @@ final class ConnectionMonitor {
         if (failedProbeCount == 1) {
             firstFailureNanos = ticker.read();
         }
-        boolean isSilent = failedProbeCount >= FAILED_PROBES_BEFORE_RESET;
-        silence = Duration.ofNanos(isSilent ? ticker.read() - firstFailureNanos : 0);
-        if (isSilent) {
+        isUnreachable = failedProbeCount >= FAILED_PROBES_BEFORE_RESET;
+        silence = Duration.ofNanos(isUnreachable ? ticker.read() - firstFailureNanos : 0);
+        if (isUnreachable) {
             resetConnections.accept(peerId);
         }
     }
@@ -52,6 +53,10 @@ final class ConnectionMonitor {
     /** The time for which every probe has failed. */
     Duration getSilence() {
         return silence;
+    }
+
+    boolean isUnreachable() {
+        return isUnreachable;
     }
 
     boolean hasAnswered() {

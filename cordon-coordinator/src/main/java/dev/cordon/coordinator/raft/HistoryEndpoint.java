@@ -55,7 +55,8 @@ public final class HistoryEndpoint extends HistoryServiceGrpc.HistoryServiceImpl
             member.waitForCurrentCatalog().join();
             if (catalog.getLeadingTerm() == term) {
                 member.beginRecoveryOnce(
-                        history.terms().getIncarnationId(), workerId + " has seen changes that the coordinators have lost");
+                        history.terms().getIncarnationId(),
+                        workerId + " has seen changes that the coordinators have lost");
             }
             throw createUnavailable("The catalog lacks changes that " + workerId + " has seen");
         }

@@ -1,5 +1,7 @@
 package dev.cordon.coordinator.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cordon.protocol.catalog.CoordinatorState;
 import dev.cordon.protocol.catalog.GetCoordinatorStateRequest;
 import dev.cordon.protocol.catalog.MembershipServiceGrpc;
@@ -49,17 +51,18 @@ public final class MembershipEndpoint extends MembershipServiceGrpc.MembershipSe
                     .setVoters(voters, response);
             return;
         }
-        var unused = changeVoters(voters.getCoordinatorIdsList()).whenComplete((_, failure) -> {
+        var unused = changeVoters(voters.getCoordinatorIdsList()).whenComplete((voterIds, failure) -> {
             if (failure != null) {
                 response.onError(Status.fromThrowable(failure).asRuntimeException());
             } else {
-                response.onNext(voters);
+                response.onNext(
+                        Voters.newBuilder().addAllCoordinatorIds(voterIds).build());
                 response.onCompleted();
             }
         });
     }
 
-    private CompletableFuture<?> changeVoters(List<String> ids) {
+    private CompletableFuture<List<String>> changeVoters(List<String> ids) {
         if (Set.copyOf(ids).size() != ids.size() || ids.size() < MINIMUM_VOTER_COUNT) {
             return refuseChange("expected at least " + MINIMUM_VOTER_COUNT + " distinct coordinators, but got " + ids);
         }
@@ -68,26 +71,30 @@ public final class MembershipEndpoint extends MembershipServiceGrpc.MembershipSe
         }
         Map<String, CoordinatorState> states =
                 PeerProber.create(transport).probeMembers(ids, GetCoordinatorStateRequest.getDefaultInstance());
-        for (String id : ids) {
-            CoordinatorState state = states.get(id);
-            if (state == null) {
-                return CompletableFuture.failedFuture(Status.UNAVAILABLE
-                        .withDescription(id + " does not answer; every voter must run during the change")
-                        .asRuntimeException());
-            }
-            if (!state.getConfiguredIdsList().containsAll(ids)) {
+        List<String> runningIds = ids.stream().filter(states::containsKey).toList();
+        List<String> absentIds =
+                ids.stream().filter(id -> !states.containsKey(id)).toList();
+        if (runningIds.size() < MINIMUM_VOTER_COUNT) {
+            return CompletableFuture.failedFuture(Status.UNAVAILABLE
+                    .withDescription("No answer from " + String.join(", ", absentIds) + "; at least "
+                            + MINIMUM_VOTER_COUNT + " of the listed coordinators must run during the change")
+                    .asRuntimeException());
+        }
+        for (String id : runningIds) {
+            if (!requireNonNull(states.get(id)).getConfiguredIdsList().containsAll(ids)) {
                 return refuseOutdatedMember(id, ids);
             }
         }
-        return CompletableFuture.runAsync(() -> supervisor.setVoters(ids), Thread::startVirtualThread);
+        return CompletableFuture.runAsync(() -> supervisor.setVoters(runningIds, absentIds), Thread::startVirtualThread)
+                .thenApply(_ -> runningIds);
     }
 
-    private static CompletableFuture<?> refuseOutdatedMember(String memberId, List<String> ids) {
+    private static CompletableFuture<List<String>> refuseOutdatedMember(String memberId, List<String> ids) {
         return refuseChange(
                 memberId + " does not know all of " + ids + "; copy its new directory to its host and restart it");
     }
 
-    private static CompletableFuture<?> refuseChange(String reason) {
+    private static CompletableFuture<List<String>> refuseChange(String reason) {
         return CompletableFuture.failedFuture(Status.FAILED_PRECONDITION
                 .withDescription("The voters are unchanged: " + reason)
                 .asRuntimeException());

@@ -7,7 +7,6 @@ import dev.cordon.coordinator.catalog.CatalogFormat;
 import dev.cordon.protocol.catalog.CatalogRecovery;
 import dev.cordon.protocol.catalog.CoordinatorState;
 import dev.cordon.protocol.catalog.CoordinatorStateOrBuilder;
-import dev.cordon.protocol.catalog.CoordinatorStateServiceGrpc;
 import dev.cordon.protocol.catalog.GetCoordinatorStateRequest;
 import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.catalog.RaftPosition;
@@ -15,14 +14,10 @@ import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Role;
-import dev.cordon.protocol.transport.ClusterMembers;
 import dev.cordon.protocol.transport.DiskMonitor;
-import dev.cordon.protocol.transport.GuardedService;
-import dev.cordon.protocol.transport.Identity;
 import dev.cordon.protocol.transport.Transport;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import io.grpc.stub.StreamObserver;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -71,7 +66,7 @@ public final class RaftMember {
     private static final long SNAPSHOT_PERIOD_MILLIS = 500;
     private static final long SNAPSHOT_TIMEOUT_MILLIS = 600_000;
     /** Besides the connection checks. Each action may block, so each has a thread. */
-    private static final int PERIODIC_ACTION_COUNT = 13;
+    private static final int PERIODIC_ACTION_COUNT = 14;
 
     private static final long STEP_DOWN_TIMEOUT_MILLIS = 5_000;
 
@@ -80,6 +75,7 @@ public final class RaftMember {
     private final CatalogStateMachine stateMachine;
     private final CatalogHistory history;
     private final LogDirectory logDirectory;
+    private final AbsentVoters absentVoters;
     private final DiskMonitor disk;
     private final Transport transport;
     private final ClientId clientId = ClientId.randomId();
@@ -118,6 +114,7 @@ public final class RaftMember {
         workerContacts = new WorkerContacts(transport);
         history = new CatalogHistory(transport.getIncarnation());
         logDirectory = new LogDirectory(directory.getGroupDirectory().resolve("current"));
+        absentVoters = new AbsentVoters(directory.getPath().resolve("absent-voters"));
         stateMachine = new CatalogStateMachine(history, logDirectory);
         transport
                 .getIncarnation()
@@ -126,7 +123,12 @@ public final class RaftMember {
         PeerProber network = PeerProber.create(transport);
         PeerProber prober = history.exchangeRecoveryIds(
                 (id, request) -> isConnected.test(id) ? network.probeMember(id, request) : Optional.empty());
-        guard = new RestartGuard(config.id(), coordinatorIds, prober, () -> beginRecovery("A majority of the voters have lost their logs"), this::hasDroppedChanges);
+        guard = new RestartGuard(
+                config.id(),
+                coordinatorIds,
+                prober,
+                () -> beginRecovery("A majority of the voters have lost their logs"),
+                this::hasDroppedChanges);
         leadership = new LeadershipCheck(config.id(), prober, stateMachine::getLeadingTerm, this::getRaftState);
         server = RaftServers.createServer(
                 transport,
@@ -182,6 +184,7 @@ public final class RaftMember {
         schedule(PROBE_PERIOD_MILLIS, this::recordRecoveries);
         scheduleUntil(PROBE_PERIOD_MILLIS, this::refreshFloor);
         schedule(PROBE_PERIOD_MILLIS, guard::resolveFences);
+        schedule(PROBE_PERIOD_MILLIS, this::storeAbsentVoters);
         schedule(SNAPSHOT_PERIOD_MILLIS, this::takeDueSnapshot);
         connectionMonitors.forEach(monitor -> schedule(CONNECTION_CHECK_PERIOD_MILLIS, monitor::checkPeer));
     }
@@ -195,6 +198,15 @@ public final class RaftMember {
             LOGGER.debug("The Raft state is unavailable: {}", e.toString());
         }
         return guard.isCaughtUp();
+    }
+
+    /** A member that still replays an earlier term would store an outdated list. */
+    private void storeAbsentVoters() {
+        if (guard.isCaughtUp()
+                && stateMachine.getLastAppliedTermIndex().getTerm()
+                        == division.getInfo().getCurrentTerm()) {
+            absentVoters.storeIds(stateMachine.readLocally(AbsentVoters::readIds));
+        }
     }
 
     /** Ratis sends heartbeats without its disk, and appends to preallocated space, so it notices neither a stall nor a full disk. */
@@ -234,7 +246,8 @@ public final class RaftMember {
 
     /** Does nothing if {@code incarnationId} has ended, or is about to. */
     synchronized void beginRecoveryOnce(String incarnationId, String cause) {
-        if (history.listPendingRecoveryIds().isEmpty() && history.getIncarnationId().equals(incarnationId)) {
+        if (history.listPendingRecoveryIds().isEmpty()
+                && history.getIncarnationId().equals(incarnationId)) {
             beginRecovery(cause);
         }
     }
@@ -383,6 +396,11 @@ public final class RaftMember {
                 });
     }
 
+    /** Blocks. Whether a majority answers this member's probes, and has no later term, as each read needs. */
+    boolean isConfirmedLeader() {
+        return leadership.confirmLeadingTerm().join() >= 0;
+    }
+
     /** Any failure is UNAVAILABLE, and leaves open whether a write took effect. */
     CompletableFuture<Message> submitRequest(RaftClientRequest.Type type, Message message) {
         if (stateMachine.getLeadingTerm() < 0) {
@@ -459,7 +477,7 @@ public final class RaftMember {
                 RaftServers.createPeers(voterIds.stream().map(config::getMember).toList()))));
     }
 
-    private StatusRuntimeException createUnavailable(String reason) {
+    StatusRuntimeException createUnavailable(String reason) {
         return Status.UNAVAILABLE
                 .withDescription(server.getId() + " cannot answer: " + reason)
                 .asRuntimeException();
@@ -467,6 +485,12 @@ public final class RaftMember {
 
     boolean isFormatRequested() {
         return directory.isFormatRequested();
+    }
+
+    /** The catalog may be created meanwhile, and the request must not outlive that. */
+    void requestFormat() throws IOException {
+        directory.createFormatRequest();
+        checkCatalog();
     }
 
     /** Returns whether a catalog exists. Once this is true, the loss of that catalog cannot lead to a new one. */
@@ -520,7 +544,9 @@ public final class RaftMember {
     /** The index of the last applied entry whose term is at most {@code term}, or a higher one if the log starts after it. */
     long findLastIndex(long term) {
         long index = stateMachine.getLastAppliedTermIndex().getIndex();
-        while (index >= 0 && division.getRaftLog().getTermIndex(index) instanceof TermIndex entry && entry.getTerm() > term) {
+        while (index >= 0
+                && division.getRaftLog().getTermIndex(index) instanceof TermIndex entry
+                && entry.getTerm() > term) {
             index--;
         }
         return index;
@@ -548,7 +574,7 @@ public final class RaftMember {
         }
     }
 
-    private CoordinatorState answerProbe(GetCoordinatorStateRequest request) {
+    CoordinatorState answerProbe(GetCoordinatorStateRequest request) {
         history.addRecoveryIds(request.getRecoveryIdsList());
         // A leader that is not ready yet must step down too: without the caller, it may never commit an entry.
         if (division.getInfo().isLeader()
@@ -566,11 +592,16 @@ public final class RaftMember {
                 .setLeader(stateMachine.getLeadingTerm() >= 0)
                 .setCompactedPurgeCount(getCompactedPurgeCount())
                 .addAllConfiguredIds(coordinatorIds)
-                .addAllReachableIds(connectionMonitors.stream()
-                        .filter(ConnectionMonitor::hasAnswered)
-                        .map(ConnectionMonitor::getPeerId)
-                        .toList())
+                .addAllReachableIds(listPeerIds(ConnectionMonitor::hasAnswered))
+                .addAllUnreachableIds(listPeerIds(ConnectionMonitor::isUnreachable))
                 .build();
+    }
+
+    private List<String> listPeerIds(Predicate<ConnectionMonitor> isSelected) {
+        return connectionMonitors.stream()
+                .filter(isSelected)
+                .map(ConnectionMonitor::getPeerId)
+                .toList();
     }
 
     /** Empty when this member is up. */
@@ -598,6 +629,7 @@ public final class RaftMember {
         CoordinatorState.Builder state = CoordinatorState.newBuilder()
                 .setRestoreId(history.getRestoreId())
                 .setLatestRecovery(history.getLatestRecovery())
+                .addAllAbsentIds(absentVoters.getIds())
                 .setKnownPosition(getPosition(log.getTermIndex(log.getLastCommittedIndex())))
                 .setOwnPosition(getPosition(log.getLastEntryTermIndex()));
         RaftConfiguration configuration = division.getRaftConf();
@@ -633,30 +665,5 @@ public final class RaftMember {
         } catch (IOException e) {
             LOGGER.warn("Cannot step down: {}", e.toString());
         }
-    }
-
-    public GuardedService createStateService() {
-        return GuardedService.allow(
-                new CoordinatorStateServiceGrpc.CoordinatorStateServiceImplBase() {
-                    @Override
-                    public void getCoordinatorState(
-                            GetCoordinatorStateRequest request, StreamObserver<CoordinatorState> response) {
-                        boolean isPeer = Identity.getCaller().role() == Role.COORDINATOR;
-                        CoordinatorState state;
-                        try {
-                            state = answerProbe(isPeer ? request : request.getDefaultInstanceForType());
-                        } catch (IllegalStateException e) {
-                            // Ratis has closed its log, or its leader's term has just ended.
-                            response.onError(createUnavailable(e.toString()));
-                            return;
-                        }
-                        response.onNext(isPeer ? state : ClusterMembers.addMembers(state, transport.getConfig()));
-                        response.onCompleted();
-                    }
-                },
-                Role.COORDINATOR,
-                Role.ADMINISTRATOR,
-                Role.ANALYST,
-                Role.AUDITOR);
     }
 }

@@ -21,6 +21,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -271,10 +272,16 @@ final class RestartGuard {
         }
         Set<String> caughtUpIds =
                 Maps.filterValues(reports, CoordinatorState::getIsCaughtUp).keySet();
+        Set<String> absentIds = Stream.concat(Stream.of(own), reports.values().stream())
+                .filter(state -> LOG_ORDER.compare(state.getOwnPosition(), latest.getOwnPosition()) == 0)
+                .flatMap(state -> state.getAbsentIdsList().stream())
+                .collect(Collectors.toSet());
+        Set<String> answeringIds = Sets.union(reports.keySet(), Set.of(selfId));
         // A reporter that has not caught up may have lost the same entry as this member, and a silent voter may still
         // hold it.
         return Stream.of(latest.getVoterIdsList(), latest.getPreviousVoterIdsList())
-                .allMatch(voterIds -> voterIds.stream().allMatch(id -> id.equals(selfId) || reports.containsKey(id))
+                .allMatch(voterIds -> MembershipRule.canOmitReports(
+                                voterIds, Sets.difference(Set.copyOf(voterIds), answeringIds), absentIds)
                         || ElectionRule.intersectsEveryMajority(voterIds, selfId, caughtUpIds));
     }
 
@@ -395,6 +402,7 @@ final class RestartGuard {
                         .filter(state -> state.hasFloor()
                                 && !state.getHasDroppedChanges()
                                 && !state.getIsDiskStalled()
+                                && !state.getUnreachableIdsList().contains(selfId)
                                 && ElectionRule.allowsVote(state.getFloor(), candidate, preVote)
                                 && !haveOtherRestores(state, raftState.get()))
                         .isEmpty()) {

@@ -35,7 +35,8 @@ record TermHistory(LeaderTerms terms) {
             terms.removeTerms(0);
         }
         return new TermHistory(
-                terms.addTerms(LeaderTerm.newBuilder().setTerm(term).setId(termId)).build());
+                terms.addTerms(LeaderTerm.newBuilder().setTerm(term).setId(termId))
+                        .build());
     }
 
     private static LeaderTerms parseTerms(ByteString setting) {

@@ -6,6 +6,7 @@ import dev.cordon.coordinator.audit.AccessLog;
 import dev.cordon.coordinator.audit.AuditCopyEndpoint;
 import dev.cordon.coordinator.audit.WorkerCopies;
 import dev.cordon.coordinator.raft.CatalogClock;
+import dev.cordon.coordinator.raft.CoordinatorStateEndpoint;
 import dev.cordon.coordinator.raft.GroupSupervisor;
 import dev.cordon.coordinator.raft.HistoryEndpoint;
 import dev.cordon.coordinator.raft.LeaderEndpoint;
@@ -68,7 +69,7 @@ public final class CoordinatorMain {
         CatalogClock clock = new CatalogClock(member, wallClock, ticker);
         ReplicatedCatalog catalog = new ReplicatedCatalog(member, transport, clock);
         CoordinatorContext context = new CoordinatorContext(transport, catalog);
-        context.addService(member.createStateService());
+        context.addService(CoordinatorStateEndpoint.createService(transport, member));
         context.addService(LeaderEndpoint.createService(member, clock));
         context.addService(HistoryEndpoint.createService(member, catalog));
         GroupSupervisor supervisor = new GroupSupervisor(member, catalog);

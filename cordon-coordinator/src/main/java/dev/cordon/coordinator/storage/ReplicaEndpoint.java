@@ -62,6 +62,7 @@ final class ReplicaEndpoint extends ReplicaServiceGrpc.ReplicaServiceImplBase {
 
     static GuardedService createService(ReplicatedCatalog catalog, StorageManager manager) {
         return GuardedService.allow(new ReplicaEndpoint(catalog, manager), Role.TRUSTED_WORKER)
+                .withMethodRoles(ReplicaServiceGrpc.getRecordContactMethod(), Role.TRUSTED_WORKER, Role.GATEWAY)
                 .withMethodRoles(
                         ReplicaServiceGrpc.getFindUnconfirmedFilesMethod(),
                         Role.TRUSTED_WORKER,

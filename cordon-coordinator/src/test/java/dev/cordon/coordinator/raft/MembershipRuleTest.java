@@ -12,28 +12,30 @@ import org.apache.ratis.server.impl.ServerImplUtils;
 import org.junit.jupiter.api.Test;
 
 class MembershipRuleTest {
-    /** With four voters of which one is silent, the loss of the leader would leave no majority. */
-    @Test
-    void secondOfTwoSilentVotersIsRetiredToo() {
-        assertThat(MembershipRule.findVoterToRetire(List.of("a", "b", "c", "d", "e"), "a", Set.of("d", "e"), Set.of()))
-                .contains("d");
-        assertThat(MembershipRule.findVoterToRetire(List.of("a", "b", "c", "e"), "a", Set.of("d", "e"), Set.of()))
-                .contains("e");
-    }
+    private static final List<String> THREE_IDS = List.of("a", "b", "c");
+    private static final List<String> FIVE_IDS = List.of("a", "b", "c", "d", "e");
 
     @Test
-    void oneOfFiveIsRetiredWhenItIsSilentOrStopped() {
-        List<String> voterIds = List.of("a", "b", "c", "d", "e");
-        assertThat(MembershipRule.findVoterToRetire(voterIds, "a", Set.of("e"), Set.of()))
-                .contains("e");
-        assertThat(MembershipRule.findVoterToRetire(voterIds, "a", Set.of(), Set.of("e")))
-                .contains("e");
-    }
-
-    @Test
-    void twoVotersStay() {
-        assertThat(MembershipRule.findVoterToRetire(List.of("a", "b"), "a", Set.of(), Set.of("b")))
+    void onlyOneOfThreeVotersIsRetired() {
+        assertThat(MembershipRule.findVoterToRetire(THREE_IDS, Set.of("c"))).contains("c");
+        assertThat(MembershipRule.findVoterToRetire(THREE_IDS, Set.of("b", "c")))
                 .isEmpty();
+        assertThat(MembershipRule.findVoterToRetire(List.of("a", "b"), Set.of("b")))
+                .isEmpty();
+        assertThat(MembershipRule.findVoterToRetire(FIVE_IDS, Set.of("e"))).isEmpty();
+        assertThat(MembershipRule.findVoterToRetire(FIVE_IDS, Set.of("d", "e"))).isEmpty();
+    }
+
+    @Test
+    void restartOmitsOnlyOneRecordedAbsenceOfFive() {
+        assertThat(MembershipRule.canOmitReports(FIVE_IDS, Set.of("e"), Set.of("d", "e")))
+                .isTrue();
+        assertThat(MembershipRule.canOmitReports(FIVE_IDS, Set.of("e"), Set.of("d")))
+                .isFalse();
+        assertThat(MembershipRule.canOmitReports(FIVE_IDS, Set.of("d", "e"), Set.of("d", "e")))
+                .isFalse();
+        assertThat(MembershipRule.canOmitReports(THREE_IDS, Set.of("c"), Set.of("c")))
+                .isFalse();
     }
 
     @Test

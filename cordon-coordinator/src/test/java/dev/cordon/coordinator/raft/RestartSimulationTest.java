@@ -20,7 +20,7 @@ class RestartSimulationTest {
     @ValueSource(ints = {3, 5})
     void noAcknowledgedEntryIsLostAndALeaderIsElectedOnceFaultsStop(int memberCount) {
         List<Outcome> outcomes = runSeeds(Long.getLong("cordon.seeds", 300), seed -> runSeed(seed, memberCount));
-        assertThat(outcomes).anyMatch(Outcome::hasRetirement).anyMatch(Outcome::hasStoppedMember);
+        assertThat(outcomes).anyMatch(Outcome::hasAbsence).anyMatch(Outcome::hasStoppedMember);
     }
 
     @ParameterizedTest(name = "memberCount={0}")
@@ -38,7 +38,7 @@ class RestartSimulationTest {
         });
     }
 
-    private record Outcome(boolean hasRetirement, boolean hasStoppedMember) {}
+    private record Outcome(boolean hasAbsence, boolean hasStoppedMember) {}
 
     private static List<Outcome> runSeeds(long seedCount, LongFunction<SimulatedGroup> scenario) {
         return LongStream.range(0, seedCount)
@@ -46,7 +46,7 @@ class RestartSimulationTest {
                 .mapToObj(seed -> {
                     try {
                         SimulatedGroup group = scenario.apply(seed);
-                        return new Outcome(group.retirementCount > 0, group.hasStoppedMember());
+                        return new Outcome(group.absenceCount > 0, group.hasStoppedMember());
                     } catch (AssertionError | RuntimeException e) {
                         throw new AssertionError("seed " + seed + " failed", e);
                     }

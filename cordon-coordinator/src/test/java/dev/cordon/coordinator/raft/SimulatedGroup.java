@@ -28,7 +28,7 @@ final class SimulatedGroup {
 
     final RandomGenerator random;
     final List<String> memberIds;
-    int retirementCount;
+    int absenceCount;
 
     private final boolean trustsDisks;
     private final Map<String, SimulatedMember> members = new TreeMap<>();
@@ -252,7 +252,12 @@ final class SimulatedGroup {
                 switch (random.nextInt(3)) {
                     case 0 -> oldDisk;
                     case 1 -> Disk.EMPTY;
-                    default -> new Disk(prefix.isEmpty() ? 0 : prefix.getLast().term(), "", prefix);
+                    default ->
+                        new Disk(
+                                prefix.isEmpty() ? 0 : prefix.getLast().term(),
+                                "",
+                                prefix,
+                                disks.getOrDefault(id, Disk.EMPTY).absentIds());
                 });
         if (random.nextBoolean()) {
             startMember(id);

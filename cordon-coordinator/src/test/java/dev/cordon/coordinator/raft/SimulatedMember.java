@@ -1,5 +1,6 @@
 package dev.cordon.coordinator.raft;
 
+import com.google.common.collect.Sets;
 import dev.cordon.protocol.catalog.CoordinatorState;
 import dev.cordon.protocol.catalog.GetCoordinatorStateRequest;
 import dev.cordon.protocol.catalog.RaftPosition;
@@ -23,12 +24,12 @@ final class SimulatedMember {
     private static final int ELECTION_TICKS = 10;
     private static final int RETIREMENT_TICKS = 40;
 
-    /** Each entry repeats the configuration that holds from it on. */
-    record Entry(long term, long id, List<String> voterIds, List<String> previousVoterIds) {}
+    /** Each entry repeats the configuration and the absent voters that hold from it on. */
+    record Entry(long term, long id, List<String> voterIds, List<String> previousVoterIds, Set<String> absentIds) {}
 
     /** The log has only synced entries. */
-    record Disk(long term, String votedFor, List<Entry> log) {
-        static final Disk EMPTY = new Disk(0, "", List.of());
+    record Disk(long term, String votedFor, List<Entry> log, Set<String> absentIds) {
+        static final Disk EMPTY = new Disk(0, "", List.of(), Set.of());
     }
 
     private enum Role {
@@ -47,6 +48,7 @@ final class SimulatedMember {
     private final Map<String, Integer> matchCounts = new HashMap<>();
     private final Map<String, Integer> silentTickCounts = new HashMap<>();
     private Set<String> grantedIds = new HashSet<>();
+    private Set<String> absentIds;
     private Role role = Role.FOLLOWER;
     private long term;
     private String votedFor;
@@ -63,13 +65,14 @@ final class SimulatedMember {
         votedFor = disk.votedFor();
         log = new ArrayList<>(disk.log());
         syncedCount = log.size();
+        absentIds = disk.absentIds();
         prober = group.createProber(id);
         guard = new RestartGuard(id, group.memberIds, prober, () -> {}, _ -> false);
         becomeFollower(term);
     }
 
     Disk getDisk() {
-        return new Disk(term, votedFor, List.copyOf(log.subList(0, syncedCount)));
+        return new Disk(term, votedFor, List.copyOf(log.subList(0, syncedCount)), absentIds);
     }
 
     int getCommittedCount() {
@@ -87,6 +90,11 @@ final class SimulatedMember {
         guard.resolveFences();
         if (random.nextBoolean()) {
             syncedCount = log.size();
+        }
+        if (guard.isCaughtUp()
+                && committedCount > 0
+                && log.get(committedCount - 1).term() == term) {
+            absentIds = log.get(committedCount - 1).absentIds();
         }
         ticksSinceLeader++;
         if (role == Role.LEADER) {
@@ -107,6 +115,7 @@ final class SimulatedMember {
         CoordinatorState.Builder state = CoordinatorState.newBuilder()
                 .setOwnPosition(getPosition(log.size()))
                 .setKnownPosition(getPosition(committedCount))
+                .addAllAbsentIds(absentIds)
                 .addAllVoterIds(getConfiguration().voterIds())
                 .addAllPreviousVoterIds(getConfiguration().previousVoterIds());
         if (role == Role.LEADER) {
@@ -125,7 +134,7 @@ final class SimulatedMember {
     }
 
     private Entry getConfiguration() {
-        return log.isEmpty() ? new Entry(0, 0, group.memberIds, List.of()) : log.getLast();
+        return log.isEmpty() ? new Entry(0, 0, group.memberIds, List.of(), Set.of()) : log.getLast();
     }
 
     private boolean isVoter(String memberId) {
@@ -208,7 +217,12 @@ final class SimulatedMember {
     }
 
     private void appendEntry(List<String> voterIds, List<String> previousVoterIds) {
-        log.add(new Entry(term, random.nextLong(), voterIds, previousVoterIds));
+        log.add(new Entry(
+                term,
+                random.nextLong(),
+                voterIds,
+                previousVoterIds,
+                getConfiguration().absentIds()));
     }
 
     private void lead() {
@@ -256,10 +270,12 @@ final class SimulatedMember {
                         && !peerId.equals(id)
                         && matchCounts.getOrDefault(peerId, 0) >= committedCount - 1)
                 .findFirst();
-        Optional<String> retiredId =
-                MembershipRule.findVoterToRetire(voterIds, id, silentIds, group.listStoppedIds(id));
-        if (retiredId.isPresent()) {
-            group.retirementCount++;
+        Set<String> missingIds = Set.copyOf(Sets.union(silentIds, group.listStoppedIds(id)));
+        Optional<String> retiredId = MembershipRule.findVoterToRetire(voterIds, missingIds);
+        if (!missingIds.equals(getConfiguration().absentIds())) {
+            group.absenceCount++;
+            log.add(new Entry(term, random.nextLong(), voterIds, List.of(), missingIds));
+        } else if (retiredId.isPresent()) {
             appendEntry(
                     voterIds.stream()
                             .filter(voterId -> !voterId.equals(retiredId.get()))

@@ -5,6 +5,7 @@ import static dev.cordon.tests.storage.EmbeddedCluster.deleteTree;
 import static dev.cordon.tests.storage.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.cordon.coordinator.raft.CatalogDirectory;
 import dev.cordon.protocol.catalog.NodeState;
@@ -216,6 +217,34 @@ class CoordinatorFaultTest {
                 .atMost(Duration.ofSeconds(40))
                 .until(() ->
                         followers.stream().noneMatch(id -> cluster.getState(id).hasFloor()));
+    }
+
+    /** The workers miss the change, so they and the two that return hold what a power loss before it would have left. */
+    @Test
+    void oldDiskElectsNoLeaderOnTheWordOfTheWorkers() throws Exception {
+        startCluster(3, 2);
+        List<String> workerIds = cluster.listIds(Role.TRUSTED_WORKER);
+        String forgetful = followers.get(0);
+        String lagging = followers.get(1);
+        workerIds.forEach(cluster::stopNode);
+        cluster.copyCatalog(forgetful, root.resolve("old"));
+        cluster.partitionCoordinators(List.of(lagging));
+        cluster.catalog.makeDirectory("/acknowledged");
+        List.of(leader, forgetful, lagging).forEach(cluster::stopNode);
+        cluster.partitionCoordinators(List.of());
+        deleteTree(cluster.getPath(forgetful, "catalog"));
+        copyTree(root.resolve("old"), cluster.getPath(forgetful, "catalog"));
+        for (String id : Iterables.concat(workerIds, followers)) {
+            cluster.startNode(id);
+        }
+
+        Waits.await()
+                .during(Duration.ofSeconds(4))
+                .atMost(Duration.ofSeconds(40))
+                .until(() ->
+                        followers.stream().noneMatch(id -> cluster.getState(id).hasFloor()));
+        cluster.startNode(leader);
+        assertThat(cluster.catalog.findStatus("/acknowledged")).isPresent();
     }
 
     @Test

@@ -65,6 +65,7 @@ final class EmbeddedCluster implements AutoCloseable {
     /** Runs on a coordinator's thread that reads the wall clock, as each append of a record does. */
     volatile Runnable wallClockListener = () -> {};
 
+    private volatile String unprobingId = "";
     private volatile Set<String> partitionedIds = Set.of();
     private final Map<String, Runnable> stopActions = new LinkedHashMap<>();
     private final Map<String, Transport> nodeTransports = new LinkedHashMap<>();
@@ -106,6 +107,15 @@ final class EmbeddedCluster implements AutoCloseable {
 
     /** The node's calls to {@code unreachableId} are refused. */
     void startNodeWithout(String id, String unreachableId) throws IOException {
+        startNodeWithOtherPort(id, unreachableId, false);
+    }
+
+    /** The coordinator answers probes, but gets no Raft message. */
+    void startCoordinatorWithoutRaft(String id) throws IOException {
+        startNodeWithOtherPort(id, id, true);
+    }
+
+    private void startNodeWithOtherPort(String id, String unreachableId, boolean isRaftPort) throws IOException {
         NodeConfig config = NodeConfig.read(directory.getNodeDirectory(id));
         int unusedPort = new LoopbackLayout().findFreePort();
         List<Member> members = config.members().stream()
@@ -114,8 +124,8 @@ final class EmbeddedCluster implements AutoCloseable {
                                 member.id(),
                                 member.role(),
                                 member.host(),
-                                unusedPort,
-                                member.raftPort(),
+                                isRaftPort ? member.port() : unusedPort,
+                                isRaftPort ? unusedPort : member.raftPort(),
                                 member.group())
                         : member)
                 .toList();
@@ -202,9 +212,14 @@ final class EmbeddedCluster implements AutoCloseable {
         partitionedIds = Set.copyOf(ids);
     }
 
+    /** The coordinator reaches no peer with a probe, and accepts no Raft request. Its own Raft requests are answered. */
+    void cutOutgoingProbes(String id) {
+        unprobingId = id;
+    }
+
     private boolean areConnected(String firstId, String secondId) {
         Set<String> ids = partitionedIds;
-        return ids.contains(firstId) == ids.contains(secondId);
+        return ids.contains(firstId) == ids.contains(secondId) && !firstId.equals(unprobingId);
     }
 
     void advanceClock(Duration duration) {

@@ -55,7 +55,8 @@ class RecoveryProcedureTest {
     private EmbeddedCluster cluster;
 
     @ParameterizedTest
-    @CsvSource({"3, RESTORE_STARTS_LAST", "5, RESTORE_STARTS_FIRST", "5, FORCED", "3, MAJORITY_REPLACED", "3, OLD_DISKS"})
+    @CsvSource({"3, RESTORE_STARTS_LAST", "5, RESTORE_STARTS_FIRST", "5, FORCED", "3, MAJORITY_REPLACED", "3, OLD_DISKS"
+    })
     void everyFileIsReadableJobsAreExactAndNoLabeledValueLeaves(int coordinatorCount, Procedure procedure)
             throws Exception {
         Path jar = TestJars.writeJar(root.resolve("job.jar"), NumberJobs.class);

@@ -61,7 +61,8 @@ public final class HistoryWitness {
     /** Returns once a leader has confirmed that its catalog holds every change that this worker has seen. */
     public void checkHistory() throws IOException {
         try {
-            coordinator.call(channel -> HistoryServiceGrpc.newBlockingStub(channel).checkHistory(seen));
+            coordinator.call(
+                    channel -> HistoryServiceGrpc.newBlockingStub(channel).checkHistory(seen));
         } catch (StatusRuntimeException e) {
             throw new IOException(e.getMessage(), e);
         }
@@ -112,7 +113,11 @@ public final class HistoryWitness {
 
     private static ByteString computeChecksum(ByteString message) {
         ByteBuffer bytes = message.asReadOnlyByteBuffer();
-        return ByteString.copyFrom(
-                Hashing.crc32c().newHasher().putInt(VERSION).putBytes(bytes).hash().asBytes());
+        return ByteString.copyFrom(Hashing.crc32c()
+                .newHasher()
+                .putInt(VERSION)
+                .putBytes(bytes)
+                .hash()
+                .asBytes());
     }
 }

@@ -35,16 +35,19 @@ public final class SanitizedBlockService extends SanitizedBlockServiceGrpc.Sanit
     private final WorkerDictionary dictionary;
     private final HistoryWitness witness;
 
-    private SanitizedBlockService(LocalBlobStore blobStore, Provenance provenance, WorkerDictionary dictionary, HistoryWitness witness) {
+    private SanitizedBlockService(
+            LocalBlobStore blobStore, Provenance provenance, WorkerDictionary dictionary, HistoryWitness witness) {
         this.witness = witness;
         this.dictionary = dictionary;
         this.blobStore = blobStore;
         this.provenance = provenance;
     }
 
-    public static void register(WorkerContext context, WorkerDictionary dictionary, HistoryWitness witness) throws IOException {
+    public static void register(WorkerContext context, WorkerDictionary dictionary, HistoryWitness witness)
+            throws IOException {
         context.addService(GuardedService.allow(
-                new SanitizedBlockService(context.getBlobStore(), Provenance.read(context.getConfig()), dictionary, witness),
+                new SanitizedBlockService(
+                        context.getBlobStore(), Provenance.read(context.getConfig()), dictionary, witness),
                 Role.GATEWAY));
     }
 

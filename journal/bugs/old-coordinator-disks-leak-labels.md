@@ -1,0 +1,13 @@
+# A majority on old disks lost labels with the link open
+
+**Found by** reading, and confirmed by a tester (a model). Two of three coordinators returned on earlier copies of their disks. An
+acknowledged ingest was gone, all nodes were `UP`, and one of its labeled names left in a later file.
+
+**Cause.** Only empty logs started a new incarnation.
+
+**Fix.** Trusted workers store [a mark of the catalog's history](../workers-as-witnesses.md), and a leader that lacks a mark starts a new incarnation.
+
+**Test.** `RecoveryProcedureTest` with `OLD_DISKS`, `CatalogIncarnationTest.oldDiskThatLacksOnlyTheLastPurgeBeginsAnIncarnation` and `TermHistoryTest`.
+
+**Cost.** Each worker makes one call a second, and syncs a small file if the catalog has changed. Each uploaded block takes one more call to the leader, and so does
+each worker's copy of an access record. Each term has one more log record.
