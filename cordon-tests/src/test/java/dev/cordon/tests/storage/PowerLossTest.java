@@ -39,9 +39,9 @@ class PowerLossTest {
         try (SyncObserver _ = new SyncObserver(root, disks::recordSync);
                 EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 3, 2)) {
             cluster.writeFile("/input", "1\n2\n".getBytes(UTF_8));
-            int firstStep = disks.getImages().size() - 1;
+            int firstStep = listImages(disks).size() - 1;
             runJob(cluster, TestJars.writeJar(root.resolve("job.jar"), NumberJobs.class));
-            List<VolatileDisks.Image> images = disks.getImages();
+            List<VolatileDisks.Image> images = listImages(disks);
             int lastStep = images.size() - 1;
             for (int step = lastStep; step >= Math.max(firstStep, lastStep - STEP_COUNT + 1); step--) {
                 List<Member> members = cluster.transport.getConfig().members();
@@ -55,6 +55,13 @@ class PowerLossTest {
                 checkRecovery(cluster, step == lastStep);
             }
         }
+    }
+
+    /** The workers sync their marks of the catalog every second, which must not displace the job's syncs. */
+    private static List<VolatileDisks.Image> listImages(VolatileDisks disks) {
+        return disks.getImages().stream()
+                .filter(image -> !image.syncedPath().toString().matches(".*/trusted-\\d+/history(/.*)?"))
+                .toList();
     }
 
     private static void runJob(EmbeddedCluster cluster, Path jarFile) throws Exception {

@@ -14,10 +14,12 @@ import dev.cordon.trusted.WorkerContext;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.slf4j.Logger;
@@ -26,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Stores how far the catalog has come, and shows that to each leader, which thus notices lost changes. Thread-safe.
  *
- * <p>The file {@code seen-history} has a {@link SeenHistory} after four bytes, the CRC-32C of the version and that message. A
+ * <p>The file {@code history/seen} has a {@link SeenHistory} after four bytes, the CRC-32C of the version and that message. A
  * file that is damaged or has another version counts as absent.
  */
 public final class HistoryWitness {
@@ -41,7 +43,7 @@ public final class HistoryWitness {
 
     private HistoryWitness(WorkerContext context) throws IOException {
         coordinator = context.getTransport().getCoordinator();
-        file = context.getConfig().directory().resolve("seen-history");
+        file = context.getConfig().directory().resolve("history/seen");
         seen = readHistory(file);
     }
 
@@ -89,13 +91,23 @@ public final class HistoryWitness {
         }
     }
 
+    /** Overwrites the file, which takes one sync. It is usually smaller than a sector, and the checksum exposes a torn write. */
     private void writeHistory(SeenHistory history) throws IOException {
         seen = history;
         ByteString message = history.toByteString();
-        DurableFiles.writeFile(
-                file,
-                file.resolveSibling(file.getFileName() + ".tmp"),
-                List.of(computeChecksum(message).concat(message).asReadOnlyByteBuffer()));
+        ByteString content = computeChecksum(message).concat(message);
+        Path directory = file.resolveSibling("");
+        boolean isNew = !Files.exists(file);
+        if (isNew) {
+            DurableFiles.createDirectory(directory);
+        }
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            content.writeTo(Channels.newOutputStream(channel));
+            channel.truncate(content.size()).force(false);
+        }
+        if (isNew) {
+            DurableFiles.syncDirectory(directory);
+        }
     }
 
     private static SeenHistory readHistory(Path file) throws IOException {
