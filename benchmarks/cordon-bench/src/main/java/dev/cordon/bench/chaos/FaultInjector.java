@@ -312,7 +312,10 @@ final class FaultInjector {
             CoordinatorState state = CoordinatorStateServiceGrpc.newBlockingStub(transport.getChannel(coordinatorId))
                     .withDeadlineAfter(CoordinatorCaller.ATTEMPT_TIMEOUT)
                     .getCoordinatorState(GetCoordinatorStateRequest.getDefaultInstance());
-            return !state.getVoterIdsList().contains(retiredId) && state.getPreviousVoterIdsCount() == 0;
+            // More than three voters retire nobody, and only record the absence.
+            return state.getVoterIdsCount() > 3
+                    ? state.getAbsentIdsList().contains(retiredId)
+                    : !state.getVoterIdsList().contains(retiredId) && state.getPreviousVoterIdsCount() == 0;
         } catch (StatusRuntimeException e) {
             return false;
         }
