@@ -152,7 +152,9 @@ final class IngestCommand implements Callable<Integer> {
             List<List<Source>> sources =
                     sourceLists.stream().map(SourceList::getSources).toList();
             Ingester.Result result = ingester.ingestDatasets(
-                    sources, new Ingester.Options(hold, replace, prune ? directory : "", inheritedPolicies));
+                    sources,
+                    new Ingester.Options(
+                            hold, replace, prune ? directory : "", prune ? prunedPaths : null, inheritedPolicies));
             Map<String, Source> sourcesByPath = Maps.uniqueIndex(Iterables.concat(sources), Source::path);
             prunedPaths.forEach(path -> bar.printLine("Deleted " + path + ": no source has it"));
             for (FileEntry file : result.skipped()) {

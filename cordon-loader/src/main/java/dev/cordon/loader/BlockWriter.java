@@ -9,7 +9,8 @@ import java.util.List;
 
 /** Labels records and stores blocks, in this process or on other workers. Thread-safe. */
 public interface BlockWriter {
-    RecordLabels labelRecords(Records records, String dictionaryIndexHash) throws IOException;
+    /** @param keptPositions as {@link dev.cordon.ingest.label.KeptFields#listPositions} */
+    RecordLabels labelRecords(Records records, String dictionaryIndexHash, long[] keptPositions) throws IOException;
 
     /** Each method that stores a block returns one of {@code earlier} instead if that has the same bytes. */
     Block storeBlock(LabeledRecords block, List<Block> earlier, String writerTag) throws IOException;

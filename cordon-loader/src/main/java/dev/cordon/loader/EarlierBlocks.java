@@ -59,6 +59,8 @@ public final class EarlierBlocks {
                 .clearDictionaryVersion()
                 .clearHasUnclosedQuote()
                 .clearHasEmptyDecimal()
+                .clearHasKeptFields()
+                .clearHasPurgedFields()
                 .build();
     }
 

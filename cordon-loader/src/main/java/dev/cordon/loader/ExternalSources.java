@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -105,11 +106,22 @@ final class ExternalSources implements Closeable {
                 clusterPath,
                 location.getLength(),
                 () -> fileSystem.open(path),
-                () -> {
-                    long length = fileSystem.getFileStatus(path).getLen();
-                    return FileInput.wrap(fileSystem.open(path), length);
-                },
+                () -> openSeekable(fileSystem, path),
                 null);
+    }
+
+    /** The status of a file that is open for writing omits the latest syncs, whose records would be stored but not labeled. */
+    private static FileInput openSeekable(FileSystem fileSystem, Path path) throws IOException {
+        long length = fileSystem.getFileStatus(path).getLen();
+        try (FSDataInputStream end = fileSystem.open(path)) {
+            end.seek(length);
+            if (end.read() >= 0) {
+                throw new InvalidInputException(
+                        "the file has more than the " + length + " bytes of its status, so it is"
+                                + " open for writing; close it, or run 'hdfs debug recoverLease' if its writer has died");
+            }
+        }
+        return FileInput.wrap(fileSystem.open(path), length);
     }
 
     private synchronized FileSystem getFileSystem(Path path) throws IOException {

@@ -26,7 +26,8 @@ interface FilePasses extends AutoCloseable {
             String dictionaryIndexHash,
             LongConsumer meter,
             LabelSummary summary,
-            Map<String, FileEntry> earlierByPath) {
+            Map<String, FileEntry> earlierByPath,
+            KeptVersions keptVersions) {
         FileEntry getEarlierVersion(String path) {
             return earlierByPath.getOrDefault(path, FileEntry.getDefaultInstance());
         }

@@ -6,6 +6,7 @@ import dev.cordon.ingest.block.BlockCutter;
 import dev.cordon.ingest.block.BlockJoiner;
 import dev.cordon.ingest.block.LabeledRecords;
 import dev.cordon.ingest.block.PartReader;
+import dev.cordon.ingest.label.KeptFields;
 import dev.cordon.ingest.label.Labeler;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
@@ -32,6 +33,7 @@ final class FileSanitizer {
     private final TaskPool calls;
     private final ReplayStream replay;
     private final ScannedFile file;
+    private final KeptFields keptFields;
     private final HashingInputStream input;
     private final List<Block> blocks = new ArrayList<>();
     private final TaskPool.Sequence<Block> stores;
@@ -41,7 +43,9 @@ final class FileSanitizer {
 
     private record Cutting(BlockCutter cutter, PartReader parts, TaskPool.Sequence<RecordLabels> labelings) {}
 
-    private FileSanitizer(Round round, BlockWriter writer, TaskPool calls, ScannedFile file, ReplayStream replay) {
+    private FileSanitizer(Round round, BlockWriter writer, TaskPool calls, ScannedFile file, ReplayStream replay)
+            throws IOException {
+        keptFields = round.keptVersions().readFields(file.source().path());
         this.writer = writer;
         this.calls = calls;
         this.replay = replay;
@@ -72,6 +76,11 @@ final class FileSanitizer {
         }
         stores.awaitResults();
         file.verifyChecksum(input.hash());
+        framing.setHasPurgedFields(framing.getHasKeptFields()
+                && round.keptVersions()
+                        .getVersion(file.source().path())
+                        .getTable()
+                        .getHasPurgedFields());
         long length = blocks.stream().mapToLong(Block::getLength).sum();
         FileEntry.Builder entry = FileEntry.newBuilder()
                 .setPath(file.source().path())
@@ -100,7 +109,9 @@ final class FileSanitizer {
                 storeBlocks(cutter.addLabels(labels), parts);
             }));
         }
-        cutting.labelings().submitTask(() -> writer.labelRecords(batch, round.dictionaryIndexHash()));
+        cutting.labelings()
+                .submitTask(
+                        () -> writer.labelRecords(batch, round.dictionaryIndexHash(), keptFields.listPositions(batch)));
     }
 
     private void storeBlocks(List<List<RecordLabels>> cuts, PartReader parts) throws IOException {

@@ -177,7 +177,13 @@ public final class FileTaskRunner {
                             meter,
                             summary,
                             task.getFilesList().stream()
-                                    .collect(Collectors.toMap(FileRequest::getPath, FileRequest::getEarlierVersion))),
+                                    .collect(Collectors.toMap(FileRequest::getPath, FileRequest::getEarlierVersion)),
+                            new KeptVersions(
+                                    storage.blobs(),
+                                    task.getFilesList().stream()
+                                            .collect(Collectors.toMap(
+                                                    FileRequest::getPath, FileRequest::getKeptVersion)),
+                                    step.getAllowedWordsList())),
                     entries::add);
         }
         return FileTaskResult.newBuilder()

@@ -1,5 +1,6 @@
 package dev.cordon.loader;
 
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cordon.ingest.InvalidInputException;
@@ -83,9 +84,16 @@ final class IngestWorkers implements BlockWriter {
         Collections.shuffle(workers);
     }
 
+    RecordLabels labelRecords(Records records, String dictionaryIndexHash) throws IOException {
+        return labelRecords(records, dictionaryIndexHash, new long[0]);
+    }
+
     @Override
-    public RecordLabels labelRecords(Records records, String dictionaryIndexHash) throws IOException {
-        RecordBatchHeader.Builder header = RecordBatchHeader.newBuilder().setDictionaryIndexHash(dictionaryIndexHash);
+    public RecordLabels labelRecords(Records records, String dictionaryIndexHash, long[] keptPositions)
+            throws IOException {
+        RecordBatchHeader.Builder header = RecordBatchHeader.newBuilder()
+                .setDictionaryIndexHash(dictionaryIndexHash)
+                .addAllKeptPositions(Longs.asList(keptPositions));
         return callAnyWorker(stub -> sendBatch(stub.labelRecords(), header, records));
     }
 

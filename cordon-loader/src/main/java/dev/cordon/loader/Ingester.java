@@ -24,6 +24,7 @@ import dev.cordon.storage.VersionConflictException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,11 +66,17 @@ public final class Ingester implements AutoCloseable {
 
     /**
      * @param prunedDirectory when not empty, the directory whose other files are deleted
+     * @param prunedPaths the only files that may be deleted there, or null for those that it holds at the start
      * @param inherited the policies that the sources inherit; the ingest fails if one of those datasets' policies changes
      */
-    public record Options(boolean hold, boolean replace, String prunedDirectory, List<InheritedPolicy> inherited) {
+    public record Options(
+            boolean hold,
+            boolean replace,
+            String prunedDirectory,
+            @Nullable List<String> prunedPaths,
+            List<InheritedPolicy> inherited) {
         public Options(boolean hold, boolean replace, String prunedDirectory, InheritedPolicy... inherited) {
-            this(hold, replace, prunedDirectory, List.of(inherited));
+            this(hold, replace, prunedDirectory, null, List.of(inherited));
         }
     }
 
@@ -106,8 +113,7 @@ public final class Ingester implements AutoCloseable {
     }
 
     public InheritedPolicy findInheritedPolicy(String directory) throws IOException {
-        return InheritedPolicy.findPolicy(
-                directory, path -> catalog.findStatus(path).isEmpty() ? List.of() : listIngestedFiles(path));
+        return InheritedPolicy.findPolicy(directory, catalog::listTables);
     }
 
     public Result ingestFiles(List<Source> sources, Options options) throws IOException {
@@ -119,6 +125,10 @@ public final class Ingester implements AutoCloseable {
         List<Source> sources = datasets.stream().flatMap(List::stream).toList();
         // Fails before any reading when the cluster is unavailable.
         beginOperation(sources.stream().map(Source::path).toList());
+        List<String> prunedPaths =
+                options.prunedPaths() != null || options.prunedDirectory().isEmpty()
+                        ? options.prunedPaths()
+                        : catalog.listFilePaths(options.prunedDirectory());
         Stopwatch scanTime = Stopwatch.createStarted();
         Scan scan;
         ExistingFiles existing;
@@ -142,6 +152,9 @@ public final class Ingester implements AutoCloseable {
                         options.replace()
                                 ? ExistingFileRule.EXISTING_FILE_RULE_REPLACE_DIFFERENT
                                 : ExistingFileRule.EXISTING_FILE_RULE_SKIP_IDENTICAL);
+        if (prunedPaths != null) {
+            publication.getExpectedDeletionsBuilder().addAllPaths(prunedPaths);
+        }
         for (InheritedPolicy inherited : options.inherited()) {
             publication.putExpectedPolicyHashes(
                     inherited.directory(), inherited.policy().computeHash());
@@ -151,18 +164,21 @@ public final class Ingester implements AutoCloseable {
         expectedVersions.putAll(publication.getExpectedVersionsMap());
         publication.putAllExpectedVersions(expectedVersions).addAllFiles(existing.getNewlyHeldFiles());
         Result result = runRounds(scanTime.elapsed(), statePaths -> {
-            List<FileEntry> ingested = sanitizeFiles(existing.getChangedFiles(), statePaths, options.hold()).stream()
-                    .map(file -> file.toBuilder()
-                            .setHeld(existing.isHeld(file.getPath()))
-                            .addAllDictionaryBases(scan.segments().listBases(file.getPath()))
-                            .build())
-                    .toList();
-            ChangeResult published = publishFiles(publication.clone(), ingested, statePaths);
+            List<FileEntry> ingested =
+                    sanitizeFiles(existing.getChangedFiles(), statePaths, options.hold(), false).stream()
+                            .map(file -> file.toBuilder()
+                                    .setHeld(existing.isHeld(file.getPath()))
+                                    .setIsUnsent(existing.isHeld(file.getPath()))
+                                    .addAllDictionaryBases(scan.segments().listBases(file.getPath()))
+                                    .build())
+                            .toList();
+            ChangeResult published = publishFiles(
+                    publication.clone(), DatasetCheck.verifyFiles(ingested, catalog::listTables), statePaths);
             return listOutcomes(ingested, existing.getSkippedFiles(), published, options.hold());
         });
         return publication.getSupersededSegmentPathsCount() == 0
                 ? result
-                : new Result(applyCorrection(result.ingested()), result.skipped());
+                : new Result(applyCorrection(result.ingested(), false), result.skipped());
     }
 
     /** The catalog skips a file that a concurrent ingest has published meanwhile. */
@@ -182,12 +198,12 @@ public final class Ingester implements AutoCloseable {
                         .toList());
     }
 
-    /** Lets the held files at or below {@code path} leave, after a rescan of those that the dictionary has outdated. */
+    /** Lets the held files at or below {@code path} leave, after a rescan of the outdated ones that never have. */
     public List<FileEntry> releaseFiles(String path) throws IOException {
         List<FileEntry> held =
                 listIngestedFiles(path).stream().filter(FileEntry::getHeld).toList();
         beginOperation(held.stream().map(FileEntry::getPath).toList());
-        return refreshFiles(held, true);
+        return refreshFiles(held, true, false);
     }
 
     /** Sanitizes the files at or below {@code path} again, with {@code policy} or else their own. Holds are kept. */
@@ -225,40 +241,55 @@ public final class Ingester implements AutoCloseable {
         Map<String, FileEntry> beforeByPath = Maps.uniqueIndex(before, FileEntry::getPath);
         Scan scan = scanFiles(List.of(sources), beforeByPath, true, true, true);
         Publish.Builder publication = publishSegments(scan, scan.files(), beforeByPath);
+        // Its own policy does not confirm a file that was moved, nor mark one as relabeled.
+        List<FileEntry> marked = before.stream()
+                .map(file -> policy == null
+                        ? file
+                        : file.toBuilder()
+                                .clearFormerPaths()
+                                .setHasRelabeledPolicy(file.getHasRelabeledPolicy()
+                                        || !policy.computeHash()
+                                                .equals(file.getTable().getPolicyHash()))
+                                .build())
+                .toList();
         List<FileEntry> after = runRounds(
                 Duration.ZERO,
                 statePaths -> replaceVersions(
                         publication.clone(),
-                        before,
-                        sanitizeFiles(scan.files(), statePaths, false),
+                        marked,
+                        sanitizeFiles(scan.files(), statePaths, false, true),
                         false,
                         statePaths));
         return Streams.zip(
                         before.stream(),
-                        (publication.getSupersededSegmentPathsCount() == 0 ? after : applyCorrection(after)).stream(),
+                        (publication.getSupersededSegmentPathsCount() == 0 ? after : applyCorrection(after, true))
+                                .stream(),
                         Rescan::new)
                 .toList();
     }
 
     /** Sanitizes {@code published} again, since they were sanitized against the values that their publication removed. */
-    private List<FileEntry> applyCorrection(List<FileEntry> published) throws IOException {
+    private List<FileEntry> applyCorrection(List<FileEntry> published, boolean isRelabel) throws IOException {
         workers.mergeDictionary();
         Map<String, FileEntry> currentByPath =
                 new HashMap<>(catalog.findFiles(Lists.transform(published, FileEntry::getPath), true));
-        refreshFiles(currentByPath.values().stream().filter(FileEntry::hasTable).toList(), false)
+        refreshFiles(currentByPath.values().stream().filter(FileEntry::hasTable).toList(), false, isRelabel)
                 .forEach(file -> currentByPath.put(file.getPath(), file));
         return published.stream()
                 .map(file -> currentByPath.getOrDefault(file.getPath(), file))
                 .toList();
     }
 
-    /** Publishes {@code files} again, after sanitizing those that the dictionary has outdated. */
-    private List<FileEntry> refreshFiles(List<FileEntry> files, boolean release) throws IOException {
+    /**
+     * Publishes {@code files} again, after sanitizing those that the dictionary has outdated. A release keeps the blocks
+     * that the pool may have, since it could compare two versions. They are searched like any released block instead.
+     */
+    private List<FileEntry> refreshFiles(List<FileEntry> files, boolean release, boolean isRelabel) throws IOException {
         return runRounds(Duration.ZERO, statePaths -> {
             String version = DictionaryPaths.computeVersion(statePaths);
             List<ScannedFile> outdated = new ArrayList<>();
             for (FileEntry file : files) {
-                if (!file.getTable().getDictionaryVersion().equals(version)) {
+                if (!file.getTable().getDictionaryVersion().equals(version) && (!release || file.getIsUnsent())) {
                     Source source = Source.openStoredFile(storage, file, null);
                     TypedOriginals.verifyStoredFile(storage, file, source.policy());
                     outdated.add(new ScannedFile(source, file.getContentHash(), null));
@@ -266,7 +297,7 @@ public final class Ingester implements AutoCloseable {
             }
             Map<String, FileEntry> sanitizedByPath = outdated.isEmpty()
                     ? Map.of()
-                    : Maps.uniqueIndex(sanitizeFiles(outdated, statePaths, false), FileEntry::getPath);
+                    : Maps.uniqueIndex(sanitizeFiles(outdated, statePaths, false, isRelabel), FileEntry::getPath);
             return replaceVersions(
                     Publish.newBuilder(),
                     files,
@@ -366,6 +397,10 @@ public final class Ingester implements AutoCloseable {
                                 .addAllDictionaryBases(old.getDictionaryBasesList())
                                 .setVersion(old.getVersion())
                                 .setHeld(old.getHeld() && !release)
+                                .setIsUnsent(old.getIsUnsent() && !release)
+                                .setHasRelabeledPolicy(old.getHasRelabeledPolicy())
+                                .clearFormerPaths()
+                                .addAllFormerPaths(old.getFormerPathsList())
                                 .build())
                 .toList();
         hasOutdatedBlocks |= Streams.zip(
@@ -516,8 +551,8 @@ public final class Ingester implements AutoCloseable {
     }
 
     /** Returns the stored but unpublished files. Unless they will be held, a change of the dictionary ends the pass. */
-    private List<FileEntry> sanitizeFiles(List<ScannedFile> scanned, List<String> statePaths, boolean hold)
-            throws IOException {
+    private List<FileEntry> sanitizeFiles(
+            List<ScannedFile> scanned, List<String> statePaths, boolean hold, boolean isRelabel) throws IOException {
         String version = DictionaryPaths.computeVersion(statePaths);
         SanitizedFiles sanitized = new SanitizedFiles(catalog, version);
         List<ScannedFile> remaining = sanitized.adoptStagedFiles(scanned);
@@ -527,16 +562,16 @@ public final class Ingester implements AutoCloseable {
         }
         List<Source> sources = Lists.transform(remaining, ScannedFile::source);
         summary = new LabelSummary();
+        Collection<FileEntry> replaced =
+                catalog.findFiles(Lists.transform(sources, Source::path), true).values();
         FilePasses.Round round = new FilePasses.Round(
                 writerTag,
                 version,
                 DictionaryPaths.computeIndexHash(statePaths),
                 progress.startPass("sanitizing", sources),
                 summary,
-                EarlierBlocks.confirmBlocks(
-                        transport,
-                        catalog.findFiles(Lists.transform(sources, Source::path), true)
-                                .values()));
+                EarlierBlocks.confirmBlocks(transport, replaced),
+                KeptVersions.selectVersions(storage, replaced, statePaths, isRelabel));
         try (FilePasses passes = createPasses(sources, new NewSegments(storage, writerTag))) {
             passes.sanitizeFiles(remaining, round, entry -> {
                 if (sanitized.addFile(entry) && !hold) {

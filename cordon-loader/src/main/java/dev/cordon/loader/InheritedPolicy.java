@@ -5,10 +5,11 @@ import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.protocol.files.FileEntry;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
  * The policy of a dataset's ingested files, for its new files. A file's dataset is its directory, less the partitions
@@ -30,36 +31,53 @@ public record InheritedPolicy(Policy policy, String directory, Map<String, Boole
         List<FileEntry> listIngestedFiles(String path) throws IOException;
     }
 
-    /** Takes the files below {@code directory}, or else below its nearest ancestor within the dataset that has any. */
+    /** Takes all files below the root of the dataset of {@code directory}. */
     static InheritedPolicy findPolicy(String directory, FileLister catalog) throws IOException {
-        for (String path = directory; path.length() > 1; path = getParent(path)) {
-            List<FileEntry> files = catalog.listIngestedFiles(path);
-            List<String> policies = files.stream()
-                    .map(file -> file.getTable().getPolicy())
-                    .distinct()
-                    .toList();
-            if (policies.size() > 1) {
-                throw new InvalidInputException("The files below " + path + " have different policies; give --policy");
-            }
-            if (!policies.isEmpty()) {
-                if (files.stream().allMatch(FileEntry::getHasUnconfirmedPolicy)) {
-                    throw createRecoveryRefusal(path);
-                }
-                Policy policy = PolicyParser.parse(policies.getFirst());
-                return new InheritedPolicy(
-                        policy,
-                        path,
-                        files.stream()
-                                .collect(Collectors.toMap(
-                                        file -> getDataset(file.getPath(), policy),
-                                        file -> !file.getHasUnconfirmedPolicy(),
-                                        Boolean::logicalOr)));
-            }
-            if (!PARTITIONS.matcher(path).find()) {
-                break;
+        String widestRoot = PARTITIONS.matcher(directory).replaceFirst("");
+        List<FileEntry> files = widestRoot.length() > 1 ? catalog.listIngestedFiles(widestRoot) : List.of();
+        boolean hasNamedPartitions = false;
+        for (String text : listPolicies(files)) {
+            hasNamedPartitions |= checksColumns(PolicyParser.parse(text));
+        }
+        String root = hasNamedPartitions
+                ? widestRoot
+                : NUMBERED_PARTITIONS.matcher(directory).replaceFirst("");
+        // The cluster's root is no dataset, so a partition directly below it is one.
+        String path = root.length() > 1 ? root : directory;
+        return selectPolicy(
+                path, path.length() <= 1 || path.equals(widestRoot) ? files : catalog.listIngestedFiles(path));
+    }
+
+    private static InheritedPolicy selectPolicy(String directory, List<FileEntry> files) throws IOException {
+        List<String> policies = listPolicies(files);
+        if (policies.size() > 1) {
+            throw new InvalidInputException("The files below " + directory + " have different policies; give --policy");
+        }
+        Map<String, Boolean> isConfirmedByDataset = new HashMap<>();
+        Policy policy = policies.isEmpty() ? null : PolicyParser.parse(policies.getFirst());
+        for (FileEntry file : files) {
+            String dataset = getDataset(file.getPath(), Objects.requireNonNull(policy));
+            // Any analyst may rename a file, and its policy was given for the dataset in which it was ingested.
+            if (file.getFormerPathsCount() == 0
+                    || getDataset(file.getFormerPaths(0), policy).equals(dataset)) {
+                isConfirmedByDataset.merge(dataset, !file.getHasUnconfirmedPolicy(), Boolean::logicalOr);
             }
         }
-        throw new InvalidInputException(directory + " is in no dataset whose policy it could inherit; give --policy");
+        if (policy == null || isConfirmedByDataset.isEmpty()) {
+            throw new InvalidInputException(directory + " is in no dataset whose policy it could inherit"
+                    + (files.isEmpty() ? "" : ", since its files were moved there") + "; give --policy");
+        }
+        if (!isConfirmedByDataset.containsValue(true)) {
+            throw createRecoveryRefusal(directory);
+        }
+        return new InheritedPolicy(policy, directory, isConfirmedByDataset);
+    }
+
+    private static List<String> listPolicies(List<FileEntry> files) {
+        return files.stream()
+                .map(file -> file.getTable().getPolicy())
+                .distinct()
+                .toList();
     }
 
     /** Refuses a source that would start another dataset, or join one whose policy nobody has confirmed since a recovery. */
@@ -84,12 +102,15 @@ public record InheritedPolicy(Policy policy, String directory, Map<String, Boole
 
     /** A name such as {@code table=wards} may be another dataset, so it counts only if the policy checks a file's columns. */
     static String getDataset(String filePath, Policy policy) {
-        boolean checksColumns = policy.format() != Policy.Format.TEXT
-                && policy.hasHeader()
-                && !policy.listRequiredColumns().isEmpty();
-        return (checksColumns ? PARTITIONS : NUMBERED_PARTITIONS)
+        return (checksColumns(policy) ? PARTITIONS : NUMBERED_PARTITIONS)
                 .matcher(getParent(filePath))
                 .replaceFirst("");
+    }
+
+    private static boolean checksColumns(Policy policy) {
+        return policy.format() != Policy.Format.TEXT
+                && policy.hasHeader()
+                && !policy.listRequiredColumns().isEmpty();
     }
 
     private static String getParent(String path) {

@@ -80,6 +80,13 @@ public record Source(
         boolean correctsEncoding = policy != null
                 && file.getConversion() != Conversion.CONVERSION_TRANSCODED
                 && SourceList.isStoredUnchanged(policy.encoding());
+        if (policy != null
+                && !correctsEncoding
+                && !policy.encoding()
+                        .equals(PolicyParser.parse(file.getTable().getPolicy()).encoding())) {
+            throw new InvalidInputException(file.getPath() + " must be converted again for the encoding "
+                    + policy.encoding() + "; run 'cordon ingest --replace' with this policy");
+        }
         Policy effectivePolicy =
                 policy == null ? PolicyParser.parse(file.getTable().getPolicy()) : policy;
         return openStoredFile(

@@ -124,10 +124,13 @@ final class WorkerPasses implements FilePasses {
                                 file -> createRequest(file)
                                         .setEarlierVersion(round.getEarlierVersion(
                                                 file.source().path()))
+                                        .setKeptVersion(round.keptVersions()
+                                                .getVersion(file.source().path()))
                                         .build()))
                         .setSanitize(SanitizeStep.newBuilder()
                                 .setDictionaryVersion(round.dictionaryVersion())
                                 .setDictionaryIndexHash(round.dictionaryIndexHash())
+                                .addAllAllowedWords(round.keptVersions().allowedWords())
                                 .setUsesAllWorkers(sumLengths(batch) > Math.max(MIN_SPREAD_BYTES, shareBytes * 3 / 2))),
                 (_, result) -> {
                     round.summary().addCounts(result.getLabelCounts());

@@ -15,6 +15,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,16 @@ class ExternalSourcesTest {
                     InputStream expected = TypedTableStream.open(
                             FileInput.open(Files.write(directory.resolve("copy"), parquet)), policy)) {
                 assertThat(table.readAllBytes()).isNotEmpty().isEqualTo(expected.readAllBytes());
+            }
+            try (FSDataOutputStream output = hdfs.getFileSystem().create(new Path("/in/open"))) {
+                for (int syncCount = 0; syncCount < 2; syncCount++) {
+                    output.write(parquet);
+                    output.hsync();
+                }
+                SourceLocation open =
+                        sources.listFiles(new Path(hdfs.getURI() + "/in/open")).getFiles(0);
+                assertThatThrownBy(sources.createSource(policy, open, "/open")::readSchema)
+                        .hasMessageContaining("open for writing");
             }
             assertThatThrownBy(() -> sources.listFiles(new Path(hdfs.getURI() + "/in/../input")))
                     .hasMessageContaining("read-roots.txt");

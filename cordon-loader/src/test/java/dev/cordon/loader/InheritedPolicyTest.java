@@ -39,7 +39,7 @@ class InheritedPolicyTest {
         "/data/wards/a.csv, /data/wards, b.csv, /data/wards",
         "/data/wards/a.csv, /data/wards/day=2, b.csv, /data/wards",
         "/data/wards/year=1/day=1/a.csv, /data/wards/year=2/day=1, b.csv, /data/wards",
-        "/data/wards/2027/01/a.csv, /data/wards/2027/02, b.csv, /data/wards/2027",
+        "/data/wards/2027/01/a.csv, /data/wards/2027/02, b.csv, /data/wards",
         "/data/wards/east/a.csv, /data/wards, east/b.csv, /data/wards"
     })
     void aFileInheritsWithinItsDataset(String existingPath, String directory, String name, String expectedDirectory)

@@ -267,6 +267,16 @@ public final class CatalogClient {
         return selectFiles(listStatus(path, true, true));
     }
 
+    /** One ingested file of each kind at or below {@code path}, as {@code ListStatusRequest.lists_tables} defines it. */
+    public List<FileEntry> listTables(String path) throws IOException {
+        ListStatusRequest request = ListStatusRequest.newBuilder()
+                .setPath(path)
+                .setListsTables(true)
+                .build();
+        return selectFiles(call(
+                stub -> collectStatuses(stub.withDeadlineAfter(STREAM_TIMEOUT).listStatus(request))));
+    }
+
     /** Those of the paths that are files, with their tables. A long list is not read from one state of the catalog. */
     public Map<String, FileEntry> findFiles(List<String> paths, boolean includeBlocks) throws IOException {
         return findFiles(

@@ -2,8 +2,10 @@ package dev.cordon.storage;
 
 import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The dictionary's files in the catalog. Workers index only the merged file and the added segments, so their work
@@ -15,11 +17,14 @@ public final class DictionaryPaths {
     /** Holds a directory for each ingested content hash, and in it that content's segments, each named by its hash. */
     public static final String CONTENTS = ROOT + "/contents";
 
-    /** As {@link #CONTENTS}, for the superseded segments that a backup names. Only a purge of their content erases them. */
+    /** As {@link #CONTENTS}, for the superseded segments, which a recovered catalog may name. Only a purge of their content erases them. */
     private static final String RETAINED_CONTENTS = ROOT + "/retained/contents";
 
     /** The state from before an upgrade, which a backup for a downgrade names. A purge of any ingested file erases it. */
     public static final String RETAINED_STATE = ROOT + "/retained/state";
+
+    /** An empty file, which is replaced whenever a purge takes entries from the dictionary. */
+    public static final String LAST_PURGE = ROOT + "/last-purge";
 
     /** Holds the paths below, so that one listing is a consistent state. */
     public static final String STATE = ROOT + "/state";
@@ -104,6 +109,11 @@ public final class DictionaryPaths {
         return Hashing.sha256()
                 .hashUnencodedChars(selectIndexedPaths(statePaths) + "" + listAllowedWords(statePaths))
                 .toString();
+    }
+
+    /** The file version that a result of {@link #computeVersion} names. */
+    public static long parseFileVersion(String version) {
+        return Objects.requireNonNullElse(Longs.tryParse(version.split("-", -1)[0]), 0L);
     }
 
     /** The name of the newest segment or revision: an addition changes the version, and a merge does not. */

@@ -375,6 +375,9 @@ public final class Catalog {
     /** Each element is built when it is read, which needs no lock. */
     public List<PathStatus> listStatus(ListStatusRequest request) {
         running.validateReader(request.getJobId());
+        if (request.getListsTables()) {
+            return namespace.listTables(request.getPath());
+        }
         List<Supplier<PathStatus>> statuses = new ArrayList<>(namespace.listStatus(
                 request.getPath(),
                 request.getRecursive(),

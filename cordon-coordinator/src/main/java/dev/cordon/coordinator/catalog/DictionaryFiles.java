@@ -150,8 +150,28 @@ record DictionaryFiles(Namespace namespace) {
         }
         if (segmentCount > 0) {
             fenceMerges(timeMillis);
+            recordPurge(timeMillis);
         }
         return segmentCount;
+    }
+
+    /** The new version makes a running command start over, which may otherwise use the smaller dictionary unawares. */
+    private void recordPurge(long timeMillis) {
+        if (namespace.keepsFieldsWithheld()) {
+            replaceMarker(DictionaryPaths.LAST_PURGE, DictionaryPaths.LAST_PURGE, timeMillis, "");
+            addRevision(timeMillis, "");
+        }
+    }
+
+    /** Has the workers search those of {@code files} that are released with the blocks of an earlier dictionary. */
+    void searchOutdatedFiles(List<FileEntry> files, long timeMillis, String user) {
+        String version = computeVersion();
+        if (files.stream()
+                .anyMatch(file -> file.hasTable()
+                        && !file.getHeld()
+                        && !file.getTable().getDictionaryVersion().equals(version))) {
+            addRevision(timeMillis, user);
+        }
     }
 
     void applyChange(ChangeDictionary request, long timeMillis, String user) {
@@ -192,6 +212,10 @@ record DictionaryFiles(Namespace namespace) {
             replaceMarker(
                     DictionaryPaths.THIRD_RELEASE_COMPLETE, DictionaryPaths.THIRD_RELEASE_COMPLETE, timeMillis, user);
         }
+        addRevision(timeMillis, user);
+    }
+
+    private void addRevision(long timeMillis, String user) {
         String revisionName = DictionaryPaths.formatSegmentName(namespace.getLastVersion() + 1, "");
         replaceMarker(DictionaryPaths.REVISION, DictionaryPaths.REVISION + "/" + revisionName, timeMillis, user);
     }
@@ -245,6 +269,9 @@ record DictionaryFiles(Namespace namespace) {
     /** A restored catalog can name a merged file, and segments, that a later merge or purge has erased. */
     void rebuildState(RebuildDictionary request, long timeMillis) {
         request.getLostSegmentPathsList().forEach(path -> eraseSubtree(path, timeMillis));
+        if (request.getLostSegmentPathsCount() > 0) {
+            recordPurge(timeMillis);
+        }
         List.of(MERGED, ADDED, REMOVED).forEach(path -> eraseSubtree(path, timeMillis));
         namespace
                 .streamCurrentFiles(DictionaryPaths.CONTENTS)
@@ -273,8 +300,15 @@ record DictionaryFiles(Namespace namespace) {
 
     /** Gives a file that the latest backup may name a second path, so that its blobs outlive its removal. */
     private void retainForBackup(FileVersion file, String directory, long timeMillis) {
-        if (file.getVersion()
-                        <= namespace.getRecoverySettings().getLatestBackup().getLastVersion()
+        // A coordinator that has missed this change may name a segment too, and its lag may not be recorded yet.
+        boolean isSegment =
+                namespace.keepsFieldsWithheld() && DictionaryPaths.isIn(DictionaryPaths.CONTENTS, file.getPath());
+        if ((isSegment
+                        || file.getVersion()
+                                <= namespace
+                                        .getRecoverySettings()
+                                        .getLatestBackup()
+                                        .getLastVersion())
                 && !file.getBlocks().isEmpty()
                 && namespace.findNode(getLinkPath(file, directory)) == null) {
             linkSegment(file, directory, timeMillis);

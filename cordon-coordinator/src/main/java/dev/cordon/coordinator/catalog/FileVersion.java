@@ -153,12 +153,17 @@ final class FileVersion implements PathNode {
     void setHeld(boolean held) {
         metadata = metadata.toBuilder()
                 .setHeld(held)
+                .clearIsUnsent()
                 .setHasUnconfirmedPolicy(held && metadata.getHasUnconfirmedPolicy())
                 .build();
     }
 
     void markPolicyUnconfirmed() {
-        metadata = metadata.toBuilder().setHasUnconfirmedPolicy(true).build();
+        // A lost change may have released it.
+        metadata = metadata.toBuilder()
+                .setHasUnconfirmedPolicy(true)
+                .clearIsUnsent()
+                .build();
     }
 
     /** As {@link #getBlocks}, with each remainder in place of its withdrawn block. */
@@ -179,7 +184,7 @@ final class FileVersion implements PathNode {
     }
 
     /** No withdrawn column returns, whatever the order in which concurrent searches report. */
-    void withdrawBlocks(Collection<WithdrawnBlock> withdrawals) {
+    void withdrawBlocks(Collection<WithdrawnBlock> withdrawals, long lastVersion) {
         Set<String> withdrawnIds = new LinkedHashSet<>(metadata.getWithdrawnIdsList());
         Map<String, BlockRemainder> remainders = new TreeMap<>(metadata.getRemaindersByWithdrawnIdMap());
         for (WithdrawnBlock withdrawal : withdrawals) {
@@ -195,6 +200,8 @@ final class FileVersion implements PathNode {
             }
         }
         metadata = metadata.toBuilder()
+                .setFirstWithdrawalVersion(
+                        metadata.getWithdrawnIdsCount() == 0 ? lastVersion : metadata.getFirstWithdrawalVersion())
                 .clearWithdrawnIds()
                 .addAllWithdrawnIds(withdrawnIds)
                 .clearRemaindersByWithdrawnId()

@@ -100,6 +100,11 @@ final class Namespace {
         return formatVersion >= 8;
     }
 
+    /** Whether the dictionary records a loss of entries, and the release of an outdated file starts a search. */
+    boolean keepsFieldsWithheld() {
+        return formatVersion >= 8;
+    }
+
     long getWallMillis() {
         return wallMillis;
     }
@@ -278,6 +283,24 @@ final class Namespace {
                 .map(FileVersion.class::cast);
     }
 
+    /** As {@code ListStatusRequest.lists_tables}. */
+    List<PathStatus> listTables(String path) {
+        Set<List<Object>> kinds = new HashSet<>();
+        return streamCurrentFiles(path)
+                .map(FileVersion::getMetadata)
+                .filter(file -> file.hasTable()
+                        && kinds.add(List.of(
+                                getParent(file.getPath()),
+                                file.getFormerPathsList().stream()
+                                        .map(CatalogPaths::getParent)
+                                        .toList(),
+                                file.getTable(),
+                                file.getHasUnconfirmedPolicy(),
+                                file.getHasRelabeledPolicy())))
+                .map(file -> PathStatus.newBuilder().setEntry(file).build())
+                .toList();
+    }
+
     /** Current and retired versions at or below {@code path}. */
     List<FileVersion> listVersions(String path) {
         return Stream.concat(
@@ -436,7 +459,7 @@ final class Namespace {
                 Multimaps.index(request.getBlocksList(), WithdrawnBlock::getFileVersion);
         for (FileVersion file : listVersions(ROOT)) {
             if (blocksByVersion.containsKey(file.getVersion())) {
-                file.withdrawBlocks(blocksByVersion.get(file.getVersion()));
+                file.withdrawBlocks(blocksByVersion.get(file.getVersion()), keepsFieldsWithheld() ? lastVersion : 0);
                 changedFiles.add(file);
             }
         }

@@ -78,6 +78,7 @@ record Publisher(Namespace namespace, BlockIndex blockIndex) {
                 .filter(segment -> namespace.findNode(segment.getPath()) == null)
                 .toList();
         witnessedSegments.forEach(this::validateWitnessedSegment);
+        validateDeletions(request, filePaths);
         obstacles.forEach(path -> namespace.removeSubtree(path, Set.of(), timeMillis));
         addedFiles.forEach(file -> describeHold(file, result));
         if (!replacedDirectory.isEmpty()) {
@@ -98,6 +99,9 @@ record Publisher(Namespace namespace, BlockIndex blockIndex) {
                         new RecoveryHolds(namespace).inheritMark(inheritAttributes(file, request)), timeMillis, user);
             }
         }
+        if (namespace.keepsFieldsWithheld() && !request.getDictionaryVersion().isEmpty()) {
+            dictionary.searchOutdatedFiles(addedFiles, timeMillis, user);
+        }
         witnessedSegments.forEach(segment -> dictionary.addSegment(segment, timeMillis, user));
         if (request.getSupersededSegmentPathsCount() > 0) {
             dictionary.removeSupersededSegments(request.getSupersededSegmentPathsList(), addedFiles, timeMillis, user);
@@ -112,6 +116,26 @@ record Publisher(Namespace namespace, BlockIndex blockIndex) {
                 throw reject(Status.FAILED_PRECONDITION, "%s is in a purged recovery directory", file.getPath());
             }
         }
+    }
+
+    private void validateDeletions(Publish request, Set<String> publishedPaths) {
+        if (!request.hasExpectedDeletions()) {
+            return;
+        }
+        Set<String> expectedPaths = Set.copyOf(request.getExpectedDeletions().getPathsList());
+        namespace
+                .streamCurrentFiles(request.getReplacedDirectory())
+                .map(FileVersion::getPath)
+                .forEach(path -> {
+                    if (!publishedPaths.contains(path)
+                            && !request.containsExpectedVersions(path)
+                            && !expectedPaths.contains(path)) {
+                        throw reject(
+                                Status.ABORTED,
+                                "another command added %s, which --prune would delete; repeat this one",
+                                path);
+                    }
+                });
     }
 
     private void validateWitnessedSegment(FileEntry segment) {

@@ -54,12 +54,14 @@ public final class Labeler {
     private final boolean[] isWithheld;
     private final @Nullable WithholdingReason[] reasons;
     private final int minimumWeight;
+    private final long[] keptPositions;
     private final RecordLabels.Builder result = RecordLabels.newBuilder();
     private Subject subject = Subject.NONE;
 
     private record Match(int columnIndex, String words) {}
 
-    private Labeler(Records records, Dictionary dictionary) {
+    private Labeler(Records records, Dictionary dictionary, long[] keptPositions) {
+        this.keptPositions = keptPositions;
         schema = records.schema();
         matcher = new ValueMatcher(dictionary);
         labels = new LabelReader(records);
@@ -79,7 +81,13 @@ public final class Labeler {
 
     /** @throws InvalidInputException when a record shows that the file cannot be labeled */
     public static RecordLabels labelRecords(Records records, Dictionary dictionary) throws InvalidInputException {
-        Labeler labeler = new Labeler(records, dictionary);
+        return labelRecords(records, dictionary, new long[0]);
+    }
+
+    /** Also withholds the {@link KeptFields#listPositions keptPositions}. */
+    public static RecordLabels labelRecords(Records records, Dictionary dictionary, long[] keptPositions)
+            throws InvalidInputException {
+        Labeler labeler = new Labeler(records, dictionary, keptPositions);
         int preambleBytes = records.skipPreamble(records.createParser());
         if (preambleBytes > 0) {
             labeler.addExcludedRecord(preambleBytes, Exclusion.HEADER);
@@ -113,6 +121,9 @@ public final class Labeler {
         }
         if (labels.getHasEmptyDecimal()) {
             table.setHasEmptyDecimal(true);
+        }
+        if (labels.getHasKeptFields()) {
+            table.setHasKeptFields(true);
         }
     }
 
@@ -152,6 +163,10 @@ public final class Labeler {
             addExcludedRecord(length, Exclusion.TOTAL);
             return;
         }
+        if (isKept(KeptFields.WHOLE_RECORD)) {
+            addExcludedRecord(length, Exclusion.EARLIER_VERSION);
+            return;
+        }
         result.addLengths(length).addWeights(Math.max(weight, minimumWeight)).addHashes((int) Entries.mix(hash));
         result.addWithheldCounts(withheldCount);
         for (int index = 0; index < withheldCount; index++) {
@@ -176,8 +191,21 @@ public final class Labeler {
             isWithheld[index] = reason != null;
             reasons[index] =
                     reason == null && schema.isOutsideDomain(record, index) ? WithholdingReason.OUTSIDE_DOMAIN : reason;
+            if (reasons[index] == null && isKept(index)) {
+                reasons[index] = WithholdingReason.EARLIER_VERSION;
+                isWithheld[index] = true;
+            }
             nextVisibleIndex = reasons[index] == null ? index : nextVisibleIndex;
         }
+    }
+
+    private boolean isKept(int column) {
+        boolean isKept = keptPositions.length > 0
+                && Arrays.binarySearch(keptPositions, KeptFields.encodePosition(record, column)) >= 0;
+        if (isKept) {
+            result.setHasKeptFields(true);
+        }
+        return isKept;
     }
 
     /** A field below a list is searched whole, for a value that spans entries, and then by entry. */

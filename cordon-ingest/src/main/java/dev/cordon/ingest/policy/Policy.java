@@ -2,11 +2,13 @@ package dev.cordon.ingest.policy;
 
 import com.google.common.base.CaseFormat;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.protocol.files.ColumnClass;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -110,6 +112,37 @@ public record Policy(
         return result;
     }
 
+    /**
+     * The class that a field has from the paths above it that only a period in its name spells, as in a flattened export.
+     * Those can only tighten a class, so this is public if the policy lists the field itself, or none of them.
+     */
+    public ColumnClass getFlattenedClass(String path) {
+        String name = normalizeName(path);
+        ColumnClass result = ColumnClass.COLUMN_CLASS_PUBLIC;
+        for (String prefix : columns.containsKey(name) ? List.<String>of() : listPrefixes(name)) {
+            if (result != ColumnClass.COLUMN_CLASS_SENSITIVE
+                    && (columns.containsKey(prefix) || prefix.equals(labelColumn))) {
+                result = getColumnClass(prefix);
+            }
+        }
+        return result;
+    }
+
+    /** The paths above the normalized {@code path}, outermost first. */
+    public static List<String> listPrefixes(String path) {
+        List<String> prefixes = new ArrayList<>();
+        for (int end = path.indexOf('.', 1); end >= 0; end = path.indexOf('.', end + 1)) {
+            prefixes.add(path.substring(0, end));
+        }
+        return prefixes;
+    }
+
+    public static ColumnClass selectStricterClass(ColumnClass first, ColumnClass second) {
+        return first == ColumnClass.COLUMN_CLASS_PUBLIC || second == ColumnClass.COLUMN_CLASS_SENSITIVE
+                ? second
+                : first;
+    }
+
     /** Whether the policy lists one of a nested field's {@code paths}, and so lets the members within it leave. */
     public boolean releasesMembers(List<String> paths) {
         return getNestedClass(paths) != ColumnClass.COLUMN_CLASS_SENSITIVE
@@ -184,6 +217,17 @@ public record Policy(
                 || !nullMarkers.containsAll(corrected.nullMarkers)
                 || !Objects.equals(labelColumn, corrected.labelColumn)
                 || (subject != null && !subject.equals(corrected.subject));
+    }
+
+    /** Whether this withholds fields by a key other than the classes, which {@code other} lacks or narrows. */
+    public boolean hasRuleMissingFrom(Policy other) {
+        return !commonValues.containsAll(other.commonValues)
+                || !other.matchWords.containsAll(matchWords)
+                || !other.domains.keySet().containsAll(domains.keySet())
+                || !Lists.transform(other.patterns, Pattern::pattern)
+                        .containsAll(Lists.transform(patterns, Pattern::pattern))
+                || (labelColumn != null && !labelColumn.equals(other.labelColumn))
+                || (subject != null && !subject.equals(other.subject));
     }
 
     public String computeHash() {

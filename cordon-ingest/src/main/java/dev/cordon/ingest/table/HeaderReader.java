@@ -175,7 +175,12 @@ final class HeaderReader {
                 .setRecordType(header.type().toJson());
         header.verifyPolicy(policy);
         for (int index = 0; index < columns.size(); index++) {
-            table.getColumnsBuilder(index).setColumnClass(Schema.getTypedClass(policy, columns, index));
+            table.getColumnsBuilder(index)
+                    .setColumnClass(Schema.getTypedClass(
+                            columns,
+                            index,
+                            column -> Policy.selectStricterClass(
+                                    policy.getNestedClass(column.paths()), policy.getFlattenedClass(column.name()))));
         }
         return new Header(new Schema(table.build(), policy), header.end());
     }
@@ -208,7 +213,8 @@ final class HeaderReader {
             }
             table.addColumns(TableColumn.newBuilder()
                     .setName(name)
-                    .setColumnClass(policy.getColumnClass(name))
+                    .setColumnClass(
+                            Policy.selectStricterClass(policy.getColumnClass(name), policy.getFlattenedClass(name)))
                     .setHoldsLabels(Policy.normalizeName(name).equals(policy.labelColumn())));
         }
         return table;

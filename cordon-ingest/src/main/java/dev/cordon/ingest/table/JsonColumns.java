@@ -14,10 +14,12 @@ import dev.cordon.protocol.files.TableColumn;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,6 +39,9 @@ public final class JsonColumns {
     private final Policy policy;
     private final Member sample = new Member("");
     private final List<TableColumn> columns = new ArrayList<>();
+    /** The normalized paths of the policy's columns, and of the members above them. */
+    private final Set<String> boundPaths = new HashSet<>();
+
     private Set<String> labeledPaths = Set.of();
 
     /** @param children by normalized name */
@@ -156,10 +161,12 @@ public final class JsonColumns {
             List<String> names = findNames(sample, path);
             Member member = root;
             Member sampled = sample;
+            StringJoiner boundPath = new StringJoiner(".");
             for (String name :
                     names != null ? names : Splitter.on('.').limit(MAX_DEPTH).split(path)) {
                 sampled = sampled.children().getOrDefault(name, new Member(name));
                 member = member.addChild(sampled.name());
+                boundPaths.add(boundPath.add(name).toString());
             }
         }
         addColumns(root, sample, List.of());
@@ -207,7 +214,7 @@ public final class JsonColumns {
     /** Returns whether a value within {@code parent} may leave. */
     private boolean addColumns(Member parent, Member sampled, List<String> parentPaths) throws InvalidInputException {
         if (parentPaths.isEmpty()) {
-            addSampledMembers(parent, sampled, _ -> true);
+            addSampledMembers(parent, sampled, name -> !boundPaths.contains(Policy.normalizeName(name)));
         } else if (policy.releasesMembers(parentPaths)) {
             Set<String> listedNames = Set.copyOf(parent.children().keySet());
             // A name with a period may spell a path below a listed member.
@@ -230,7 +237,8 @@ public final class JsonColumns {
             TableColumn.Builder column = TableColumn.newBuilder()
                     .setName(path)
                     .setDepth(parentPaths.size())
-                    .setColumnClass(policy.getMemberClass(paths))
+                    .setColumnClass(
+                            Policy.selectStricterClass(policy.getMemberClass(paths), policy.getFlattenedClass(path)))
                     .setHoldsLabels(Policy.normalizeName(path).equals(policy.labelColumn()));
             columns.add(column.build());
             if (!member.children().isEmpty()) {

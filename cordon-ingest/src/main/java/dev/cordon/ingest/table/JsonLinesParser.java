@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,6 +41,12 @@ final class JsonLinesParser extends LineParser {
 
     private final BitSet classifiesMembers = new BitSet();
     private final int[] sampledMembers;
+    /** The label and the subject columns, if their paths have a period and so can be spelled in several ways. */
+    private final int[] dottedKeys;
+    /** The columns without members whose paths are above one of {@link #dottedKeys}. */
+    private final BitSet keyParents = new BitSet();
+
+    private boolean mayRespellKey;
     /** For each column, the last object that had it. */
     private final long[] objectSerials;
 
@@ -97,6 +104,15 @@ final class JsonLinesParser extends LineParser {
             childrenByName.add(children);
         }
         labelColumn = schema.getLabelColumn();
+        dottedKeys = IntStream.of(labelColumn, schema.getSubjectColumn())
+                .filter(key -> key >= 0 && schema.getColumn(key).name().contains("."))
+                .toArray();
+        for (int column = 0; dottedKeys.length > 0 && column < memberNames.length; column++) {
+            keyParents.set(
+                    column,
+                    !schema.enclosesSubjectOrLabel(column)
+                            && leadsToKey(schema.getColumn(column).name()));
+        }
     }
 
     @Override
@@ -132,7 +148,11 @@ final class JsonLinesParser extends LineParser {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 return false;
             }
+            mayRespellKey = false;
             parseObject(parser, -1, false);
+            if (mayRespellKey) {
+                readKeySpellings();
+            }
             for (int column = repeatedTokens.findColumn(0);
                     column < shapes.length;
                     column = repeatedTokens.findColumn(column + 1)) {
@@ -166,7 +186,16 @@ final class JsonLinesParser extends LineParser {
         while (parser.nextToken() == JsonToken.FIELD_NAME) {
             String name = parser.currentName();
             int column = findChild(parent, name);
-            if (column >= 0 ? objectSerials[column] == serial : isDamagedName(parent, name)) {
+            boolean leadsToKey = column >= 0
+                    ? keyParents.get(column)
+                    : dottedKeys.length > 0
+                            && leadsToKey(
+                                    (parent < 0 ? "" : schema.getColumn(parent).name() + ".")
+                                            + Policy.normalizeName(name));
+            mayRespellKey |= leadsToKey;
+            if (column < 0 && leadsToKey) {
+                isStorable &= !isDamagedName(parent, name);
+            } else if (column >= 0 ? objectSerials[column] == serial : isDamagedName(parent, name)) {
                 throw new JsonParseException(parser, "A member's name is repeated or damaged");
             }
             parser.nextToken();
@@ -183,6 +212,24 @@ final class JsonLinesParser extends LineParser {
                 setToken(column, prefix + parseStructure(parser, column, isRepeated), isRepeated);
             } else {
                 parseValue(parser, column, prefix, isRepeated);
+            }
+        }
+    }
+
+    private boolean leadsToKey(String path) {
+        return Arrays.stream(dottedKeys)
+                .anyMatch(
+                        key -> PathSpellings.leadsTo(path, schema.getColumn(key).name()));
+    }
+
+    /** Every spelling of the label's path is a label, and every spelling of the subject's a subject. */
+    private void readKeySpellings() throws IOException {
+        for (int key : dottedKeys) {
+            Set<String> values =
+                    PathSpellings.listValues(line, schema.getColumn(key).name());
+            if (!values.isEmpty()) {
+                nestedValues.removeColumn(key);
+                nestedValues.openTexts(key).addAll(values);
             }
         }
     }
@@ -219,6 +266,7 @@ final class JsonLinesParser extends LineParser {
             }
             return hasOnlyObjects ? "[" + length : "[";
         }
+        mayRespellKey |= parser.currentToken() == JsonToken.VALUE_STRING && schema.enclosesSubjectOrLabel(column);
         addLabeledValues(column, readScalars(parser, column));
         return parser.currentToken() == JsonToken.VALUE_NULL ? "null" : "?";
     }

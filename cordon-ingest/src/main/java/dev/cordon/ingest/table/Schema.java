@@ -1,8 +1,8 @@
 package dev.cordon.ingest.table;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hashing;
 import dev.cordon.format.FieldBytes;
 import dev.cordon.format.RecordLayout;
@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,7 +46,7 @@ public final class Schema {
     private final RecordLayout layout;
     private final @Nullable RecordType recordType;
     /** The columns at and below each dotted path of {@link #recordType}. */
-    private final ListMultimap<String, Integer> indexesByPath = ArrayListMultimap.create();
+    private final SetMultimap<String, Integer> indexesByPath = LinkedHashMultimap.create();
 
     /** For each column, its name and those of the columns above it, outermost first and as the table spells them. */
     private final List<List<String>> pathsByColumn = new ArrayList<>();
@@ -135,11 +136,19 @@ public final class Schema {
             for (String path : paths) {
                 indexesByPath.put(path, index);
             }
-            // The class comes from the policy, which is what the catalog shows an auditor.
+            // The class comes from the policy, which is what the catalog shows an auditor. A binding only tightens it.
             columns[index] = new Column(
                     name,
-                    recordType == null ? getMemberClass(index) : getTypedClass(policy, recordType.getColumns(), index),
-                    paths.stream().anyMatch(policy.matchWords()::contains),
+                    Policy.selectStricterClass(
+                            column.getColumnClass(),
+                            recordType == null
+                                    ? getMemberClass(index)
+                                    : getTypedClass(
+                                            recordType.getColumns(),
+                                            index,
+                                            typed -> policy.getNestedClass(typed.paths()))),
+                    Stream.concat(paths.stream(), Policy.listPrefixes(name).stream())
+                            .anyMatch(policy.matchWords()::contains),
                     paths.stream().anyMatch(policy.commonValues()::contains),
                     Hashing.farmHashFingerprint64()
                             .hashUnencodedChars(name + namesHash)
@@ -149,6 +158,7 @@ public final class Schema {
             indexBySimpleName.putIfAbsent(simplifyName(name), index);
         }
         indexBySimpleName.remove("");
+        addFlattenedPaths();
         labelColumn = policy.labelColumn() == null ? -1 : findColumn(policy.labelColumn());
         subjectColumn = policy.subject() == null ? -1 : findColumn(policy.subject());
         nullMarkers = policy.nullMarkers().stream()
@@ -156,19 +166,36 @@ public final class Schema {
                 .toArray(byte[][]::new);
     }
 
+    /** A label covers every spelling of its path: the columns whose names start with it, and the JSON value that may hold it. */
+    private void addFlattenedPaths() {
+        for (int index = 0; index < columns.length; index++) {
+            for (String prefix : Policy.listPrefixes(columns[index].name())) {
+                if (indexesByPath.containsKey(prefix)) {
+                    indexesByPath.put(prefix, index);
+                }
+                if (policy.format() == Policy.Format.JSONL
+                        && indexByName.get(prefix) instanceof Integer outer
+                        && !isStructure(outer)) {
+                    indexesByPath.put(columns[index].name(), outer);
+                }
+            }
+        }
+    }
+
     public static Schema parse(Table table) throws InvalidInputException {
         return new Schema(table, PolicyParser.parse(table.getPolicy()));
     }
 
     /** Lengths and nulls are sensitive unless a value below them may leave. */
-    static ColumnClass getTypedClass(Policy policy, List<RecordType.Column> typedColumns, int index) {
+    static ColumnClass getTypedClass(
+            List<RecordType.Column> typedColumns, int index, Function<RecordType.Column, ColumnClass> getValueClass) {
         RecordType.Column column = typedColumns.get(index);
         if (!column.isStructure()) {
-            return policy.getNestedClass(column.paths());
+            return getValueClass.apply(column);
         }
         return getStructureClass(typedColumns.subList(index, column.endIndex()).stream()
-                .anyMatch(below -> !below.isStructure()
-                        && policy.getNestedClass(below.paths()) != ColumnClass.COLUMN_CLASS_SENSITIVE));
+                .anyMatch(below ->
+                        !below.isStructure() && getValueClass.apply(below) != ColumnClass.COLUMN_CLASS_SENSITIVE));
     }
 
     static ColumnClass getStructureClass(boolean hasVisibleValue) {
@@ -371,7 +398,7 @@ public final class Schema {
         return Stream.of(label.split(isList ? "[;,\"]" : ";", -1))
                 .filter(name -> !name.isBlank())
                 .map(name ->
-                        name.strip().equals("*") ? List.<Integer>of() : indexesByPath.get(Policy.normalizeName(name)))
+                        name.strip().equals("*") ? Set.<Integer>of() : indexesByPath.get(Policy.normalizeName(name)))
                 .flatMapToInt(indexes ->
                         indexes.isEmpty() ? IntStream.of(-1) : indexes.stream().mapToInt(Integer::intValue));
     }

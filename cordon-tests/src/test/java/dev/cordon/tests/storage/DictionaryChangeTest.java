@@ -337,7 +337,7 @@ class DictionaryChangeTest {
             Ingester.Options options =
                     new Ingester.Options(false, false, "", ingester.findInheritedPolicy("/pruned/day=2"));
             assertThatThrownBy(() -> ingester.ingestFiles(sources, options))
-                    .hasMessageContaining("deleted or renamed the files below /pruned/day=2");
+                    .hasMessageContaining("changed the policy of the files below /pruned");
         }
 
         assertThat(cluster.catalog.listFilePaths("/pruned")).containsExactly("/pruned/day=1/a");

@@ -2,6 +2,7 @@ package dev.cordon.trusted.ingest;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.Longs;
 import dev.cordon.format.BlockLimits;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.block.LabeledRecords;
@@ -74,7 +75,9 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
     @Override
     public StreamObserver<RecordBatch> labelRecords(StreamObserver<RecordLabels> response) {
         return new BatchReceiver<>(
-                response, (header, records) -> writer.labelRecords(records, header.getDictionaryIndexHash()));
+                response,
+                (header, records) -> writer.labelRecords(
+                        records, header.getDictionaryIndexHash(), Longs.toArray(header.getKeptPositionsList())));
     }
 
     @Override

@@ -54,9 +54,10 @@ final class LocalBlockWriter implements BlockWriter {
     }
 
     @Override
-    public RecordLabels labelRecords(Records records, String dictionaryIndexHash) throws IOException {
+    public RecordLabels labelRecords(Records records, String dictionaryIndexHash, long[] keptPositions)
+            throws IOException {
         Dictionary current = dictionary.getDictionary(dictionaryIndexHash);
-        return computeOnCore(() -> Labeler.labelRecords(records, current));
+        return computeOnCore(() -> Labeler.labelRecords(records, current, keptPositions));
     }
 
     @Override

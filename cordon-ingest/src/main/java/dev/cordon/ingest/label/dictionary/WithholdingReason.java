@@ -8,7 +8,8 @@ public enum WithholdingReason {
     DICTIONARY,
     PATTERN,
     UNDECODABLE,
-    OUTSIDE_DOMAIN;
+    OUTSIDE_DOMAIN,
+    EARLIER_VERSION;
 
     private static final int ORDINAL_BITS = 3;
 

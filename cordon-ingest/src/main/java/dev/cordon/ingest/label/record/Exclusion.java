@@ -11,7 +11,8 @@ public enum Exclusion {
     WHOLLY_LABELED("labeled '*' or with an unknown column"),
     UNUSUAL_SHAPE("with an unusually quoted withheld field"),
     IRREGULAR_JSON("with whitespace around the object, or half a surrogate pair"),
-    TOTAL("a total row");
+    TOTAL("a total row"),
+    EARLIER_VERSION("left out of the replaced version");
 
     private final String description;
 

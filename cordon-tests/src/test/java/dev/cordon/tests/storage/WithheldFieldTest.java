@@ -1,0 +1,276 @@
+package dev.cordon.tests.storage;
+
+import static dev.cordon.tests.storage.DictionaryChangeTest.createSource;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cordon.ingest.block.OriginalBlock;
+import dev.cordon.ingest.policy.PolicyParser;
+import dev.cordon.loader.Ingester;
+import dev.cordon.loader.Source;
+import dev.cordon.loader.typed.FileInput;
+import dev.cordon.loader.typed.TypedTableStream;
+import dev.cordon.protocol.catalog.ChangeDictionary;
+import dev.cordon.protocol.files.BlockRemainder;
+import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.storage.DictionaryPaths;
+import dev.cordon.storage.PurgeReceipt;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.avro.Schema;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecordBuilder;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a dataset withholds stays withheld through purges, releases, renames, and later files and policies. */
+class WithheldFieldTest {
+    private static final String NAMES = "{format: csv, columns: {name: sensitive, ward: public}}";
+    private static final String NOTES =
+            "{format: csv, subject: mrn, columns: {mrn: sensitive, note: scan, day: public}}";
+
+    private static EmbeddedCluster cluster;
+    private static Ingester ingester;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        cluster = new EmbeddedCluster(directory, 1, 2);
+        ingester = DictionaryChangeTest.createIngester(cluster, "", () -> {});
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        ingester.close();
+        cluster.close();
+    }
+
+    private static void ingest(String path, String policy, String content) throws IOException {
+        ingest(createSource(path, policy, content), false);
+    }
+
+    private static void ingest(Source source, boolean hold) throws IOException {
+        ingester.ingestFiles(List.of(source), new Ingester.Options(hold, true, ""));
+    }
+
+    private static String formatNotes(int day, String... notes) {
+        StringBuilder table = new StringBuilder("mrn,note,day\n");
+        for (String note : notes) {
+            table.append("M")
+                    .append(note.hashCode() >>> 1)
+                    .append(',')
+                    .append(note)
+                    .append(',')
+                    .append(day)
+                    .append('\n');
+        }
+        return table.toString();
+    }
+
+    /** The rows of the first block whose second field is withheld or withdrawn, once the search has ended. */
+    private static int[] listWithheldRows(String path) throws IOException {
+        assertThat(Ingester.withdrawOutdatedBlocks(cluster.transport, Duration.ofMinutes(1))
+                        .getIsComplete())
+                .isTrue();
+        FileEntry file = cluster.catalog.getFile(path);
+        OriginalBlock block = OriginalBlock.open(cluster.storage.blobs().readBlob(file.getBlocks(0)));
+        return file.getRemaindersByWithdrawnIdMap().get(file.getBlocks(0).getSanitizedId())
+                                instanceof BlockRemainder remainder
+                        && remainder.getWithdrawnColumnsList().contains(1)
+                ? IntStream.range(0, block.getRowCount()).toArray()
+                : block.getSanitizedView().getWithheldRows(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Relabel", "Reload", "Release"})
+    void anErasedNameStaysWithheld(String command) throws IOException {
+        String name = "Tobiah " + command + "feather";
+        String notes = "/erased-notes/" + command;
+        ingest("/erased/" + command, NAMES, "name,ward\n" + name + ",x\n");
+        ingest(createSource(notes, NOTES, formatNotes(1, "routine visit", "met " + name)), command.equals("Release"));
+        cluster.catalog.purgePath("/erased/" + command);
+        ingest("/others/" + command, NAMES, "name,ward\nOther " + command + "son,x\n");
+        Ingester.erasePurgedEntries(cluster.transport);
+
+        // The second round follows no purge.
+        for (int day = 2; day < 4; day++) {
+            switch (command) {
+                case "Relabel" -> ingester.relabelFiles(notes, null);
+                case "Reload" -> ingest(notes, NOTES, formatNotes(day, "new visit", "met " + name, "routine visit"));
+                default -> ingester.releaseFiles(notes);
+            }
+            assertThat(listWithheldRows(notes)).containsExactly(1);
+        }
+    }
+
+    @Test
+    void anAllowedWordLeavesAfterAPurge() throws IOException {
+        ingest("/allowed/names", NAMES, "name,ward\nEnglish,x\n");
+        ingest("/allowed/erased", NAMES, "name,ward\nEdda Erased,x\n");
+        ingest("/allowed/notes", NOTES, formatNotes(1, "English", "Edda Erased speaks English"));
+        cluster.catalog.purgePath("/allowed/erased");
+        cluster.catalog.changeDictionary(ChangeDictionary.newBuilder().addAllowedWords("english"));
+
+        ingester.relabelFiles("/allowed/notes", null);
+
+        assertThat(listWithheldRows("/allowed/notes")).containsExactly(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Oswin Release, 2", "Oswin Purge, 2", "Oswin Reload, 2", "Oswin Relabel, 1"})
+    void onlyARelabelWithTheLabelReturnsAWithdrawnColumn(String name, int withheldCount) throws IOException {
+        String notes = "/withdrawn-notes/" + name;
+        ingest(notes, NOTES, formatNotes(1, "routine visit", "called " + name));
+        ingest("/withdrawn/" + name, NAMES, "name,ward\n" + name + ",x\n");
+        assertThat(listWithheldRows(notes)).hasSize(2);
+
+        if (name.endsWith("Release")) {
+            cluster.catalog.setHeld(notes, true);
+            ingester.releaseFiles(notes);
+        } else if (name.endsWith("Reload")) {
+            for (int day = 2; day < 4; day++) {
+                ingest(notes, NOTES, formatNotes(day, "routine visit", "called " + name, "visit on day " + day));
+                assertThat(listWithheldRows(notes)).hasSize(withheldCount);
+            }
+            ingester.relabelFiles(notes, null);
+            assertThat(listWithheldRows(notes)).containsExactly(1);
+            return;
+        } else {
+            if (name.endsWith("Purge")) {
+                cluster.catalog.purgePath("/withdrawn/" + name);
+            }
+            ingester.relabelFiles(notes, null);
+        }
+
+        assertThat(listWithheldRows(notes)).hasSize(withheldCount);
+    }
+
+    @Test
+    void aReleaseWithdrawsAWholeColumnOfABlockThatHasLeft() throws IOException {
+        ingest("/left/notes", NOTES, formatNotes(1, "routine visit", "called Hilda Heldover"));
+        cluster.catalog.setHeld("/left/notes", true);
+        ingest("/left/names", NAMES, "name,ward\nHilda Heldover,x\n");
+        listWithheldRows("/left/names");
+
+        ingester.releaseFiles("/left/notes");
+
+        assertThat(listWithheldRows("/left/notes")).containsExactly(0, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"day=2", "state=MA"})
+    void aMovedFileGivesNoPolicyToItsNewDataset(String partition) throws IOException {
+        String root = "/moved-" + partition.length();
+        ingest(root + "/visits/day=1/a.csv", NAMES, "name,ward\nMona Moved,x\n");
+        ingest(root + "/wards/a.csv", "{format: csv, default: public}", "ward,beds\nx,1\n");
+        cluster.catalog.makeDirectory(root + "/visits/" + partition);
+        cluster.catalog.renamePath(root + "/wards/a.csv", root + "/visits/" + partition + "/a.csv", false);
+        assertThatThrownBy(() -> ingester.findInheritedPolicy(root + "/visits/" + partition))
+                .hasMessageContaining("different policies");
+
+        cluster.catalog.deletePath(root + "/visits/day=1", true);
+        ingester.relabelFiles(root, null);
+        assertThatThrownBy(() -> ingester.findInheritedPolicy(root + "/visits/" + partition))
+                .hasMessageContaining("were moved there");
+
+        ingester.relabelFiles(root, PolicyParser.parse("{format: csv, default: public}"));
+        assertThat(ingester.findInheritedPolicy(root + "/visits/" + partition)
+                        .policy()
+                        .text())
+                .contains("public");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ward: sensitive}", "ward: scan}", "ward: public}, match_words: [name]"})
+    void anIngestDoesNotLoosenARelabeledPolicy(String tightening) throws IOException {
+        String dataset = "/tightened/table" + tightening.length();
+        String strict = NAMES.replace("ward: public}", tightening);
+        String content = "name,ward\nTina Tight,Yew Wing\n";
+        ingest(dataset + "/day=1/a.csv", NAMES, content);
+        ingester.relabelFiles(dataset, PolicyParser.parse(strict));
+        ingest(dataset + "/day=2/a.csv", strict, content);
+        cluster.catalog.deletePath(dataset + "/day=1", true);
+
+        for (String path : List.of("/day=2/a.csv", "/day=3/a.csv")) {
+            assertThatThrownBy(() -> ingest(dataset + path, NAMES + " # edited", content))
+                    .hasMessageContaining("withholds less");
+        }
+        ingest(dataset + "/beds.csv", "{format: csv, default: public}", "ward,beds,floor\nx,1,2\n");
+        ingester.relabelFiles(dataset + "/day=2", PolicyParser.parse(NAMES));
+        ingest(dataset + "/day=3/a.csv", NAMES, content);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'string','double'",
+                "'long','double','string'",
+                "'double',{'type':'enum','name':'E','symbols':['A']},'string'"
+            })
+    void aPolicyNamesAUnionsBranchByItsType(String branches, @TempDir Path directory) throws IOException {
+        ingest(createUnionSource("/unions/day=1/a", "'double','string'", directory), false);
+        ingest(createUnionSource("/unions/day=2/a", "'null','double','string'", directory), false);
+
+        assertThatThrownBy(() -> ingest(createUnionSource("/other-unions/a", branches, directory), false))
+                .hasMessageContaining("members of 'result' by position");
+    }
+
+    @Test
+    void aRelabelRefusesAnEncodingThatNeedsAnotherConversion() throws IOException {
+        ingest("/encoding/a.csv", NAMES, "name,ward\nEnna Coding,x\n");
+
+        assertThatThrownBy(() -> ingester.relabelFiles(
+                        "/encoding", PolicyParser.parse(NAMES.replace("csv,", "csv, encoding: gbk,"))))
+                .hasMessageContaining("cordon ingest --replace");
+    }
+
+    @Test
+    void aCorrectionKeepsTheBlobsOfItsSupersededSegmentWithoutABackup() throws IOException {
+        ingest("/corrected/a.csv", NAMES.replace("public", "sensitive"), "name,ward\nCora Rected,Elm Wing\n");
+        String directory = DictionaryPaths.getContentDirectory(
+                cluster.catalog.getFile("/corrected/a.csv").getContentHash());
+        FileEntry segment = cluster.catalog.listFiles(directory).getFirst();
+
+        ingester.relabelFiles("/corrected", PolicyParser.parse(NAMES));
+        PurgeReceipt.collectConfirmations(cluster.transport);
+
+        assertThat(cluster.catalog.listFilePaths(directory)).doesNotContain(segment.getPath());
+        assertThat(cluster.countReplicas(segment.getBlocks(0).getBlobId())).isEqualTo(2);
+    }
+
+    @Test
+    void aPruneDeletesNoFileThatWasAddedMeanwhile() throws IOException {
+        String content = "name,ward\nPia Pruned,x\n";
+        List<Source> sources = List.of(createSource("/pruned/day=1/a.csv", NAMES, content));
+        try (Ingester reload = DictionaryChangeTest.createIngester(
+                cluster, "sanitizing", () -> ingest("/pruned/day=2/a.csv", NAMES, content))) {
+            assertThatThrownBy(() -> reload.ingestFiles(sources, new Ingester.Options(false, true, "/pruned")))
+                    .hasMessageContaining("another command added /pruned/day=2/a.csv");
+        }
+
+        assertThat(cluster.catalog.listFilePaths("/pruned")).containsExactly("/pruned/day=2/a.csv");
+    }
+
+    private static Source createUnionSource(String path, String branches, Path directory) throws IOException {
+        Schema schema = new Schema.Parser()
+                .parse("{'type':'record','name':'R','fields':[{'name':'result','type':[%s]}]}"
+                        .formatted(branches)
+                        .replace('\'', '"'));
+        Path file = Files.createTempFile(directory, "", ".avro");
+        try (var writer = new DataFileWriter<>(new GenericDatumWriter<>(schema)).create(schema, file.toFile())) {
+            writer.append(new GenericRecordBuilder(schema).set("result", "text").build());
+        }
+        var policy = PolicyParser.parse("{format: avro, columns: {result.member0: public, result.member1: sensitive}}");
+        return new Source(path, path, 1, policy, UTF_8, () -> TypedTableStream.open(FileInput.open(file), policy));
+    }
+}
