@@ -23,6 +23,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [Stand-ins for records](record-stand-ins.md)
 - [ORC, Parquet groups, and library objects as map output](record-output.md)
 - [A Kerberos login that jobs do not share](kerberos-login.md)
+- [What stays withheld](kept-fields.md)
 - [The nightly cycle](nightly-cycle.md)
 - [Daily loads: the index, withdrawn columns, kept blocks and witnesses](daily-loads.md)
 
