@@ -174,7 +174,10 @@ final class IngestCommand implements Callable<Integer> {
                             .toList(),
                     bar);
             bar.close();
-            System.out.println("Ingested " + IngestOptions.describeFiles(result.ingested()) + (hold ? ", held" : ""));
+            long heldCount =
+                    result.ingested().stream().filter(FileEntry::getHeld).count();
+            System.out.println("Ingested " + IngestOptions.describeFiles(result.ingested())
+                    + (hold ? ", held" : heldCount > 0 ? ", %,d still held".formatted(heldCount) : ""));
         }
         return 0;
     }

@@ -1,5 +1,6 @@
 package dev.cordon.loader;
 
+import com.google.common.collect.Sets;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.policy.PolicyParser;
@@ -19,19 +20,25 @@ import java.util.Set;
 /** Compares an ingest's sanitized files with the published ones, and refuses those that would let more leave unawares. */
 final class DatasetCheck {
     private final InheritedPolicy.FileLister catalog;
+    /** The catalog itself refuses a change of these. */
+    private final List<InheritedPolicy> inherited;
+
     private final Map<String, Policy> policiesByText = new HashMap<>();
     private final Map<String, List<FileEntry>> tablesByDirectory = new HashMap<>();
     private final Map<List<Object>, Boolean> marksByDatasetAndTable = new HashMap<>();
     private final Map<String, PositionalFields> positionsByPolicyHash = new HashMap<>();
     private final Set<Table> comparedTables = new HashSet<>();
 
-    private DatasetCheck(InheritedPolicy.FileLister catalog) {
+    private DatasetCheck(InheritedPolicy.FileLister catalog, List<InheritedPolicy> inherited) {
+        this.inherited = inherited;
         this.catalog = catalog;
     }
 
     /** Returns {@code files}, each with the mark of a relabeled policy if its dataset has that. */
-    static List<FileEntry> verifyFiles(List<FileEntry> files, InheritedPolicy.FileLister catalog) throws IOException {
-        DatasetCheck check = new DatasetCheck(catalog);
+    static List<FileEntry> verifyFiles(
+            List<FileEntry> files, InheritedPolicy.FileLister catalog, List<InheritedPolicy> inherited)
+            throws IOException {
+        DatasetCheck check = new DatasetCheck(catalog, inherited);
         List<FileEntry> marked = new ArrayList<>();
         for (FileEntry file : files) {
             check.comparePositions(file);
@@ -62,26 +69,26 @@ final class DatasetCheck {
         positions.addTable(file.getPath(), table);
     }
 
-    /** Returns whether a relabel has set the policy of the same table in the file's dataset. */
+    /** Returns whether a relabel has tightened the policy of the same table in the file's dataset. */
     private boolean comparePolicies(FileEntry file) throws IOException {
         Policy policy = parsePolicy(file.getTable());
         String dataset = InheritedPolicy.getDataset(file.getPath(), policy);
-        List<Object> key = List.of(dataset, file.getTable());
+        // The cluster's root is no dataset.
+        String root = dataset.isEmpty() ? file.getPath() : dataset;
+        List<Object> key = List.of(root, file.getTable());
         if (marksByDatasetAndTable.get(key) instanceof Boolean isMarked) {
             return isMarked;
         }
-        Map<String, ColumnClass> classesByName = new HashMap<>();
-        file.getTable()
-                .getColumnsList()
-                .forEach(column -> classesByName.put(Policy.normalizeName(column.getName()), column.getColumnClass()));
+        boolean isInherited = inherited.stream()
+                .anyMatch(each -> each.isConfirmedByDataset().containsKey(dataset)
+                        && each.policy().text().equals(policy.text()));
         boolean isMarked = false;
-        for (FileEntry other : listTables(dataset.isEmpty() ? "/" : dataset)) {
+        for (FileEntry other : listTables(root)) {
             if (other.getHasRelabeledPolicy()
                     && InheritedPolicy.getDataset(other.getPath(), policy).equals(dataset)
-                    && hasMostColumns(classesByName.keySet(), other.getTable())) {
+                    && shareMostColumns(file.getTable(), other.getTable())) {
                 isMarked = true;
-                if (!other.getTable().getPolicyHash().equals(file.getTable().getPolicyHash())
-                        && withholdsMore(other.getTable(), classesByName, policy)) {
+                if (!isInherited && withholdsMore(other.getTable(), file.getTable())) {
                     throw new InvalidInputException(file.getPath() + ": the policy withholds less than the one that"
                             + " 'cordon relabel' gave " + other.getPath() + "; give that policy or none, or first run"
                             + " 'cordon relabel --policy' with this one");
@@ -93,23 +100,34 @@ final class DatasetCheck {
     }
 
     /** A directory may hold several tables, which class a column of one name differently. */
-    private static boolean hasMostColumns(Set<String> names, Table other) {
-        long commonCount = other.getColumnsList().stream()
-                .filter(column -> names.contains(Policy.normalizeName(column.getName())))
-                .count();
-        return 2 * commonCount > Math.min(names.size(), other.getColumnsCount());
+    private static boolean shareMostColumns(Table first, Table second) {
+        int commonCount = Sets.intersection(
+                        listClasses(first).keySet(), listClasses(second).keySet())
+                .size();
+        return 2 * commonCount > Math.min(first.getColumnsCount(), second.getColumnsCount());
     }
 
-    private boolean withholdsMore(Table relabeled, Map<String, ColumnClass> classesByName, Policy policy)
-            throws InvalidInputException {
-        for (TableColumn column : relabeled.getColumnsList()) {
-            if (classesByName.get(Policy.normalizeName(column.getName())) instanceof ColumnClass newClass
-                    && Policy.selectStricterClass(newClass, column.getColumnClass()) != newClass) {
+    /** Whether {@code first} withholds a field that {@code second} may let leave, by another policy. */
+    static boolean withholdsMore(Table first, Table second) throws InvalidInputException {
+        if (first.getPolicyHash().equals(second.getPolicyHash())) {
+            return false;
+        }
+        Map<String, ColumnClass> classesByName = listClasses(second);
+        for (TableColumn column : first.getColumnsList()) {
+            if (classesByName.get(Policy.normalizeName(column.getName())) instanceof ColumnClass other
+                    && Policy.selectStricterClass(other, column.getColumnClass()) != other) {
                 return true;
             }
         }
-        return classesByName.values().stream().anyMatch(newClass -> newClass != ColumnClass.COLUMN_CLASS_SENSITIVE)
-                && parsePolicy(relabeled).hasRuleMissingFrom(policy);
+        return classesByName.values().stream().anyMatch(other -> other != ColumnClass.COLUMN_CLASS_SENSITIVE)
+                && PolicyParser.parse(first.getPolicy()).hasRuleMissingFrom(PolicyParser.parse(second.getPolicy()));
+    }
+
+    private static Map<String, ColumnClass> listClasses(Table table) {
+        Map<String, ColumnClass> classesByName = new HashMap<>();
+        table.getColumnsList()
+                .forEach(column -> classesByName.put(Policy.normalizeName(column.getName()), column.getColumnClass()));
+        return classesByName;
     }
 
     private List<FileEntry> listTables(String directory) throws IOException {

@@ -18,6 +18,7 @@ import java.util.Set;
 /** Compares an ingest's files with those at their paths, and decides which to skip. */
 final class ExistingFiles {
     private final Ingester.Options options;
+    private final Map<String, FileEntry> existingByPath;
     private final List<ScannedFile> changedFiles = new ArrayList<>();
     private final List<ScannedFile> labelingFiles = new ArrayList<>();
     private final List<FileEntry> skippedFiles = new ArrayList<>();
@@ -32,6 +33,7 @@ final class ExistingFiles {
             Ingester.Options options)
             throws IOException {
         this.options = options;
+        this.existingByPath = existingByPath;
         for (ScannedFile file : scanned) {
             if (existingByPath.get(file.source().path()) instanceof FileEntry existing && isIdentical(file, existing)) {
                 identicalByPath.put(existing.getPath(), existing);
@@ -82,9 +84,9 @@ final class ExistingFiles {
         return Maps.transformValues(identicalByPath, FileEntry::getVersion);
     }
 
-    /** Whether a changed file is published as held. One that only repairs a held file stays so. */
+    /** Whether a changed file is published as held. Only a release ends a hold. */
     boolean isHeld(String path) {
-        return options.hold() || (identicalByPath.get(path) instanceof FileEntry identical && identical.getHeld());
+        return options.hold() || (existingByPath.get(path) instanceof FileEntry existing && existing.getHeld());
     }
 
     private boolean isIdentical(ScannedFile file, FileEntry existing) throws InvalidInputException {

@@ -173,7 +173,9 @@ public final class Ingester implements AutoCloseable {
                                     .build())
                             .toList();
             ChangeResult published = publishFiles(
-                    publication.clone(), DatasetCheck.verifyFiles(ingested, catalog::listTables), statePaths);
+                    publication.clone(),
+                    DatasetCheck.verifyFiles(ingested, catalog::listTables, options.inherited()),
+                    statePaths);
             return listOutcomes(ingested, existing.getSkippedFiles(), published, options.hold());
         });
         return publication.getSupersededSegmentPathsCount() == 0
@@ -241,31 +243,35 @@ public final class Ingester implements AutoCloseable {
         Map<String, FileEntry> beforeByPath = Maps.uniqueIndex(before, FileEntry::getPath);
         Scan scan = scanFiles(List.of(sources), beforeByPath, true, true, true);
         Publish.Builder publication = publishSegments(scan, scan.files(), beforeByPath);
-        // Its own policy does not confirm a file that was moved, nor mark one as relabeled.
-        List<FileEntry> marked = before.stream()
-                .map(file -> policy == null
-                        ? file
-                        : file.toBuilder()
-                                .clearFormerPaths()
-                                .setHasRelabeledPolicy(file.getHasRelabeledPolicy()
-                                        || !policy.computeHash()
-                                                .equals(file.getTable().getPolicyHash()))
-                                .build())
-                .toList();
-        List<FileEntry> after = runRounds(
-                Duration.ZERO,
-                statePaths -> replaceVersions(
-                        publication.clone(),
-                        marked,
-                        sanitizeFiles(scan.files(), statePaths, false, true),
-                        false,
-                        statePaths));
+        List<FileEntry> after = runRounds(Duration.ZERO, statePaths -> {
+            List<FileEntry> sanitized = sanitizeFiles(scan.files(), statePaths, false, true);
+            return replaceVersions(
+                    publication.clone(),
+                    policy == null ? before : confirmPolicy(before, sanitized),
+                    sanitized,
+                    false,
+                    statePaths);
+        });
         return Streams.zip(
                         before.stream(),
                         (publication.getSupersededSegmentPathsCount() == 0 ? after : applyCorrection(after, true))
                                 .stream(),
                         Rescan::new)
                 .toList();
+    }
+
+    /** Returns {@code before} with what its next versions inherit from a given policy: they count as not moved, and may be tightened. */
+    private static List<FileEntry> confirmPolicy(List<FileEntry> before, List<FileEntry> after) throws IOException {
+        List<FileEntry> confirmed = new ArrayList<>();
+        for (FileEntry file : before) {
+            boolean isTightened = file.getHasRelabeledPolicy()
+                    || DatasetCheck.withholdsMore(after.get(confirmed.size()).getTable(), file.getTable());
+            confirmed.add(file.toBuilder()
+                    .clearFormerPaths()
+                    .setHasRelabeledPolicy(isTightened)
+                    .build());
+        }
+        return confirmed;
     }
 
     /** Sanitizes {@code published} again, since they were sanitized against the values that their publication removed. */

@@ -336,7 +336,9 @@ class CatalogTest {
         assertThat(driver.listFilePaths())
                 .containsExactly(
                         "/.cordon/dictionary/contents/bb/0",
+                        "/.cordon/dictionary/last-purge",
                         "/.cordon/dictionary/state/added/0000000000000000005-",
+                        "/.cordon/dictionary/state/revision/0000000000000000012-",
                         "/copy");
         assertThat(result.getDerivedOutputsList())
                 .singleElement()
@@ -397,7 +399,9 @@ class CatalogTest {
         assertThat(driver.catalog.isOrphan(blobId)).isFalse();
 
         assertThat(driver.purgePath("/data").getChangeResult().getFileCount()).isZero();
-        assertThat(driver.listFilePaths()).isEmpty();
+        assertThat(driver.listFilePaths())
+                .containsExactly(
+                        "/.cordon/dictionary/last-purge", "/.cordon/dictionary/state/revision/0000000000000000004-");
         assertThat(Catalog.restoreSnapshot(driver.catalog.createSnapshot().iterator())
                         .isOrphan(blobId))
                 .isTrue();

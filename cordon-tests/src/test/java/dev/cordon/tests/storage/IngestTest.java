@@ -270,15 +270,15 @@ class IngestTest {
         Ingester.erasePurgedEntries(cluster.transport);
         PurgeReceipt.collectConfirmations(cluster.transport);
         assertThat(erasedBlocks).allMatch(block -> cluster.countReplicas(block.getBlobId()) == 0);
-        assertThat(relabelMentions()).containsExactly(0, 2);
+        assertThat(ingestAgain("/mentions/a.csv", mentions)).containsExactly(0, 2);
 
         // The same segment is both removed and added in one merge.
         cluster.catalog.purgePath("/merged/1");
         ingester.ingestFiles(List.of(sources.get(1)), PLAIN);
-        assertThat(relabelMentions()).containsExactly(0, 2);
+        assertThat(ingestAgain("/mentions/a.csv", mentions)).containsExactly(0, 2);
 
         cluster.catalog.purgePath("/merged");
-        assertThat(relabelMentions()).isEmpty();
+        assertThat(ingestAgain("/mentions/a.csv", mentions)).isEmpty();
     }
 
     @Test
@@ -290,7 +290,8 @@ class IngestTest {
                     List.of(new Source(source.name(), source.path(), 1, wrong, UTF_8, source.opener())),
                     new Ingester.Options(false, true, ""));
         }
-        ingest("/affected/a.csv", "Al,yesterday phrase\nAl,today phrase\nAl,met Kept Person\n", PLAIN);
+        String mentions = "Al,yesterday phrase\nAl,today phrase\nAl,met Kept Person\n";
+        ingest("/affected/a.csv", mentions, PLAIN);
         ingester.relabelFiles("/corrected", null);
         ingester.relabelFiles("/affected", null);
         assertThat(readWithheldNotes("/affected/a.csv")).containsExactly(0, 1, 2);
@@ -303,8 +304,7 @@ class IngestTest {
 
         cluster.catalog.purgePath("/corrected");
         ingest("/corrected/a.csv", "Kept Person,today phrase\n", PLAIN);
-        ingester.relabelFiles("/affected", null);
-        assertThat(readWithheldNotes("/affected/a.csv")).containsExactly(2);
+        assertThat(ingestAgain("/affected/a.csv", mentions)).containsExactly(2);
     }
 
     @Test
@@ -313,9 +313,11 @@ class IngestTest {
                 .hasMessageStartingWith("/refused/a.csv: line 3: a second header");
     }
 
-    private static int[] relabelMentions() throws IOException {
-        ingester.relabelFiles("/mentions", null);
-        return readWithheldNotes("/mentions/a.csv");
+    /** A relabel would keep what the file withheld before a purge, so only a new file shows the dictionary. */
+    private static int[] ingestAgain(String path, String rows) throws IOException {
+        cluster.catalog.deletePath(path, false);
+        ingest(path, rows, PLAIN);
+        return readWithheldNotes(path);
     }
 
     private static long measureDictionaryBytes() throws IOException {

@@ -226,6 +226,15 @@ class WithheldFieldTest {
     }
 
     @Test
+    void aReplacementKeepsTheHold() throws IOException {
+        ingest(createSource("/replaced/a.csv", NOTES, formatNotes(1, "routine visit")), true);
+
+        ingest("/replaced/a.csv", NOTES, formatNotes(2, "routine visit"));
+
+        assertThat(cluster.catalog.getFile("/replaced/a.csv").getHeld()).isTrue();
+    }
+
+    @Test
     void aRelabelRefusesAnEncodingThatNeedsAnotherConversion() throws IOException {
         ingest("/encoding/a.csv", NAMES, "name,ward\nEnna Coding,x\n");
 
