@@ -311,6 +311,21 @@ class FormattedValueTest {
     }
 
     @Test
+    void lostLetterIsFilledAnywhereInLongNoteButNotInContraction() throws IOException {
+        String filler = "stable overnight ".repeat(20);
+        String file = "name,note\nMunoz,\nHess,\n,%1$sa?b %1$sMu?oz %1$s\n,he?s well\n".formatted(filler);
+
+        assertThat(Blocks.sanitize("{format: csv, columns: {note: scan}}", file))
+                .endsWith("#|#", "#|he?s well");
+    }
+
+    @Test
+    void ownNumberMatchesAfterGroupOfZerosAndOneDigit() throws IOException {
+        assertThat(Blocks.sanitize("{format: csv, columns: {memo: public}}", "ssn,memo\n1234567,ssn 001-23-4567\n"))
+                .containsExactly("#|#");
+    }
+
+    @Test
     void shortCodeIsWithheldFromFixedWidthLineOfItsRecord() throws IOException {
         String file = "code,note\nE11.9,00E11920260314\nE11.9,E11.95\n";
 

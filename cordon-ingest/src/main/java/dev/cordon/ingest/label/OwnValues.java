@@ -173,6 +173,7 @@ final class OwnValues {
         long bits = text.countDigits(0, text.getTokenCount()) > NormalizedText.IDENTIFIER_DIGITS ? LONG_NUMBER_BIT : 0;
         for (int token = 0; token < text.getTokenCount(); token++) {
             bits |= 1L << getFilterBit(text.getBigram(text.getTokenStart(token))) | 1L << getTailBit(text, token);
+            bits |= text.isPadded(token) ? 1L << getFilterBit(text.getBigram(text.getUnpaddedStart(token))) : 0;
         }
         return bits;
     }
@@ -186,7 +187,8 @@ final class OwnValues {
         int runStart = 0;
         for (int token = 0; token < text.getTokenCount(); token++) {
             if ((hasFilterBit(getFilterBit(text.getBigram(text.getTokenStart(token))))
-                            || hasFilterBit(getTailBit(text, token)))
+                            || hasFilterBit(getTailBit(text, token))
+                            || text.isPadded(token))
                     && occursAt(text, token, isPublic)) {
                 return true;
             }

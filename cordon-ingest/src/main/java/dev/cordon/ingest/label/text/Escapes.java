@@ -88,8 +88,12 @@ public final class Escapes {
     private static final Pattern WORD = Pattern.compile("[\\p{L}?\\uFFFD]++");
     private static final Pattern LOST_OR_ACCENTED = Pattern.compile("([?\\uFFFD]++)|[^a-z?\\uFFFD]++");
 
-    /** Lost letters within a word that is no parameter of a URL. In a value they may also start or end the word. */
-    private static final Pattern LOST_IN_TEXT = Pattern.compile("(?<=\\p{L})\\?{1,2}+(?=\\p{L}++(?![\\w-]*+=))");
+    /**
+     * Lost letters within a word, but not a URL's query or the apostrophe of a contraction. In a value they may also start or
+     * end the word.
+     */
+    private static final Pattern LOST_IN_TEXT =
+            Pattern.compile("(?i)\\?(?<=\\p{L}\\?)\\??+(?!(?:[stdm]|ll|ve|re)\\b)(?=\\p{L}++(?![\\w-]{0,64}+=))");
 
     private static final Pattern LOST_IN_VALUE =
             Pattern.compile("(?<=\\p{L})[?\\uFFFD]{1,3}+|[?\\uFFFD]{1,3}+(?=\\p{L})");
@@ -237,12 +241,27 @@ public final class Escapes {
         if (!lost.matcher(text).find()) {
             return List.of();
         }
-        Stream<String> texts =
-                isValue ? UNACCENTED_LETTERS.stream().map(letter -> fillFirstLetter(text, letter)) : Stream.of(text);
+        Stream<String> texts = isValue
+                ? UNACCENTED_LETTERS.stream().map(letter -> fillFirstLetter(text, letter))
+                : Stream.of(selectDamagedParts(text));
         return texts.flatMap(partial -> UNACCENTED_LETTERS.stream()
                         .map(letter -> lost.matcher(partial).replaceAll(letter)))
                 .distinct()
                 .toList();
+    }
+
+    /** Returns {@code text} with a placeholder for each part that is too far from a lost letter to be in the same value. */
+    private static String selectDamagedParts(String text) {
+        StringBuilder parts = new StringBuilder();
+        int end = 0;
+        for (Matcher lost = LOST_IN_TEXT.matcher(text); lost.find(); ) {
+            int start = Math.max(end, lost.start() - MAX_FILLED_VALUE_LENGTH);
+            // The placeholder joins a word that is cut, whose rest must not match as a word.
+            parts.append(start > end ? "qxq" : "");
+            end = Math.min(text.length(), lost.end() + MAX_FILLED_VALUE_LENGTH);
+            parts.append(text, Math.min(start, end), end);
+        }
+        return parts.append(end < text.length() ? "qxq" : "").toString();
     }
 
     /** A letter that starts the value is a capital, so that the value keeps the form of a name. */

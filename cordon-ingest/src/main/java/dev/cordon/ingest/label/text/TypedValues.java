@@ -253,24 +253,40 @@ final class TypedValues {
         if (normalized.length() <= MAX_TIMESTAMP_LENGTH) {
             normalized = WEEKDAY.matcher(normalized).replaceAll("");
         }
-        return normalized.contains(":")
+        return hasMonthBeforeTime(normalized)
                 ? YEAR_AFTER_TIME.matcher(normalized).replaceAll("${day} ${year} ${time}")
                 : normalized;
     }
 
+    /** Returns false only if {@link #YEAR_AFTER_TIME}, which is slow to search a note, has no match. */
+    private static boolean hasMonthBeforeTime(String text) {
+        for (int colon = text.indexOf(':', 1); colon >= 0; colon = text.indexOf(':', colon + 1)) {
+            int start = Math.max(0, colon - "September 14, at 09".length());
+            if (AsciiClasses.isDigit(text.charAt(colon - 1))
+                    && IntStream.range(start, colon).anyMatch(index -> startsMonth(text, index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Keeps the letters, whose other spellings {@link Escapes} derives from the original. */
     private static String foldSeparators(String text) {
-        StringBuilder folded = new StringBuilder(text.length());
-        text.codePoints().forEach(character -> {
-            if (Character.getType(character) == Character.DASH_PUNCTUATION || "\u2212年月년월".indexOf(character) >= 0) {
-                folded.append('-');
-            } else if (character >= 0x80 && (Character.isDigit(character) || character == '\uFF0F')) {
-                folded.append(Escapes.foldUnicode(Character.toString(character)));
-            } else {
-                folded.appendCodePoint(character == '’' ? '\'' : character);
+        char[] characters = text.toCharArray();
+        for (int index = 0; index < characters.length; index++) {
+            char character = characters[index];
+            if (character < 0x80) {
+                continue;
             }
-        });
-        return folded.toString();
+            if (Character.getType(character) == Character.DASH_PUNCTUATION || "\u2212年月년월".indexOf(character) >= 0) {
+                characters[index] = '-';
+            } else if (Character.isDigit(character)) {
+                characters[index] = Character.forDigit(Character.digit(character, 10), 10);
+            } else if (character == '\uFF0F' || character == '’') {
+                characters[index] = character == '’' ? '\'' : '/';
+            }
+        }
+        return new String(characters);
     }
 
     private static boolean hasDigitRun(String text, int minLength) {
