@@ -133,7 +133,8 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [Why the clinic night is slower than on bfbe6e28](clinic-regression.md)
 - [Fixed costs](fixed-costs.md)
 - [Paying once for a check](repeated-checks.md)
-- [Comparing a first block on a sample](sampled-comparison.md)
+- [Comparing a first block on a sample](sampled-comparison.md), and [why it is compared whole, with the job's own reader](own-reader-decides.md)
+- [Failures of the engine within job code](engine-failures.md)
 - [Storing bytecode analyses](stored-analyses.md)
 - [What the coordinators spend in a night](coordinator-traffic.md)
 - [The cost of a row in the trusted pool](trusted-row-cost.md)

@@ -3,6 +3,8 @@ package dev.cordon.loader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
+import dev.cordon.format.typed.RecordType;
 import dev.cordon.ingest.policy.PolicyParser;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -19,6 +21,7 @@ import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecordBuilder;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.orc.CompressionKind;
 import org.apache.orc.OrcFile;
 import org.apache.orc.TypeDescription;
 import org.apache.orc.Writer;
@@ -28,6 +31,7 @@ import org.apache.orc.storage.ql.exec.vector.VectorizedRowBatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** DuckDB wrote the Parquet files. */
@@ -147,6 +151,81 @@ class TypedSourceTest {
             Source source = createSource(Files.write(file, Arrays.copyOf(bytes.toByteArray(), length)));
             assertThatThrownBy(() -> readTable(source)).as("length %d", length).hasMessageContaining("is damaged");
         }
+    }
+
+    /** Avro's C++ writer ends a file so. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 1", "1, 2"})
+    void avroFileMayEndWithEmptyBlocks(int recordCount, int emptyBlockCount, @TempDir Path directory) throws Exception {
+        Schema schema = SchemaBuilder.record("r").fields().requiredString("id").endRecord();
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        byte[] sync = "0123456789abcdef".getBytes(StandardCharsets.US_ASCII);
+        try (DataFileWriter<Object> writer = new DataFileWriter<>(new GenericDatumWriter<>(schema))) {
+            writer.create(schema, bytes, sync);
+            for (int index = 0; index < recordCount; index++) {
+                writer.append(new GenericRecordBuilder(schema).set("id", "P1").build());
+            }
+        }
+        for (int index = 0; index < emptyBlockCount; index++) {
+            bytes.write(Bytes.concat(new byte[2], sync));
+        }
+        Path file = Files.write(directory.resolve("a.avro"), bytes.toByteArray());
+        assertThat(readTable(createSource(file))).isEqualTo("#1,id\n" + "1,P1\n".repeat(recordCount));
+
+        Files.write(file, Arrays.copyOf(bytes.toByteArray(), bytes.size() - 1));
+        assertThatThrownBy(() -> readTable(createSource(file))).hasMessageContaining("is damaged");
+        Files.write(file, Bytes.concat(bytes.toByteArray(), new byte[] {2, 6, 4, 'P', '2'}, sync));
+        assertThatThrownBy(() -> readTable(createSource(file))).hasMessageContaining("records after an empty block");
+    }
+
+    @Test
+    void orcFileWithoutFieldsHasNoRows(@TempDir Path directory) throws Exception {
+        Path file = directory.resolve("a.orc");
+        OrcFile.createWriter(
+                        new org.apache.hadoop.fs.Path(file.toUri()),
+                        OrcFile.writerOptions(new Configuration()).setSchema(TypeDescription.createStruct()))
+                .close();
+        assertThat(createSource(file).opener().openStream()).isEmpty();
+        assertThat(createSource(file).readSchema().getTable().getFormat()).isEqualTo("csv");
+    }
+
+    /** Arrow wrote the file, with negative nanoseconds. */
+    @Test
+    void orcTimestampBefore1970KeepsItsSecond() throws Exception {
+        assertThat(readTable(createSource(findResource("births.orc")))).isEqualTo("""
+                id,born
+                P1,1965-03-04T05:06:07.250
+                P2,1969-12-31T23:59:59.500
+                P3,1969-12-31T23:59:58.999999
+                P4,1950-01-01T00:00
+                P5,2001-02-03T04:05:06.750
+                """);
+    }
+
+    /** Writers before Hive 1.2 store no zone. The test renumbers that field of the stripe's footer, so that it is unknown. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void orcStripeWithoutZoneIsMarkedForTheOwnReader(boolean hasZone, @TempDir Path directory) throws Exception {
+        Path file = directory.resolve("a.orc");
+        TypeDescription schema = TypeDescription.fromString("struct<id:timestamp>");
+        VectorizedRowBatch batch = schema.createRowBatch();
+        batch.size = 1;
+        try (Writer writer = OrcFile.createWriter(
+                new org.apache.hadoop.fs.Path(file.toUri()),
+                OrcFile.writerOptions(new Configuration())
+                        .setSchema(schema)
+                        .useUTCTimestamp(true)
+                        .compress(CompressionKind.NONE))) {
+            writer.addRowBatch(batch);
+        }
+        if (!hasZone) {
+            String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+            Files.writeString(file, content.replace("\032\003UTC", "\172\003UTC"), StandardCharsets.ISO_8859_1);
+        }
+        assertThat(RecordType.parseJson(
+                                createSource(file).readSchema().getTable().getRecordType())
+                        .getSource())
+                .containsEntry("orc.regular-values", hasZone ? "1" : "0");
     }
 
     /** Hive 2 writes the hybrid calendar, and later tools may write the proleptic one. */

@@ -15,10 +15,30 @@ public final class EmissionBatch {
     public static final int ORDINAL_BITS = 20;
     public static final int FIRST_ROW_ORDINAL = 1 << (ORDINAL_BITS - 1);
 
+    private static final long MAX_BLOCK_BYTES =
+            Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 4);
+
+    private final long maxBlockBytes;
     private final EmissionColumn keys = new EmissionColumn();
     private final EmissionColumn values = new EmissionColumn();
     private long[] positions = new long[keys.getEntries().length];
     private int size;
+
+    public EmissionBatch() {
+        this(MAX_BLOCK_BYTES);
+    }
+
+    /** {@code maxBlockBytes} is the limit of {@link #checkBlockLimit}. */
+    public EmissionBatch(long maxBlockBytes) {
+        this.maxBlockBytes = maxBlockBytes;
+    }
+
+    /** Throws if the batch is too large for the output of a block, which cannot spill as that of a split does. */
+    public void checkBlockLimit() {
+        if (getByteCount() > maxBlockBytes) {
+            throw new SplitsRequiredException("the output of one block exceeds " + (maxBlockBytes >> 20) + " MiB");
+        }
+    }
 
     /** The position of a row's first emission. */
     public static long getRowPosition(int rowIndex) {
@@ -51,7 +71,7 @@ public final class EmissionBatch {
 
     public void add(long position, long keyEntry, long valueEntry) {
         if (size == positions.length) {
-            grow(size * 2);
+            grow(ArrayCapacity.growLength(size, size + 1L));
         }
         positions[size] = position;
         keys.getEntries()[size] = keyEntry;
@@ -84,7 +104,7 @@ public final class EmissionBatch {
     /** Makes the arrays long enough for {@code count} more emissions. */
     public void reserveCapacity(int count) {
         if (count > positions.length - size) {
-            grow(Math.max(size + count, positions.length * 2));
+            grow(ArrayCapacity.growLength(positions.length, (long) size + count));
         }
     }
 

@@ -71,19 +71,20 @@ public final class EmissionColumn {
     /** Adds the symbol whose last part has this {@code end}, and returns its index. */
     public int finishSymbol(int end) {
         if (symbolCount + 2 > symbolOffsets.length) {
-            symbolOffsets = Arrays.copyOf(symbolOffsets, symbolOffsets.length * 2);
+            symbolOffsets =
+                    Arrays.copyOf(symbolOffsets, ArrayCapacity.growLength(symbolOffsets.length, symbolCount + 2L));
         }
         symbolOffsets[symbolCount + 1] = end;
         return symbolCount++;
     }
 
     private int copyBytes(int start, byte[] source, int offset, int length) {
-        int end = Math.addExact(start, length);
+        long end = (long) start + length;
         if (end > symbolBytes.length) {
-            symbolBytes = Arrays.copyOf(symbolBytes, Math.max(end, symbolBytes.length * 2));
+            symbolBytes = Arrays.copyOf(symbolBytes, ArrayCapacity.growLength(symbolBytes.length, end));
         }
         System.arraycopy(source, offset, symbolBytes, start, length);
-        return end;
+        return (int) end;
     }
 
     /** Replaces the symbols with ones of these lengths, and returns {@link #getSymbolBytes} for the caller to fill. */
@@ -109,7 +110,8 @@ public final class EmissionColumn {
         copyBytes(start, other.symbolBytes, 0, other.getSymbolByteCount());
         symbolCount += other.symbolCount;
         if (symbolCount + 2 > symbolOffsets.length) {
-            symbolOffsets = Arrays.copyOf(symbolOffsets, Math.max(symbolCount + 2, symbolOffsets.length * 2));
+            symbolOffsets =
+                    Arrays.copyOf(symbolOffsets, ArrayCapacity.growLength(symbolOffsets.length, symbolCount + 2L));
         }
         for (int symbol = 1; symbol <= other.symbolCount; symbol++) {
             symbolOffsets[base + symbol] = start + other.symbolOffsets[symbol];

@@ -9,22 +9,26 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
+import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.SeekableInput;
+import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DatumReader;
 import org.apache.avro.io.Decoder;
+import org.apache.avro.io.DecoderFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes an Avro container under its writer's schema. */
 final class AvroDecoder implements RecordDecoder {
     private final DataFileReader<Object> file;
-    private final long fileLength;
+    private final FileInput input;
     private final RecordType type;
     private final NodeBudget budget = new NodeBudget();
     private ValueDecoder root = _ -> {};
@@ -36,7 +40,7 @@ final class AvroDecoder implements RecordDecoder {
     }
 
     AvroDecoder(FileInput input) throws IOException {
-        fileLength = input.getLength();
+        this.input = input;
         file = new DataFileReader<>(adaptInput(input), new DatumReader<>() {
             @Override
             public void setSchema(Schema schema) {}
@@ -73,10 +77,33 @@ final class AvroDecoder implements RecordDecoder {
             return true;
         }
         // The library takes a truncated block, and one without records, for the end of the file.
-        if (file.tell() != fileLength || file.previousSync() != fileLength) {
-            throw new EOFException();
+        if (file.tell() != input.getLength() || file.previousSync() != input.getLength()) {
+            skipEmptyBlocks(file.previousSync());
         }
         return false;
+    }
+
+    /** Reads from the block at {@code offset} to the end of the file. Avro's C++ writer may end a file with an empty block. */
+    private void skipEmptyBlocks(long offset) throws IOException {
+        input.seek(offset - DataFileConstants.SYNC_SIZE);
+        BinaryDecoder blocks = DecoderFactory.get().binaryDecoder(input, null);
+        byte[] expectedSync = new byte[DataFileConstants.SYNC_SIZE];
+        byte[] sync = new byte[DataFileConstants.SYNC_SIZE];
+        blocks.readFixed(expectedSync);
+        for (boolean isFirst = true; !blocks.isEnd(); isFirst = false) {
+            if (blocks.readLong() != 0) {
+                if (isFirst) {
+                    throw new EOFException();
+                }
+                throw new UnsupportedRecordException(
+                        "the file has records after an empty block, at which Avro's reader stops; write the file again");
+            }
+            blocks.skipBytes();
+            blocks.readFixed(sync);
+            if (!Arrays.equals(sync, expectedSync)) {
+                throw new EOFException();
+            }
+        }
     }
 
     @Override

@@ -6,10 +6,12 @@ import dev.cordon.format.typed.ValueType;
 import dev.cordon.format.typed.ValueType.Kind;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.Path;
@@ -17,7 +19,10 @@ import org.apache.orc.ColumnStatistics;
 import org.apache.orc.OrcFile;
 import org.apache.orc.Reader;
 import org.apache.orc.RecordReader;
+import org.apache.orc.StripeInformation;
 import org.apache.orc.TypeDescription;
+import org.apache.orc.TypeDescription.Category;
+import org.apache.orc.impl.RecordReaderImpl;
 import org.apache.orc.storage.ql.exec.vector.BytesColumnVector;
 import org.apache.orc.storage.ql.exec.vector.ColumnVector;
 import org.apache.orc.storage.ql.exec.vector.DecimalColumnVector;
@@ -63,13 +68,21 @@ final class OrcDecoder implements RecordDecoder {
                         .convertToProlepticGregorian(true)
                         .useUTCTimestamp(true));
         TypeDescription schema = file.getSchema();
+        Map<String, String> source = new HashMap<>(Map.of("orc.schema", schema.toString()));
+        if (hasNullMapKeys(schema, file.getStatistics())) {
+            source.put("orc.null-map-keys", "true");
+        }
+        if (listColumns(schema, Category.DECIMAL, Category.TIMESTAMP, Category.TIMESTAMP_INSTANT)
+                .findAny()
+                .isPresent()) {
+            // Either value has one character, so the length of the table does not depend on a field.
+            source.put("orc.regular-values", hasIrregularTimestamps(file) ? "0" : "1");
+        }
         type = RecordType.create(
-                schema.getCategory() == TypeDescription.Category.STRUCT
+                schema.getCategory() == Category.STRUCT
                         ? createNode("", schema, 0).children()
                         : List.of(createNode("value", schema, 1)),
-                hasNullMapKeys(schema, file.getStatistics())
-                        ? Map.of("orc.schema", schema.toString(), "orc.null-map-keys", "true")
-                        : Map.of("orc.schema", schema.toString()));
+                source);
         batch = schema.createRowBatch();
         batches = file.rows();
     }
@@ -106,8 +119,58 @@ final class OrcDecoder implements RecordDecoder {
     /** A job's record reader fails at such a key, even if the mapper never reads the map. */
     private static boolean hasNullMapKeys(TypeDescription schema, ColumnStatistics[] statistics) {
         return IntStream.range(0, Math.min(schema.getMaximumId() + 1, statistics.length - 1))
-                .anyMatch(id -> schema.findSubtype(id).getCategory() == TypeDescription.Category.MAP
-                        && statistics[id + 1].hasNull());
+                .anyMatch(id -> schema.findSubtype(id).getCategory() == Category.MAP && statistics[id + 1].hasNull());
+    }
+
+    private static Stream<TypeDescription> listColumns(TypeDescription schema, Category... categories) {
+        return IntStream.rangeClosed(0, schema.getMaximumId())
+                .mapToObj(schema::findSubtype)
+                .filter(column -> List.of(categories).contains(column.getCategory()));
+    }
+
+    /**
+     * Whether a job's record reader may fail at a timestamp, or give another than the table has. It fails at the negative
+     * nanoseconds that ORC's C++ writer stores before 1970, and reads a stripe without a writer's zone in its own zone.
+     */
+    private static boolean hasIrregularTimestamps(Reader file) throws IOException {
+        TypeDescription schema = file.getSchema();
+        boolean[] included = new boolean[schema.getMaximumId() + 1];
+        listColumns(schema, Category.TIMESTAMP, Category.TIMESTAMP_INSTANT).forEach(column -> {
+            for (TypeDescription above = column; above != null; above = above.getParent()) {
+                included[above.getId()] = true;
+            }
+        });
+        if (!included[0]) {
+            return false;
+        }
+        try (RecordReaderImpl batches =
+                (RecordReaderImpl) file.rows(file.options().include(included))) {
+            if (listColumns(schema, Category.TIMESTAMP).findAny().isPresent()) {
+                for (StripeInformation stripe : file.getStripes()) {
+                    if (batches.readStripeFooter(stripe).getWriterTimezone().isEmpty()) {
+                        return true;
+                    }
+                }
+            }
+            for (VectorizedRowBatch batch = schema.createRowBatch(); batches.nextBatch(batch); ) {
+                if (Stream.of(batch.cols).anyMatch(OrcDecoder::hasNegativeNanos)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** An unused element of a vector is zero, or from an earlier batch. */
+    private static boolean hasNegativeNanos(ColumnVector vector) {
+        return switch (vector) {
+            case TimestampColumnVector times -> IntStream.of(times.nanos).anyMatch(nanos -> nanos < 0);
+            case StructColumnVector struct -> Stream.of(struct.fields).anyMatch(OrcDecoder::hasNegativeNanos);
+            case UnionColumnVector union -> Stream.of(union.fields).anyMatch(OrcDecoder::hasNegativeNanos);
+            case ListColumnVector list -> hasNegativeNanos(list.child);
+            case MapColumnVector map -> hasNegativeNanos(map.keys) || hasNegativeNanos(map.values);
+            default -> false;
+        };
     }
 
     private RecordNode createNode(String name, TypeDescription schema, int depth) {
@@ -117,12 +180,12 @@ final class OrcDecoder implements RecordDecoder {
             case STRUCT, UNION -> {
                 List<RecordNode> members = new ArrayList<>();
                 for (int index = 0; index < children.size(); index++) {
-                    String memberName = schema.getCategory() == TypeDescription.Category.STRUCT
+                    String memberName = schema.getCategory() == Category.STRUCT
                             ? schema.getFieldNames().get(index)
                             : RecordNode.getBranchName(index);
                     members.add(createNode(memberName, children.get(index), depth + 1));
                 }
-                if (schema.getCategory() == TypeDescription.Category.UNION) {
+                if (schema.getCategory() == Category.UNION) {
                     // The selected member may be null too.
                     members.add(RecordNode.createValue("tag", false, ValueType.of(Kind.TAG)));
                 }
@@ -182,9 +245,18 @@ final class OrcDecoder implements RecordDecoder {
                         bytes.length[index] == 0 ? 0 : bytes.start[index],
                         bytes.length[index]);
             case DecimalColumnVector decimals ->
-                index -> field.addSpelling(decimals.vector[index].toFormatString(valueType.scale()), false);
+                // ORC stores a scale with each value, which may exceed the column's.
+                index -> field.addSpelling(
+                        decimals.vector[index].toFormatString(
+                                Math.max(valueType.scale(), decimals.vector[index].scale())),
+                        false);
             case TimestampColumnVector times ->
-                index -> field.addTimestamp(Math.floorDiv(times.time[index], 1_000), times.nanos[index]);
+                // The milliseconds include the fraction, which counts back from the next second if it is negative.
+                index -> field.addTimestamp(
+                        times.nanos[index] < 0
+                                ? Math.ceilDiv(times.time[index], 1_000)
+                                : Math.floorDiv(times.time[index], 1_000),
+                        times.nanos[index]);
             case StructColumnVector struct -> bindStruct(struct.fields, node, encoder);
             case ListColumnVector list ->
                 bindList(list, field, bindValue(list.child, node.children().getFirst(), encoder));

@@ -35,7 +35,13 @@ public final class TypedTableStream extends InputStream {
         };
         encoder = new RowEncoder(decoder.getType(), column -> allowsHexadecimal(policy, column));
         decoder.bindEncoder(encoder);
-        writePreamble(decoder.getType());
+        // Spark and Arrow write a part without records with no fields at all. No policy matches those.
+        hasEnded = decoder.getType().getRoot().children().isEmpty();
+        if (!hasEnded) {
+            writePreamble(decoder.getType());
+        } else if (decoder.decodeRecord()) {
+            throw new UnsupportedRecordException("the file's records have no fields");
+        }
     }
 
     /** Takes ownership of {@code input}, a file in the format of {@code policy}. */

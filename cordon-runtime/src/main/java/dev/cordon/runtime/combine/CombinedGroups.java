@@ -182,7 +182,7 @@ final class CombinedGroups implements Shuffle.ReduceInput, Iterator<Object> {
 
     private void advance() throws IOException {
         recordIsTaken = false;
-        hasRecord = records.next();
+        hasRecord = records.nextOrAbort();
         recordIsInGroup = hasRecord && !records.startsGroup();
         if (hasRecord && !keyCheck.acceptsNext(records.getKey())) {
             throw reject("the job's comparators do not treat a key as equal to itself alone");

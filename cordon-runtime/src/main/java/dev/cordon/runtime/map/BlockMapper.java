@@ -35,9 +35,6 @@ public interface BlockMapper {
     BlockPass<MapSummary, RuntimeException> beginUnmodified(
             OriginalView original, Supplier<List<byte[]>> parts, BlockContext context, EmissionBatch output);
 
-    /** Maps {@code rows} and the excluded records with the rewritten classes only, as if the block had no other rows. */
-    MapSummary mapSelectedRows(OriginalView original, BlockContext context, BitSet rows, EmissionBatch output);
-
     default ByteString mapSanitized(BlockView sanitized, EmissionBatch output) {
         return beginSanitized(sanitized, output).finish();
     }

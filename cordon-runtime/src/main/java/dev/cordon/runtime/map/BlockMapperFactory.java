@@ -10,6 +10,7 @@ import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.hadoop.isolation.JobClassLoader;
 import dev.cordon.runtime.hadoop.isolation.JobClassLoaders;
 import dev.cordon.runtime.input.RecordModels;
+import dev.cordon.runtime.input.RecordStandIns;
 import dev.cordon.runtime.symbolic.Containers;
 import dev.cordon.runtime.symbolic.Guards;
 import dev.cordon.runtime.symbolic.term.RowScope;
@@ -34,9 +35,11 @@ public final class BlockMapperFactory {
             .build();
 
     private final LoadedJob job;
+    private final boolean hasRecordStandIns;
 
     public BlockMapperFactory(LoadedJob job) {
         this.job = job;
+        hasRecordStandIns = RecordStandIns.areUsed(job.configuration());
     }
 
     public static void releaseCode(JobCode code) {
@@ -57,6 +60,7 @@ public final class BlockMapperFactory {
         return new ColumnarMapper(
                 job.mapperTraits(),
                 job.mapperTraits().getHasSplitEffects() || declaresCleanup(),
+                hasRecordStandIns,
                 rewritten,
                 sanitizedCode == code
                         ? rewritten

@@ -31,6 +31,9 @@ final class ColumnarMapper implements BlockMapper {
 
     private final MapperTraits traits;
     private final boolean runsSplitMethods;
+    /** Then {@link #unmodified} has them too, so only the job's own reader can decide. */
+    private final boolean hasRecordStandIns;
+
     private final MapperSource rewritten;
 
     /** For sanitized blocks. It differs from {@link #rewritten} when a library has stand-ins. */
@@ -52,6 +55,7 @@ final class ColumnarMapper implements BlockMapper {
     ColumnarMapper(
             MapperTraits traits,
             boolean runsSplitMethods,
+            boolean hasRecordStandIns,
             MapperSource rewritten,
             MapperSource withStandIns,
             MapperSource withContainers,
@@ -60,6 +64,7 @@ final class ColumnarMapper implements BlockMapper {
         this.withContainers = withContainers;
         this.traits = traits;
         this.runsSplitMethods = runsSplitMethods;
+        this.hasRecordStandIns = hasRecordStandIns;
         this.rewritten = rewritten;
         this.unmodified = unmodified;
     }
@@ -124,6 +129,9 @@ final class ColumnarMapper implements BlockMapper {
                     if (traits.getCallsDeclaredLibraries()) {
                         throw new SplitsRequiredException("the mapper failed, and it calls declared libraries");
                     }
+                    if (hasRecordStandIns) {
+                        throw e;
+                    }
                     MapSummary summary = beginUnmodified(original, original::readParts, context, output)
                             .finish();
                     rewriteFailed = true;
@@ -148,20 +156,6 @@ final class ColumnarMapper implements BlockMapper {
                 return finishRun();
             }
         };
-    }
-
-    @Override
-    public MapSummary mapSelectedRows(OriginalView original, BlockContext context, BitSet rows, EmissionBatch output) {
-        return new Pass<MapSummary, MapSummary, RuntimeException>(
-                original,
-                false,
-                output,
-                scope -> createRun(scope, context, output).selectRows(rows)) {
-            @Override
-            public MapSummary finish() {
-                return finishRun();
-            }
-        }.finish();
     }
 
     @Override

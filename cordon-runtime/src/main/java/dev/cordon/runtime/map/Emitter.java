@@ -1,6 +1,7 @@
 package dev.cordon.runtime.map;
 
 import dev.cordon.runtime.EmissionBatch;
+import dev.cordon.runtime.hadoop.entry.BlockCollector;
 import dev.cordon.runtime.symbolic.term.RowScope;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -72,6 +73,18 @@ final class Emitter {
     }
 
     void emit(Object key, Object value) throws IOException {
+        try {
+            addEmission(key, value);
+            output.checkBlockLimit();
+        } catch (IOException | RuntimeException e) {
+            if (keys.getCodec().isObjectFailure(key, e) || values.getCodec().isObjectFailure(value, e)) {
+                throw e;
+            }
+            throw BlockCollector.abortBlock(e);
+        }
+    }
+
+    private void addEmission(Object key, Object value) throws IOException {
         long keyEntry = keys.encode(key);
         long valueEntry = values.encode(value);
         if (late != null && (late.hasCurrentRow() || keys.isLate(key, keyEntry) || values.isLate(value, valueEntry))) {

@@ -62,6 +62,10 @@ final class EntryEncoder {
         capturesWritables = kind == EntryKind.SERIALIZED && !printsText && acceptsUntrustedBytes;
     }
 
+    EmissionCodec getCodec() {
+        return codec;
+    }
+
     EntryKind getKind() {
         return kind;
     }

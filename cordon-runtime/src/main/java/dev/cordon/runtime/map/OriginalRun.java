@@ -195,7 +195,7 @@ final class OriginalRun implements RowRun<MapSummary> {
         return misreadRows.isEmpty() || (untrusted.getEmissionCount() == 0 && untrusted.getCountersCount() == 0);
     }
 
-    OriginalRun selectRows(@Nullable BitSet rows) {
+    private OriginalRun selectRows(@Nullable BitSet rows) {
         selectedRows = rows;
         return this;
     }

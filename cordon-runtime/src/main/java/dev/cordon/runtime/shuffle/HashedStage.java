@@ -1,5 +1,6 @@
 package dev.cordon.runtime.shuffle;
 
+import dev.cordon.runtime.ArrayCapacity;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.EmissionColumn;
 import dev.cordon.runtime.hadoop.entry.EntryKind;
@@ -67,7 +68,7 @@ final class HashedStage implements Stage {
     public void addRecords(EmissionBatch batch, long batchPosition, int @Nullable [] partitions) {
         int count = batch.getSize();
         if (recordCount + count > values.length) {
-            int capacity = Math.max(recordCount + count, values.length * 2);
+            int capacity = ArrayCapacity.growLength(values.length, (long) recordCount + count);
             recordIds = Arrays.copyOf(recordIds, capacity);
             values = Arrays.copyOf(values, capacity);
         }

@@ -4,6 +4,7 @@ import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.EmissionColumn;
 import dev.cordon.runtime.hadoop.entry.EmissionCodec;
 import dev.cordon.runtime.hadoop.entry.EntryRef;
+import dev.cordon.runtime.hadoop.isolation.JobExecution;
 import java.io.Closeable;
 import java.io.IOException;
 
@@ -59,7 +60,12 @@ final class MarkedValues implements Closeable {
         if (!cleared) {
             scratch.clear();
             EmissionColumn column = scratch.getValues();
-            values.appendEntry(entry.set(codec.getKind(), codec.encode(value, column), column));
+            entry.set(codec.getKind(), codec.encode(value, column), column);
+            try {
+                values.appendEntry(entry);
+            } catch (RuntimeException | OutOfMemoryError e) {
+                throw JobExecution.abortCurrent(e);
+            }
             nextOffset = values.getLength();
         }
     }
@@ -70,7 +76,11 @@ final class MarkedValues implements Closeable {
 
     Object readNext(Object reused) throws IOException {
         currentOffset = nextOffset;
-        nextOffset = values.readEntry(currentOffset, entry);
+        try {
+            nextOffset = values.readEntry(currentOffset, entry);
+        } catch (RuntimeException | OutOfMemoryError e) {
+            throw JobExecution.abortCurrent(e);
+        }
         return codec.decode(entry, reused);
     }
 

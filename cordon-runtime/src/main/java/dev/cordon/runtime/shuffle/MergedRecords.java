@@ -31,6 +31,7 @@ public final class MergedRecords implements SortedRecords {
     private long recordCount;
     private boolean repeatsKey;
     private boolean startsGroup;
+    private boolean isGrouping;
     /** The least key after the key range, until the last record has been compared with it. */
     private @Nullable EntryRef nextKey;
 
@@ -95,6 +96,7 @@ public final class MergedRecords implements SortedRecords {
 
     @Override
     public boolean next() throws IOException {
+        isGrouping = false;
         // After one repeat that stays in its group, the grouping comparator has nothing more to say about the key.
         return (repeatsKey && !startsGroup && heap[0].readBlockValue()) || mergeNext();
     }
@@ -115,6 +117,7 @@ public final class MergedRecords implements SortedRecords {
         if (!repeatsKey) {
             orderCheck.checkNextKey(key);
         }
+        isGrouping = true;
         startsGroup = grouping.startsGroup(key, repeatsKey);
         return true;
     }
@@ -132,6 +135,11 @@ public final class MergedRecords implements SortedRecords {
     /** The record's job position, or that of its batch's first record. */
     public long getPosition() {
         return heap[0].position;
+    }
+
+    @Override
+    public boolean isGrouping() {
+        return isGrouping;
     }
 
     @Override

@@ -49,7 +49,7 @@ abstract sealed class OrderedGroups implements Shuffle.ReduceInput, Iterator<Obj
     final void readFirstRecord() throws IOException {
         if (!isStarted) {
             isStarted = true;
-            hasRecord = records.next();
+            hasRecord = records.nextOrAbort();
             onFirstRecord();
         }
     }
@@ -153,7 +153,7 @@ abstract sealed class OrderedGroups implements Shuffle.ReduceInput, Iterator<Obj
             }
             value = valueCodec.decode(records.getValue(), value);
             recordCount++;
-            hasRecord = records.next();
+            hasRecord = records.nextOrAbort();
             recordIsInGroup = hasRecord && !records.startsGroup();
             return true;
         }
@@ -286,7 +286,7 @@ abstract sealed class OrderedGroups implements Shuffle.ReduceInput, Iterator<Obj
         }
 
         private void advance() throws IOException {
-            hasRecord = records.next();
+            hasRecord = records.nextOrAbort();
             if (hasRecord) {
                 recordKey = keyCodec.decode(records.getKey(), recordKey);
             }

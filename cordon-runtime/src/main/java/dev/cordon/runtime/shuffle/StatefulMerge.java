@@ -25,6 +25,7 @@ public final class StatefulMerge implements SortedRecords {
 
     private @Nullable Head current;
     private boolean startsGroup;
+    private boolean isGrouping;
 
     /** The next record of a run. */
     private record Head(RunReader reader, long position, EntryRef key, EntryRef serializedKey, EntryRef value) {}
@@ -57,6 +58,7 @@ public final class StatefulMerge implements SortedRecords {
 
     @Override
     public boolean next() throws IOException {
+        isGrouping = false;
         JobExecution.reportProgress();
         Head previous = current;
         Head head = heads.poll();
@@ -67,6 +69,7 @@ public final class StatefulMerge implements SortedRecords {
         if (readHead(head.reader) instanceof Head following) {
             heads.add(following);
         }
+        isGrouping = true;
         startsGroup = previous == null
                 || grouping == null
                 || StatefulSorter.compareKeys(grouping, previous.serializedKey, head.serializedKey) != 0;
@@ -86,6 +89,11 @@ public final class StatefulMerge implements SortedRecords {
     @Override
     public boolean repeatsKey() {
         return false;
+    }
+
+    @Override
+    public boolean isGrouping() {
+        return isGrouping;
     }
 
     @Override

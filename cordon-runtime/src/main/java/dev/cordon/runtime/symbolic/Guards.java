@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.cordon.analysis.rewrite.Comparisons;
 import dev.cordon.analysis.rewrite.Model;
 import dev.cordon.analysis.rewrite.RuntimeClasses;
+import dev.cordon.runtime.hadoop.isolation.JobClassLoader;
 import dev.cordon.runtime.symbolic.term.AliasTerm;
 import dev.cordon.runtime.symbolic.term.CaughtExceptions;
 import dev.cordon.runtime.symbolic.term.ConcatTerm;
@@ -192,7 +193,7 @@ public final class Guards {
     /** The {@code ==} operator. Fields and tokens share their strings, so where identity is in doubt, the run is abandoned. */
     public static boolean isSameObject(@Nullable Object first, @Nullable Object second) {
         if (!(first instanceof String firstString && second instanceof String secondString)) {
-            if (first instanceof SharedValue && second instanceof SharedValue) {
+            if ((first instanceof SharedValue && second instanceof SharedValue) || mayBeSameEntry(first, second)) {
                 throw RowScope.abandonRun();
             }
             if (first != null && second != null && mayBeSameMember(first, second)) {
@@ -201,7 +202,7 @@ public final class Guards {
             return getIdentity(first) == getIdentity(second);
         }
         if (RowScope.findCurrent() instanceof RowScope scope
-                && Parsers.of(scope).hasResults()
+                && (scope.hasTypedRecords || Parsers.of(scope).hasResults())
                 && StringModels.isEmpty(firstString)
                 && StringModels.isEmpty(secondString)) {
             throw RowScope.abandonRun();
@@ -319,6 +320,18 @@ public final class Guards {
         return relation == Comparisons.EQUAL
                 ? length == bound
                 : relation == Comparisons.AT_LEAST ? length >= bound : length > bound;
+    }
+
+    /** A real reader may give one object for two reads or two equal entries where the stand-ins give two, and the reverse. */
+    private static boolean mayBeSameEntry(@Nullable Object first, @Nullable Object second) {
+        return first != null
+                && second != null
+                && first.getClass() == second.getClass()
+                && !(first instanceof Enum || first instanceof Class || first instanceof Boolean)
+                && !(first.getClass().getClassLoader() instanceof JobClassLoader)
+                && (!(first instanceof Number) || first.equals(second))
+                && RowScope.findCurrent() instanceof RowScope scope
+                && scope.hasTypedRecords;
     }
 
     /** Equal values of JSON members may be one object where the real parser has two, and the reverse. */

@@ -2,11 +2,13 @@ package dev.cordon.runtime.shuffle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.cordon.analysis.JobCode;
 import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.InconsistentOrderException;
+import dev.cordon.runtime.StorageException;
 import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.hadoop.entry.EmissionCodec;
@@ -15,6 +17,7 @@ import dev.cordon.runtime.hadoop.isolation.JobClassLoaders;
 import dev.cordon.runtime.hadoop.isolation.JobExecution;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -130,6 +133,38 @@ class OrderedGroupsTest {
 
             assertThat(progress).hasSize(10).containsOnly(true);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void failureToReadMapOutputVoidsAReducerThatCatchesIt(boolean usesNewApi) throws Exception {
+        configuration.setUseNewReducer(usesNewApi);
+        Shuffle shuffle = new OrderedShuffle(new LoadedJob(code, configuration, MapperTraits.getDefaultInstance()));
+        ByteLog.Range mapOutput = writeMapOutput(shuffle, 0, PADDING, new int[3000]);
+        try (Shuffle.ReduceInput input = shuffle.openPartition(0, List.of(mapOutput), createSpace())) {
+            input.nextGroup();
+            mapOutput.log().close();
+            assertVoidsReducer(() -> readValues(input.getValues().iterator()));
+        }
+    }
+
+    @Test
+    void failureToSpillMarkedValuesVoidsAReducerThatCatchesIt() throws Exception {
+        try (Shuffle.ReduceInput input = openInput(createSpace(), new int[3000])) {
+            input.nextGroup();
+            Files.createFile(directory.resolve("reduce"));
+            MarkableIterator<Object> values =
+                    new MarkableIterator<>(input.getValues().iterator());
+            values.next();
+            values.mark();
+            assertVoidsReducer(() -> readValues(values));
+        }
+    }
+
+    private void assertVoidsReducer(Runnable reducer) {
+        JobExecution execution = new JobExecution(configuration.getClassLoader(), OutputStream.nullOutputStream());
+        assertThatThrownBy(() -> execution.call(() -> catchThrowable(reducer::run)))
+                .isInstanceOf(StorageException.class);
     }
 
     @Test

@@ -55,6 +55,7 @@ public final class Attempt {
     private final LastLookup lastLookup = new LastLookup();
     private volatile OpenFiles openFiles = new OpenFiles();
     private volatile boolean runsNestedTask;
+    private volatile boolean readsOriginal;
     /** The catalog cannot tell the renames of the committer or of finished nested tasks from those of the failing one. */
     private volatile boolean followsRenames;
 
@@ -242,7 +243,13 @@ public final class Attempt {
     /** Whether a mapper that this attempt sets up may serve later ones. */
     boolean mapsBlock() {
         return kind.equals(Task.Kind.MAP.name())
+                && !readsOriginal
                 && MapStrategy.of(resources.getPlan()).mapsBlocks();
+    }
+
+    /** Set while an {@link OwnRecordReader} is open. Its mapper serves no later attempt. */
+    void setReadsOriginal(boolean readsOriginal) {
+        this.readsOriginal = readsOriginal;
     }
 
     void setInputRecorder(@Nullable InputRecorder recorder) {

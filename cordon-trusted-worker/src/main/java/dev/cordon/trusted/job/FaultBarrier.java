@@ -48,6 +48,11 @@ record FaultBarrier(Attempt attempt) {
                 attempt.abort(TaskException.classify(e, FailureKind.FAILURE_KIND_TRANSIENT));
             }
             throw e;
+        } catch (RuntimeException e) {
+            if (!TaskException.isJobFailure(e)) {
+                attempt.abort(TaskException.classify(e, FailureKind.FAILURE_KIND_TRANSIENT));
+            }
+            throw e;
         }
     }
 

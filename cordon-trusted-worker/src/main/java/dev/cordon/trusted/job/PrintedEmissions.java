@@ -3,6 +3,7 @@ package dev.cordon.trusted.job;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.hadoop.entry.EmissionCodec;
 import dev.cordon.runtime.hadoop.entry.EntryRef;
+import dev.cordon.runtime.hadoop.isolation.JobExecution;
 import java.io.IOException;
 import org.apache.hadoop.mapred.JobConf;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,11 @@ final class PrintedEmissions implements RecordSink.Consumer, ObservedSplit.Batch
 
     /** Ends a batch that is already written. */
     void captureBatch() throws IOException {
-        split.captureBatch(this);
+        try {
+            split.captureBatch(this);
+        } catch (IOException | RuntimeException e) {
+            throw JobExecution.abortCurrent(e);
+        }
         batch.clear();
     }
 

@@ -10,6 +10,7 @@ import dev.cordon.runtime.hadoop.entry.EmissionCodec;
 import dev.cordon.runtime.hadoop.entry.EntryRef;
 import dev.cordon.runtime.hadoop.entry.KeyPartitioner;
 import dev.cordon.runtime.hadoop.isolation.JobClassLoaders;
+import dev.cordon.runtime.hadoop.isolation.JobExecution;
 import dev.cordon.runtime.shuffle.Shuffle;
 import dev.cordon.runtime.shuffle.StatefulSorter;
 import dev.cordon.trusted.TaskException;
@@ -184,12 +185,24 @@ public final class SplitRunner {
 
         @Override
         public void accept(Object key, Object value) throws IOException {
-            if (sorter != null) {
-                addToSorter(sorter, key, value);
-                return;
+            int partition = sorter != null || partitions != null ? partitioner.partitionObjects(key, value) : 0;
+            try {
+                if (sorter != null) {
+                    addToSorter(sorter, partition, key, value);
+                } else {
+                    addToBatch(partition, key, value);
+                }
+            } catch (IOException | RuntimeException | OutOfMemoryError e) {
+                if (keys.isObjectFailure(key, e) || values.isObjectFailure(value, e)) {
+                    throw e;
+                }
+                throw JobExecution.abortCurrent(e);
             }
+        }
+
+        private void addToBatch(int partition, Object key, Object value) throws IOException {
             if (partitions != null) {
-                partitions[batch.getSize()] = partitioner.partitionObjects(key, value);
+                partitions[batch.getSize()] = partition;
             }
             batch.add(emissionCount++, keys.encode(key, batch.getKeys()), values.encode(value, batch.getValues()));
             if (batch.getSize() == MAX_BATCH_EMISSIONS || batch.getSymbolByteCount() > MAX_BATCH_SYMBOL_BYTES) {
@@ -212,8 +225,7 @@ public final class SplitRunner {
             }
         }
 
-        private void addToSorter(StatefulSorter target, Object key, Object value) throws IOException {
-            int partition = partitioner.partitionObjects(key, value);
+        private void addToSorter(StatefulSorter target, int partition, Object key, Object value) throws IOException {
             batch.clear();
             long keyEntry = keys.encode(key, batch.getKeys());
             long valueEntry = values.encode(value, batch.getValues());

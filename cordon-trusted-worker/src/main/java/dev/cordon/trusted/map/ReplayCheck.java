@@ -4,7 +4,7 @@ import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.SplitsRequiredException;
 import dev.cordon.runtime.hadoop.MapperContext;
 import dev.cordon.runtime.hadoop.TaskCounters;
-import dev.cordon.runtime.hadoop.entry.EmissionCodec;
+import dev.cordon.runtime.hadoop.entry.BlockCollector;
 import dev.cordon.runtime.hadoop.entry.OutputBuffer;
 import dev.cordon.runtime.hadoop.isolation.JobClassLoaders;
 import dev.cordon.runtime.job.JobRuntime;
@@ -32,22 +32,25 @@ final class ReplayCheck extends MapperContext {
     private final JobConf configuration;
     private final TaskCounters counters;
     private final ReplayFrame frame;
-    private final EmissionCodec keys;
-    private final EmissionCodec values;
+    private final BlockCollector collector;
     private final EmissionBatch output = new EmissionBatch();
     private boolean hasStarted;
+
+    interface OwnMapper {
+        MapSummary mapBlock(BlockContext location, EmissionBatch output) throws Exception;
+    }
 
     private ReplayCheck(JobConf configuration, TaskCounters counters, ReplayFrame frame) {
         super(configuration, counters);
         this.configuration = configuration;
         this.counters = counters;
         this.frame = frame;
-        keys = EmissionCodec.forKeys(configuration);
-        values = EmissionCodec.forValues(configuration);
+        collector = new BlockCollector(configuration, output);
     }
 
     /** Throws {@link SplitsRequiredException} if the emissions or the counters differ. */
-    static void verifyBlock(JobResources job, ReplayStage replay, OpenBlock block, BlockContext location)
+    static void verifyBlock(
+            JobResources job, ReplayStage replay, OpenBlock block, BlockContext location, OwnMapper ownMapper)
             throws Exception {
         BlockContext whole = new BlockContext(
                         location.path(),
@@ -59,7 +62,7 @@ final class ReplayCheck extends MapperContext {
         JobConf configuration = replay.createConfiguration(prefix.getJob());
         try {
             EmissionBatch expected = new EmissionBatch();
-            MapSummary own = VerifyingMapper.mapBlock(replay.selectOwnMapper(prefix.getJob()), block, whole, expected);
+            MapSummary own = ownMapper.mapBlock(whole, expected);
             EmissionBatch trace = new EmissionBatch();
             BlockMapper mapper = prefix.acquireMapper();
             TaskCounters actual =
@@ -124,6 +127,6 @@ final class ReplayCheck extends MapperContext {
 
     @Override
     public void write(Object key, Object value) throws IOException {
-        output.add(output.getSize(), keys.encode(key, output.getKeys()), values.encode(value, output.getValues()));
+        collector.collect(key, value);
     }
 }

@@ -17,7 +17,7 @@ import dev.cordon.runtime.SplitsRequiredException;
 import dev.cordon.runtime.ThreadCpuTime;
 import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.codec.SourceBlock;
-import dev.cordon.runtime.input.InputAdapter;
+import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.job.JobRuntime;
 import dev.cordon.runtime.map.BlockMapper;
 import dev.cordon.runtime.map.BlockMapper.BlockContext;
@@ -33,10 +33,10 @@ import dev.cordon.trusted.job.ReplayStage;
 import dev.cordon.trusted.map.BlockMapping.OpenBlock;
 import dev.cordon.trusted.plan.MapperProbe;
 import java.io.IOException;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.mapreduce.TaskCounter;
 import org.jspecify.annotations.Nullable;
 
 /** Maps one block for one job, or completes its untrusted result, into the job's store. Use it within the job's attempt. */
@@ -53,20 +53,12 @@ final class SlicePass {
     /** Whether the block is the first of a rewritten mapper, which is always compared with the unmodified classes. */
     private final boolean checksRewrite;
 
-    /** Whether that comparison may give the unmodified classes only a sample of the rows. */
-    private final boolean samplesRows;
-    /** With {@link #samplesRows}, what an untrusted result is compared with. It shares the rounds of other jobs. */
-    private final @Nullable RewrittenPass rewritten;
-
     private final EmissionBatch batch = BatchPool.acquireBatch();
     private final BlockMapper mapper;
     private final BlockPass<MapSummary, ?> pass;
     private final VerificationTime verificationTime;
     private boolean wasCompared;
     private List<PlacementReason> reasons = List.of();
-
-    private record RewrittenPass(
-            BlockMapper mapper, EmissionBatch output, BlockPass<MapSummary, RuntimeException> pass) {}
 
     SlicePass(
             JobResources job,
@@ -109,18 +101,13 @@ final class SlicePass {
             throw new SplitsRequiredException(
                     "only a rewritten mapper's declaration of independent libraries is tested");
         }
+        if (!isRewritten && TrapWatch.hasStandIns(plan)) {
+            throw new SplitsRequiredException("only a rewritten mapper can use stand-ins of its records");
+        }
         checksRewrite = isRewritten
                 && (sliceIndex == 0
                         || (task.getOffsetInFile() == 0
                                 && MapStrategy.of(plan).getBlockPlan().containsMapperIndexes(task.getPath())));
-        // Declared libraries and reads of the clock have no proof, so their comparison takes every row.
-        samplesRows = checksRewrite
-                && location.length() > RowSample.MAX_WHOLE_BYTES
-                && block.view().getRowCount() > 0
-                && InputAdapter.select(runtime.getJob().configuration()).mapsRows(block.view())
-                && !runtime.getJob().mapperTraits().getCallsDeclaredLibraries()
-                && !MapStrategy.of(plan).getBlockPlan().getHasVolatileRows();
-        rewritten = samplesRows && untrusted != null ? beginRewrittenPass() : null;
         mapper = runtime.acquireMapper();
         if (untrusted != null) {
             pass = mapper.beginCompletion(
@@ -140,17 +127,11 @@ final class SlicePass {
     }
 
     int mapUntil(int endRowIndex) {
-        int nextRowIndex = pass.mapUntil(endRowIndex);
-        if (rewritten != null) {
-            long startNanos = System.nanoTime();
-            nextRowIndex = Math.min(nextRowIndex, rewritten.pass().mapUntil(endRowIndex));
-            verificationTime.addVerificationStep(System.nanoTime() - startNanos);
-        }
-        return nextRowIndex;
+        return pass.mapUntil(endRowIndex);
     }
 
     long getOutputBytes() {
-        return pass.getOutputBytes() + (rewritten == null ? 0 : rewritten.pass().getOutputBytes());
+        return pass.getOutputBytes();
     }
 
     /** With {@code verifies}, first compares an untrusted result with this worker's own, as it does a mapper's first block. */
@@ -184,7 +165,6 @@ final class SlicePass {
                                 untrusted.getPartial(),
                                 SourceBlock.createForReading(block.view().getSanitizedView()));
         MapSummary summary = pass.finish();
-        BitSet columnsRead = mapper.getColumnsRead();
         runtime.releaseMapper(mapper);
         if (summary.rowsDeferred() > 0) {
             reasons = explainResult();
@@ -194,14 +174,11 @@ final class SlicePass {
             Shuffle.Partial untrustedPart = untrusted == null
                     ? new Shuffle.Emissions(new EmissionBatch())
                     : held != null ? held.reproducePartial(block.view()) : partial;
-            boolean needsWholeBlock = verifies && untrusted != null && !task.getVerifiesWithRewrite();
-            if (!samplesRows || needsWholeBlock || !passesSample(untrustedPart, summary, columnsRead)) {
-                verifyResult(untrustedPart, summary);
-            }
+            verifyResult(untrustedPart, summary);
             if ((checksRewrite || !task.getVerifiesWithRewrite())
                     && writer.getJob().getPlan().getReplay().getMayBeSampled()
                     && job.findReplay() instanceof ReplayStage replay) {
-                ReplayCheck.verifyBlock(job, replay, block, location);
+                verifyReplay(replay, summary);
             }
             verificationTime.addFinalCpu(ThreadCpuTime.readNanos() - startNanos);
         }
@@ -226,9 +203,6 @@ final class SlicePass {
     /** Has no effect once the pass has finished. */
     void abort() {
         pass.abort();
-        if (rewritten != null) {
-            rewritten.pass().abort();
-        }
     }
 
     /** The CPU time that the untrusted worker reports for the block, or zero. */
@@ -265,28 +239,34 @@ final class SlicePass {
         return summary;
     }
 
-    private RewrittenPass beginRewrittenPass() {
-        BlockMapper second = runtime.acquireMapper();
-        EmissionBatch output = new EmissionBatch();
-        return new RewrittenPass(second, output, second.beginOriginal(block.view(), location, output));
+    /** Whether the job's own classes, and its own reader, can map the block in place of a variant with stand-ins. */
+    private boolean comparesOwnClasses() {
+        JobPlan plan = writer.getJob().getPlan();
+        return checksRewrite && task.getOffsetInFile() == 0 && TrapWatch.hasStandIns(plan) && !TrapWatch.isChain(plan);
     }
 
-    /** The second mapper is not released, so that the job keeps no more mappers than it has threads. */
-    private boolean passesSample(Shuffle.@Nullable Partial partial, MapSummary summary, BitSet columnsRead)
+    private MapSummary mapWithOwnClasses(BlockContext context, MapSummary actual, EmissionBatch output)
             throws Exception {
-        if (rewritten != null
-                && !matchesResult(
-                        partial, summary, rewritten.output(), rewritten.pass().finish())) {
-            return false;
+        // The reader of a file with one block must end there by itself.
+        long recordLimit = location.length() < location.splits().getLast().length()
+                ? actual.counters().getCounter(TaskCounter.MAP_INPUT_RECORDS).getValue()
+                : Long.MAX_VALUE;
+        return VerifyingMapper.mapWithOwnClasses(job.getJob(), runtime.getJob(), block, context, recordLimit, output);
+    }
+
+    private void verifyReplay(ReplayStage replay, MapSummary summary) throws Exception {
+        if (comparesOwnClasses()) {
+            ReplayCheck.verifyBlock(
+                    job, replay, block, location, (whole, output) -> mapWithOwnClasses(whole, summary, output));
+        } else if (!TrapWatch.hasStandIns(writer.getJob().getPlan())) {
+            LoadedJob own = replay.selectOwnMapper(runtime.getJob());
+            ReplayCheck.verifyBlock(
+                    job,
+                    replay,
+                    block,
+                    location,
+                    (whole, output) -> VerifyingMapper.mapBlock(own, block, whole, output));
         }
-        RowSample sample = new RowSample(
-                block.view(),
-                location.length(),
-                rewritten == null ? columnsRead : rewritten.mapper().getColumnsRead(),
-                writer.getSlice().getJobId());
-        boolean passes = SampledComparison.acceptsRewrite(runtime, block, location, sample);
-        wasCompared = passes && untrusted != null;
-        return passes;
     }
 
     private boolean matchesResult(
@@ -301,7 +281,9 @@ final class SlicePass {
         boolean usesRewrite = task.getVerifiesWithRewrite() && !checksRewrite;
         MapSummary expectedSummary = usesRewrite
                 ? mapRewritten(expected)
-                : VerifyingMapper.mapBlock(runtime.getJob(), block, location, expected);
+                : comparesOwnClasses() && job.findReplay() == null
+                        ? mapWithOwnClasses(location, summary, expected)
+                        : VerifyingMapper.mapBlock(runtime.getJob(), block, location, expected);
         wasCompared = untrusted != null;
         if (!matchesResult(partial, summary, expected, expectedSummary)) {
             // A library's state would also make an honest worker's result differ from this worker's own.

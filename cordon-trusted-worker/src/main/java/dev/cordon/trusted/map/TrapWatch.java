@@ -5,9 +5,8 @@ import dev.cordon.protocol.MapStrategy;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.runtime.SplitsRequiredException;
-import dev.cordon.runtime.hadoop.entry.OutputStandIn;
+import dev.cordon.runtime.input.RecordStandIns;
 import dev.cordon.runtime.map.Traps;
-import dev.cordon.runtime.record.ReadPlan;
 import dev.cordon.trusted.TaskException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -22,11 +21,8 @@ final class TrapWatch {
      */
     static <T> T callMapper(JobPlan plan, Callable<T> mapper) throws Exception {
         List<String> reasons = MapStrategy.of(plan).getBlockPlan().getTrapReasonsList();
-        boolean hasStandIns = MapStrategy.of(plan).getBlockPlan().getColumnSettingsMap().keySet().stream()
-                .anyMatch(name ->
-                        name.startsWith(ReadPlan.SETTING_PREFIX) || name.startsWith(OutputStandIn.SETTING_PREFIX));
-        boolean isChain = plan.getMapperTraits().getDelegatesList().stream()
-                .anyMatch(delegate -> ChainComposer.isComposed(delegate.getClassName()));
+        boolean hasStandIns = hasStandIns(plan);
+        boolean isChain = isChain(plan);
         if (reasons.isEmpty() && !plan.hasReplay() && !hasStandIns && !isChain) {
             return mapper.call();
         }
@@ -46,12 +42,22 @@ final class TrapWatch {
                         plan.hasReplay()
                                 ? "the mapper threw " + e.getClass().getName() + " while its state was replayed apart"
                                 : hasStandIns
-                                        ? "the mapper failed on stand-ins of its records"
+                                        ? "the mapper failed on stand-ins of its records, or asked what they cannot answer"
                                         : isChain
                                                 ? "a stage of the composed ChainMapper failed"
                                                 : "the mapper failed, and it has unproven code");
             }
             throw e;
         }
+    }
+
+    static boolean hasStandIns(JobPlan plan) {
+        return RecordStandIns.areUsed(
+                MapStrategy.of(plan).getBlockPlan().getColumnSettingsMap().entrySet());
+    }
+
+    static boolean isChain(JobPlan plan) {
+        return plan.getMapperTraits().getDelegatesList().stream()
+                .anyMatch(delegate -> ChainComposer.isComposed(delegate.getClassName()));
     }
 }

@@ -1,35 +1,34 @@
 package dev.cordon.trusted.map;
 
-import com.google.common.collect.Iterators;
 import dev.cordon.format.ByteOrderMark;
-import dev.cordon.format.OriginalView;
 import dev.cordon.protocol.untrusted.MapperTraits;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.hadoop.LoadedJob;
 import dev.cordon.runtime.hadoop.MapperContext;
 import dev.cordon.runtime.hadoop.TaskCounters;
-import dev.cordon.runtime.hadoop.entry.EmissionCodec;
+import dev.cordon.runtime.hadoop.entry.BlockCollector;
 import dev.cordon.runtime.hadoop.isolation.JobClassLoaders;
 import dev.cordon.runtime.input.FragmentReader;
 import dev.cordon.runtime.input.InputAdapter;
 import dev.cordon.runtime.input.KeyedLineAdapter;
+import dev.cordon.runtime.input.TypedAdapter;
 import dev.cordon.runtime.map.BlockMapper;
 import dev.cordon.runtime.map.BlockMapper.BlockContext;
 import dev.cordon.runtime.map.BlockMapper.MapSummary;
 import dev.cordon.runtime.map.BlockMapper.SplitRange;
 import dev.cordon.runtime.map.MapperFlags;
 import dev.cordon.trusted.input.ClusterFiles;
+import dev.cordon.trusted.job.OwnRecordReader;
 import dev.cordon.trusted.job.SplitMapper;
 import dev.cordon.trusted.map.BlockMapping.OpenBlock;
-import dev.cordon.trusted.map.RowSample.Fragment;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Supplier;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.InputSplit;
+import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.TaskCounter;
 import org.apache.hadoop.util.ReflectionUtils;
@@ -46,8 +45,7 @@ final class VerifyingMapper extends MapperContext {
     private final JobConf configuration;
     private final MapperTraits traits;
     private final TaskCounters counters;
-    private final EmissionCodec keys;
-    private final EmissionCodec values;
+    private BlockCollector collector;
     private final LongWritable lineOffset = new LongWritable();
     private final Text line = new Text();
     private final InputAdapter input;
@@ -56,9 +54,14 @@ final class VerifyingMapper extends MapperContext {
     /** Null for a mapper of lines. */
     private @Nullable FragmentReader rowReader;
 
-    private Iterator<Fragment> parts;
+    /** Null unless the job's own reader gives the records. */
+    private @Nullable OwnRecordReader ownReader;
+
+    private long ownRecordLimit;
+
+    private Iterator<byte[]> parts;
     /** The current part, and its offset in the file. */
-    private byte[] bytes;
+    private byte[] bytes = {};
 
     private long partOffset;
     private BlockContext location;
@@ -79,48 +82,71 @@ final class VerifyingMapper extends MapperContext {
         this.configuration = configuration;
         this.counters = counters;
         input = InputAdapter.select(configuration);
-        keys = EmissionCodec.forKeys(configuration);
-        values = EmissionCodec.forValues(configuration);
+        Thread.currentThread().setContextClassLoader(configuration.getClassLoader());
     }
 
     static MapSummary mapBlock(LoadedJob job, OpenBlock block, BlockContext location, EmissionBatch output)
             throws Exception {
-        long[] nextOffset = {0};
-        Iterator<Fragment> parts = Iterators.transform(block.bytes().get().iterator(), part -> {
-            nextOffset[0] += part.length;
-            return new Fragment(nextOffset[0] - part.length, part);
-        });
-        return mapFragments(job, block.view(), parts, location, output);
-    }
-
-    /** Maps the records of {@code fragments}, which are in offset order, as if the block had no others. */
-    static MapSummary mapFragments(
-            LoadedJob job, OriginalView view, Iterator<Fragment> fragments, BlockContext location, EmissionBatch output)
-            throws Exception {
         JobConf configuration = JobClassLoaders.createMapConfiguration(job);
         try {
             return new VerifyingMapper(configuration, job.mapperTraits(), new TaskCounters())
-                    .mapParts(fragments, view::getColumnNames, location, output);
+                    .mapParts(block, location, output);
         } finally {
             JobClassLoaders.releaseLoader(configuration);
         }
     }
 
-    private MapSummary mapParts(
-            Iterator<Fragment> blockParts,
-            Supplier<List<String>> columnNames,
-            BlockContext blockLocation,
-            EmissionBatch blockOutput)
+    /**
+     * Maps the first block of a file without stand-ins: with the job's own classes and, for a typed format, its own reader.
+     *
+     * @param variant the job as the mapper of blocks sees it, which names the mapper and the input format
+     * @param recordLimit the number of the reader's records after which the block ends
+     */
+    static MapSummary mapWithOwnClasses(
+            LoadedJob job,
+            LoadedJob variant,
+            OpenBlock block,
+            BlockContext location,
+            long recordLimit,
+            EmissionBatch output)
             throws Exception {
-        parts = blockParts;
+        // The traits are proven only for the variant.
+        JobConf configuration = JobClassLoaders.leaseMapConfiguration(
+                new LoadedJob(job.code(), job.configuration(), MapperTraits.getDefaultInstance()));
+        try (OwnRecordReader reader = new OwnRecordReader()) {
+            for (String name : List.of(
+                    configuration.getUseNewMapper() ? MRJobConfig.MAP_CLASS_ATTR : "mapred.mapper.class",
+                    InputAdapter.getFormatSetting(configuration))) {
+                if (variant.configuration().get(name) instanceof String value) {
+                    configuration.set(name, value);
+                }
+            }
+            VerifyingMapper verifier = new VerifyingMapper(configuration, variant.mapperTraits(), new TaskCounters());
+            if (verifier.input instanceof TypedAdapter) {
+                reader.openFile(configuration, ClusterFiles.qualifyPath(location.path()));
+                verifier.ownReader = reader;
+                verifier.ownRecordLimit = recordLimit;
+            }
+            return verifier.mapParts(block, location, output);
+        } finally {
+            JobClassLoaders.releaseLoader(configuration);
+        }
+    }
+
+    private MapSummary mapParts(OpenBlock block, BlockContext blockLocation, EmissionBatch blockOutput)
+            throws Exception {
         location = blockLocation;
         output = blockOutput;
         output.clear();
-        Thread.currentThread().setContextClassLoader(configuration.getClassLoader());
-        if (!input.readsLines()) {
-            rowReader = input.createReader(this, location.path(), columnNames);
+        collector = new BlockCollector(configuration, output);
+        if (ownReader == null) {
+            if (!input.readsLines()) {
+                rowReader = input.createReader(this, location.path(), block.view()::getColumnNames);
+            }
+            parts = block.bytes().get().iterator();
+            partOffset = location.offsetInFile();
+            openNextPart();
         }
-        openNextPart();
         long[] splitStarts = new long[location.splits().size()];
         for (int index = 0; index < splitStarts.length; index++) {
             splitStarts[index] = output.getSize();
@@ -135,7 +161,7 @@ final class VerifyingMapper extends MapperContext {
     }
 
     @Override
-    public boolean nextKeyValue() throws IOException {
+    public boolean nextKeyValue() throws IOException, InterruptedException {
         if (isInSetup) {
             isInSetup = false;
             if (split.start() < location.offsetInFile() || !split.beginsSplit()) {
@@ -143,9 +169,14 @@ final class VerifyingMapper extends MapperContext {
                 new MapperFlags(mapper, traits).setFirstRecord(location.startsWithFirstRecord());
             }
         }
-        if (rowReader != null && rowReader.readNextRecord()) {
+        if (ownReader != null
+                ? recordCount < ownRecordLimit && ownReader.readNextRecord()
+                : rowReader != null && rowReader.readNextRecord()) {
             recordCount++;
             return true;
+        }
+        if (ownReader != null) {
+            return beginCleanup();
         }
         if ((rowReader != null || nextLineStart == bytes.length) && parts.hasNext()) {
             openNextPart();
@@ -155,23 +186,28 @@ final class VerifyingMapper extends MapperContext {
         if (rowReader != null
                 || nextLineStart == bytes.length
                 || partOffset + nextLineStart > split.start() + split.length()) {
-            if (!isInCleanup) {
-                isInCleanup = true;
-                mark();
-            }
-            return false;
+            return beginCleanup();
         }
         return readLine() || nextKeyValue();
     }
 
-    @Override
-    public Object getCurrentKey() {
-        return rowReader == null ? lineKey : rowReader.getKey();
+    /** Returns false, as {@link #nextKeyValue} does after the last record. */
+    private boolean beginCleanup() {
+        if (!isInCleanup) {
+            isInCleanup = true;
+            mark();
+        }
+        return false;
     }
 
     @Override
-    public Object getCurrentValue() {
-        return rowReader == null ? line : rowReader.getValue();
+    public @Nullable Object getCurrentKey() {
+        return ownReader != null ? ownReader.getKey() : rowReader == null ? lineKey : rowReader.getKey();
+    }
+
+    @Override
+    public @Nullable Object getCurrentValue() {
+        return ownReader != null ? ownReader.getValue() : rowReader == null ? line : rowReader.getValue();
     }
 
     @Override
@@ -181,7 +217,7 @@ final class VerifyingMapper extends MapperContext {
 
     @Override
     public void write(Object key, Object value) throws IOException {
-        output.add(output.getSize(), keys.encode(key, output.getKeys()), values.encode(value, output.getValues()));
+        collector.collect(key, value);
     }
 
     @SuppressWarnings("unchecked")
@@ -211,9 +247,8 @@ final class VerifyingMapper extends MapperContext {
     }
 
     private void openNextPart() throws IOException {
-        Fragment part = parts.next();
-        partOffset = location.offsetInFile() + part.offset();
-        bytes = part.bytes();
+        partOffset += bytes.length;
+        bytes = parts.next();
         nextLineStart = 0;
         if (rowReader != null) {
             rowReader.openFragment(bytes, bytes.length, partOffset);

@@ -83,8 +83,7 @@ record ReplayPlanning(JobCode code, TrappedCode traps, StateSlicer.Sliced sliced
                         .addAllClasses(traps.replaceClasses(sliced.code().replayClasses())
                                 .classes())
                         .setFallback(bySplit.getSplits())
-                        // The job's own mapper cannot read the stand-ins of a block.
-                        .setMayBeSampled(records.isEmpty() && traps.reasons().isEmpty() && !sliced.usesTask())
+                        .setMayBeSampled(traps.reasons().isEmpty() && !sliced.usesTask())
                         .setRegisterCount(sliced.code().registerCount())
                         .setHasMutableStatics(mergeAnalyses().traits().getHasMutableStatics()))
                 .setPartitionCount(bySplit.getPartitionCount())

@@ -145,6 +145,8 @@ class AvroOutputTest {
         String ascii = "Zoe".repeat(repetitionCount);
         assertThat(partitionCopy(configuration, ascii)).isEqualTo((ascii.hashCode() & Integer.MAX_VALUE) % 7);
         assertThatThrownBy(() -> partitionCopy(configuration, ascii + "ë")).isInstanceOf(SplitsRequiredException.class);
+        assertThatThrownBy(() -> partitionCopy(configuration, ascii + "\uD83D"))
+                .isInstanceOf(SplitsRequiredException.class);
     }
 
     private static int partitionCopy(JobConf configuration, String text) throws Exception {

@@ -3,6 +3,7 @@ package dev.cordon.trusted.mapping;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableList;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.runtime.JobFailedException;
 import dev.cordon.trusted.mapping.AvroJobs.Format;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecordBuilder;
+import org.apache.avro.util.RandomData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,6 +123,66 @@ class AvroStandInLimitsTest {
                 Format.AVRO, List.of(), "List<Object> words = (List<Object>) record.get(\"words\");" + statements);
 
         assertThatThrownBy(job::assertExact).isInstanceOf(JobFailedException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            AVRO    | record.get("text").toString() == ""                | true
+            PARQUET | record.get("text").toString() == ""                | true
+            AVRO    | words.get(2).toString() == ""                      | true
+            PARQUET | words.get(2).toString() == ""                      | true
+            PARQUET | words.get(0).toString() == words.get(1).toString() | true
+            AVRO    | record.get("words") == record.get("words")         | true
+            PARQUET | words.get(0).toString() == ""                      | false
+            AVRO    | record.get("text").toString() == "north"           | false
+            AVRO    | words.get(0).toString() == words.get(2).toString() | false
+            """)
+    void identityOfEqualValuesIsLeftToTheOwnReader(Format format, String test, boolean requiresOwnReader)
+            throws Exception {
+        Schema note = new Schema.Parser().parse("""
+                {"type": "record", "name": "Note", "fields": [
+                  {"name": "text", "type": "string"}, {"name": "words", "type": {"type": "array", "items": "string"}}]}
+                """);
+        List<Object> notes = IntStream.range(0, ROW_COUNT)
+                .<Object>mapToObj(index -> new GenericRecordBuilder(note)
+                        .set("text", index == 40 ? "" : "north")
+                        .set("words", List.of("ward", "ward", index == 40 ? "" : "bed"))
+                        .build())
+                .toList();
+        RecordJob job = createJob(
+                format,
+                AvroJobs.writeFile(directory, format, note, notes, false),
+                List.of(),
+                "List<?> words = (List<?>) record.get(\"words\"); emit(context, 1, " + test + ");");
+        assertThat(job.requiresOwnReader()).isEqualTo(requiresOwnReader);
+    }
+
+    /** Each {@code %s} is a type, which the file has as optional. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            %s                                                                  | 'string'
+            %s                                                                  | {'type': 'array', 'items': 'int'}
+            %s                                                                  | {'type': 'map', 'values': 'int'}
+            %s                                                                  | {'type': 'record', 'name': 'B', 'fields': [{'name': 'b', 'type': 'int'}]}
+            {'type': 'array', 'items': %s}                                      | 'string'
+            {'type': 'map', 'values': %s}                                       | 'string'
+            {'type': 'record', 'name': 'B', 'fields': [{'name': 'b', 'type': %s}]} | 'string'
+            """)
+    void requiredProjectionOfOptionalFieldKeepsTheOwnReader(String outerType, String innerType) throws Exception {
+        String template = "{'type': 'record', 'name': 'A', 'fields': [{'name': 'a', 'type': " + outerType + "}]}";
+        Schema written = new Schema.Parser()
+                .parse(template.formatted("['null', " + innerType + "]").replace('\'', '"'));
+        Path file = AvroJobs.writeFile(
+                directory, Format.PARQUET, written, ImmutableList.copyOf(new RandomData(written, 5, 1)), false);
+        RecordJob job = createJob(Format.PARQUET, file, List.of(), "emit(context, 1, record.get(\"a\") == null);");
+        job.settings.put("parquet.avro.write-old-list-structure", "false");
+        job.settings.put("parquet.avro.projection", written.toString());
+        job.assertExact();
+
+        job.settings.put(
+                "parquet.avro.projection", template.formatted(innerType).replace('\'', '"'));
+        assertThatThrownBy(job::mapWithOwnReader).hasStackTraceContaining("not compatible with the file schema");
+        assertThat(job.plan().hasBlocks()).isFalse();
     }
 
     @Test

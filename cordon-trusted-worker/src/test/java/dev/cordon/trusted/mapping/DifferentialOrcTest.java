@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares ORC's stand-ins with each tested version of the real reader and Writables. */
 class DifferentialOrcTest {
@@ -322,6 +323,34 @@ class DifferentialOrcTest {
                 "");
         assertThatThrownBy(job::mapWithOwnReader).isInstanceOf(NullPointerException.class);
         assertThat(job.plan().getExplanation().toString()).contains("null key");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1.9.5", "2.1.4", "2.3.1"})
+    void decimalKeepsTheDigitsBeyondItsColumnsScale(String version) throws Exception {
+        RandomOrcFiles files = new RandomOrcFiles(new Random(1), 0);
+        files.extraScale = 3;
+        createJob(
+                        CODES.computeIfAbsent(version, _ -> addLibrary(describingMapper, version)),
+                        files.writeFile(directory, "struct<a:decimal(20,2),b:array<decimal(38,10)>,c:int>"),
+                        "")
+                .assertExact();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"timestamp", "array<struct<a:timestamp with local time zone>>", "map<int,timestamp>"})
+    void negativeNanosecondsLeaveTheFailureToTheOwnReader(String type) throws Exception {
+        RandomOrcFiles files = new RandomOrcFiles(new Random(1), 0);
+        files.hasNegativeNanos = true;
+        RecordJob job = createJob(
+                addLibrary(compile("", "context.write(new Text(), new OrcValue(new Text()));"), "2.1.4"),
+                files.writeFile(directory, "struct<a:int,b:" + type + ">"),
+                "");
+        assertThatThrownBy(job::mapWithOwnReader).isInstanceOf(IllegalArgumentException.class);
+        assertThat(job.plan().getExplanation().toString()).contains("negative nanoseconds");
+
+        job.settings.put("orc.include.columns", "0");
+        job.assertExact();
     }
 
     private static RecordJob createFlatJob(String members, String mapBody) throws IOException {

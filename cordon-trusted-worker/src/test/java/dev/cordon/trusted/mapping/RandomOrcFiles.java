@@ -38,6 +38,11 @@ final class RandomOrcFiles {
                     .split(";"));
 
     boolean hasNullKeys;
+    /** As ORC's C++ writer stores them before 1970. */
+    boolean hasNegativeNanos;
+    /** The fraction digits of a decimal beyond its column's scale. */
+    int extraScale;
+
     int firstEpochDay = -40_000;
 
     private final Random random;
@@ -103,12 +108,12 @@ final class RandomOrcFiles {
                 BigInteger digits = new BigInteger(random.nextInt(3 * (type.getPrecision() - 3)), random)
                         .multiply(BigInteger.TEN.pow(random.nextInt(4)))
                         .multiply(BigInteger.valueOf(random.nextInt(-1, 2)));
-                decimals.set(index, HiveDecimal.create(new BigDecimal(digits, type.getScale())));
+                decimals.vector[index].set(HiveDecimal.create(new BigDecimal(digits, type.getScale() + extraScale)));
             }
             case TimestampColumnVector times -> {
                 // Noon in UTC, at which no tested zone changes its offset.
                 times.time[index] = (random.nextInt(-10_000, 30_000) * 86_400L + 43_200 + random.nextInt(600)) * 1_000;
-                times.nanos[index] = random.nextInt(3) * random.nextInt(400_000_000);
+                times.nanos[index] = random.nextInt(3) * random.nextInt(400_000_000) * (hasNegativeNanos ? -1 : 1);
             }
             default -> ((LongColumnVector) vector).vector[index] = createInteger(type);
         }

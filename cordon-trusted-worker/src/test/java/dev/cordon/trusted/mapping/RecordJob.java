@@ -20,6 +20,7 @@ import dev.cordon.protocol.node.Provenance;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import dev.cordon.runtime.EmissionBatch;
+import dev.cordon.runtime.JobFailedException;
 import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.hadoop.JobConfigurations;
 import dev.cordon.runtime.hadoop.LoadedJob;
@@ -164,6 +165,25 @@ final class RecordJob {
             assertThat(actual.counters()).as("%s", path).isEqualTo(expected.counters());
         }
         return plan;
+    }
+
+    /** Whether the rewritten mapper gives up on some block. Otherwise it asserts the result of the job's own reader. */
+    boolean requiresOwnReader() throws Exception {
+        JobPlan plan = plan();
+        assertThat(plan.getBlocks().getRewriteMapper())
+                .as("%s", plan.getExplanation())
+                .isTrue();
+        int failureCount = 0;
+        for (MapPath path : List.of(MapPath.COLUMNS, MapPath.BOTH_POOLS)) {
+            try {
+                assertThat(mapBlocks(plan, path).emissions())
+                        .containsExactlyElementsOf(mapWithOwnReader().emissions());
+            } catch (JobFailedException _) {
+                failureCount++;
+            }
+        }
+        assertThat(failureCount).isIn(0, 2);
+        return failureCount > 0;
     }
 
     /** Asserts that the prefix may leave, and that the replay of its traces gives the emissions of the job's own reader. */

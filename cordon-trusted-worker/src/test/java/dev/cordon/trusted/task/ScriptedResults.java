@@ -73,10 +73,11 @@ final class ScriptedResults extends ResultServiceGrpc.ResultServiceImplBase {
 
     enum BlockKind {
         SMALL,
-        /** The unmodified classes map only a sample of it. */
         LARGE,
         /** As large, with one row that reads the clock. */
-        VOLATILE
+        VOLATILE,
+        /** As {@link #VOLATILE}, but the plan lacks that fact, so the row stands for a defect of the rewrite. */
+        DEFECTIVE
     }
 
     public static class NameMapper extends Mapper<LongWritable, Text, Text, Text> {
@@ -121,7 +122,7 @@ final class ScriptedResults extends ResultServiceGrpc.ResultServiceImplBase {
     JobDefinition.Builder prepareResults(Path directory, int sliceIndex, List<Kind> kinds, BlockKind blockKind)
             throws IOException {
         content = createContent(blockKind);
-        Path jar = writeJar(directory.resolve("job.jar"));
+        Path jar = writeJar(directory.resolve("job.jar"), NameMapper.class);
         JobCode code = JobCode.readJars(List.of(jar), false);
         Map<String, String> settings = new HashMap<>(SETTINGS);
         settings.put("unstable", Boolean.toString(kinds.contains(Kind.UNSTABLE)));
@@ -168,11 +169,10 @@ final class ScriptedResults extends ResultServiceGrpc.ResultServiceImplBase {
                         .setUntrustedWorkerId("untrusted-1"));
     }
 
-    /** The amounts of a large block are distinct, so no sample prefers the row that reads the clock. */
     private static byte[] createContent(BlockKind blockKind) {
         StringBuilder lines = new StringBuilder("name,amount\na,1\nb,2\n");
         for (int index = 0; blockKind != BlockKind.SMALL && index < 3_000; index++) {
-            boolean readsClock = blockKind == BlockKind.VOLATILE && index == 1_500;
+            boolean readsClock = blockKind != BlockKind.LARGE && index == 1_500;
             lines.append(readsClock ? "a,clock\n" : "a," + "1".repeat(1_000) + index + "\n");
         }
         return lines.toString().getBytes(UTF_8);
@@ -184,10 +184,10 @@ final class ScriptedResults extends ResultServiceGrpc.ResultServiceImplBase {
                 .getFirst();
     }
 
-    private static Path writeJar(Path jar) throws IOException {
-        String name = NameMapper.class.getName().replace('.', '/') + ".class";
+    static Path writeJar(Path jar, Class<?> mapper) throws IOException {
+        String name = mapper.getName().replace('.', '/') + ".class";
         try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(jar));
-                InputStream bytecode = NameMapper.class.getClassLoader().getResourceAsStream(name)) {
+                InputStream bytecode = mapper.getClassLoader().getResourceAsStream(name)) {
             output.putNextEntry(new ZipEntry(name));
             bytecode.transferTo(output);
         }

@@ -525,7 +525,9 @@ class TaskRunnerTest {
         "0, false, RIGHT, SMALL,", "0, false, UNSTABLE, SMALL, FAILURE_KIND_REWRITE_MISMATCH",
         "0, true, RIGHT, LARGE,", "0, true, UNSTABLE, LARGE, FAILURE_KIND_REWRITE_MISMATCH",
         "0, false, RIGHT, LARGE,", "0, false, UNSTABLE, LARGE, FAILURE_KIND_REWRITE_MISMATCH",
-        "0, true, WRONG, LARGE, FAILURE_KIND_MISMATCH", "0, false, RIGHT, VOLATILE, FAILURE_KIND_NEEDS_SPLITS"
+        "0, true, WRONG, LARGE, FAILURE_KIND_MISMATCH", "0, false, RIGHT, VOLATILE, FAILURE_KIND_NEEDS_SPLITS",
+        "0, true, RIGHT, DEFECTIVE, FAILURE_KIND_REWRITE_MISMATCH",
+                "0, false, RIGHT, DEFECTIVE, FAILURE_KIND_REWRITE_MISMATCH"
     })
     void firstSliceIsComparedWithUnmodifiedClassesInEitherPool(
             int sliceIndex,
@@ -535,23 +537,9 @@ class TaskRunnerTest {
             FailureKind expectedFailure,
             @TempDir Path directory)
             throws Exception {
-        workers[0].send(WorkerCommand.newBuilder()
-                .setDefineJob(results.prepareResults(directory, sliceIndex, List.of(kind), blockKind)
-                        .setJobId(++jobId)));
-        MapTask.Builder task = results.createTask(files)
-                .addJobs(JobSlice.newBuilder().setJobId(jobId).setStoreId(1).setSliceIndex(sliceIndex));
-        if (!isOffloaded) {
-            task.clearUntrustedResult();
-        }
-
-        SliceOutcome outcome = workers[0]
-                .runTask(WorkerCommand.newBuilder().setMap(task))
-                .getMapFinished()
-                .getOutcomes(0);
-
-        assertThat(outcome.hasFailure() ? outcome.getFailure().getKind() : null)
-                .as("%s", outcome)
-                .isEqualTo(expectedFailure);
+        JobDefinition.Builder definition = results.prepareResults(directory, sliceIndex, List.of(kind), blockKind);
+        MapTask.Builder task = results.createTask(files);
+        assertSliceFailure(definition, isOffloaded ? task : task.clearUntrustedResult(), sliceIndex, expectedFailure);
     }
 
     /** A job that pauses, as on a contended core, is charged most of the CPU time of the rounds that it shares. */
@@ -574,6 +562,35 @@ class TaskRunnerTest {
             assertThat(outcome.getVerificationCpuNanos())
                     .isBetween(1L, outcome.getStatistics().getCpuNanos());
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "north south, true,",
+        "north west, true, FAILURE_KIND_REWRITE_MISMATCH",
+        "north south west, true, FAILURE_KIND_REWRITE_MISMATCH",
+        "north south, false, FAILURE_KIND_NEEDS_SPLITS"
+    })
+    void standInsNeverDecideAgainstTheOwnReader(
+            String fileValues, boolean isRewritten, FailureKind expectedFailure, @TempDir Path directory)
+            throws Exception {
+        OrcTable table = new OrcTable(directory, "north", "south");
+        table.writeFile(fileValues.split(" "));
+        assertSliceFailure(table.defineJob(isRewritten), table.createTask(files), 0, expectedFailure);
+    }
+
+    private void assertSliceFailure(
+            JobDefinition.Builder definition, MapTask.Builder task, int sliceIndex, FailureKind expectedFailure)
+            throws Exception {
+        workers[0].send(WorkerCommand.newBuilder().setDefineJob(definition.setJobId(++jobId)));
+        task.addJobs(JobSlice.newBuilder().setJobId(jobId).setStoreId(1).setSliceIndex(sliceIndex));
+        SliceOutcome outcome = workers[0]
+                .runTask(WorkerCommand.newBuilder().setMap(task))
+                .getMapFinished()
+                .getOutcomes(0);
+        assertThat(outcome.hasFailure() ? outcome.getFailure().getKind() : null)
+                .as("%s", outcome)
+                .isEqualTo(expectedFailure);
     }
 
     /** Returns the number of splits. */

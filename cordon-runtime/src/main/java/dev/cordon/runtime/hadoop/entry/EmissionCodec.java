@@ -50,6 +50,7 @@ public final class EmissionCodec {
     private final boolean emitsStandIn;
     private final OutputBuffer output = new OutputBuffer();
     private final InputBuffer input = new InputBuffer();
+    private @Nullable Throwable objectFailure;
     private @Nullable Object scratch;
     private @Nullable Constructor<?> constructor;
     private @Nullable Serializer<Object> serializer;
@@ -86,11 +87,21 @@ public final class EmissionCodec {
 
     /** Serializes an object that {@link #hasDeclaredClass}, which is a Writable or a stand-in. */
     public void writeObject(Object object, DataOutput target) throws IOException {
-        if (standIn != null && object instanceof OutputStandIn.Shaped shaped) {
-            shaped.writeShaped(standIn.shape(), target);
-        } else {
-            ((Writable) object).write(target);
+        try {
+            if (standIn != null && object instanceof OutputStandIn.Shaped shaped) {
+                shaped.writeShaped(standIn.shape(), target);
+            } else {
+                ((Writable) object).write(target);
+            }
+        } catch (Throwable e) {
+            objectFailure = e;
+            throw e;
         }
+    }
+
+    /** Whether {@code object} itself caused {@code failure} while it was encoded, as it would in Hadoop's collector. */
+    public boolean isObjectFailure(@Nullable Object object, Throwable failure) {
+        return failure == objectFailure || (object == null && failure instanceof NullPointerException);
     }
 
     /** The class that the job declared, or its stand-in. */
@@ -109,8 +120,10 @@ public final class EmissionCodec {
             return encodePrintedText(object, column);
         }
         if (!hasDeclaredClass(object)) {
-            throw new IOException("Type mismatch in " + role + " from map: expected " + type.getName() + ", received "
-                    + object.getClass().getName());
+            IOException mismatch = new IOException("Type mismatch in " + role + " from map: expected " + type.getName()
+                    + ", received " + object.getClass().getName());
+            objectFailure = mismatch;
+            throw mismatch;
         }
         return switch (kind) {
             case NULL -> 0;
@@ -129,7 +142,7 @@ public final class EmissionCodec {
                 if (emitsStandIn) {
                     writeObject(object, new DataOutputStream(output));
                 } else {
-                    getSerializer().serialize(object);
+                    serializeObject(object);
                 }
                 yield column.addSymbol(output.getBytes(), 0, output.getLength());
             }
@@ -168,7 +181,9 @@ public final class EmissionCodec {
         if (standIn.hashesText()) {
             var _ = input.reset(entry.bytes, entry.offset, entry.length).readVarint();
             while (input.available() > 0) {
-                if (input.read() > Byte.MAX_VALUE) {
+                // UTF-8 has a question mark in place of an unpaired surrogate.
+                int value = input.read();
+                if (value > Byte.MAX_VALUE || value == '?') {
                     return false;
                 }
             }
@@ -251,9 +266,27 @@ public final class EmissionCodec {
             output.write(text.getBytes(), 0, text.getLength());
         } else if (object != null && !(object instanceof NullWritable)) {
             output.write(0);
-            output.write(object.toString().getBytes(StandardCharsets.UTF_8));
+            output.write(printObject(object));
         }
         return column.addSymbol(output.getBytes(), 0, output.getLength());
+    }
+
+    private void serializeObject(Object object) throws IOException {
+        try {
+            getSerializer().serialize(object);
+        } catch (Throwable e) {
+            objectFailure = e;
+            throw e;
+        }
+    }
+
+    private byte[] printObject(Object object) {
+        try {
+            return object.toString().getBytes(StandardCharsets.UTF_8);
+        } catch (Throwable e) {
+            objectFailure = e;
+            throw e;
+        }
     }
 
     /** Opened for each object unless it is a Writable, since other serializers may carry state between objects. */

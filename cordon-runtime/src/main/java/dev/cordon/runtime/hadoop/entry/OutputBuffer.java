@@ -1,5 +1,6 @@
 package dev.cordon.runtime.hadoop.entry;
 
+import dev.cordon.runtime.ArrayCapacity;
 import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -88,7 +89,7 @@ public final class OutputBuffer extends OutputStream {
 
     private void reserve(int count) {
         if (count > bytes.length - length) {
-            bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(length, count), bytes.length * 2));
+            bytes = Arrays.copyOf(bytes, ArrayCapacity.growLength(bytes.length, (long) length + count));
         }
     }
 }

@@ -15,6 +15,7 @@ import dev.cordon.runtime.ThreadCpuTime;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.lang.ref.SoftReference;
 import java.net.URL;
 import java.nio.charset.StandardCharsets;
@@ -397,6 +398,27 @@ public final class JobExecution implements ProcessStateGuard.Listener {
             process.toHandle().destroyForcibly();
             descendants.forEach(ProcessHandle::destroyForcibly);
         }
+    }
+
+    /**
+     * Ends the current thread's execution with {@code failure}, which the engine had in a call from job code. Returns an error to
+     * throw; the execution is void even if the job catches that. Without an execution, it throws {@code failure}.
+     */
+    public static Error abortCurrent(Throwable failure) {
+        RuntimeException reason = switch (failure) {
+            case RuntimeException unchecked -> unchecked;
+            case IOException io -> new UncheckedIOException(io);
+            default -> new JobFailedException("Task", failure);
+        };
+        if (!(CURRENT.get() instanceof JobExecution execution)) {
+            throw reason;
+        }
+        // After a cancellation, the failure is a consequence of it.
+        if (!execution.cancelled) {
+            execution.outcome = reason;
+            execution.cancel();
+        }
+        return new Termination("The task was aborted");
     }
 
     static Error recordExit(int status) {

@@ -41,6 +41,9 @@ public final class RowScope implements AutoCloseable {
     /** The run visits only a few of the rows, so work on a whole column would be slower. */
     public boolean sparse;
 
+    /** The rows are the records of a typed format, whose real reader has its own rules for sharing objects. */
+    public boolean hasTypedRecords;
+
     public int rowIndex;
     /** Counts the rows that this scope has begun. */
     public long rowSerial;
@@ -87,6 +90,7 @@ public final class RowScope implements AutoCloseable {
         scope.view = view;
         scope.sanitized = sanitized;
         scope.sparse = false;
+        scope.hasTypedRecords = false;
         scope.columnsRead = new BitSet();
         while (scope.columns.size() < view.getColumnCount()) {
             scope.columns.add(new Column(scope, scope.columns.size(), false));

@@ -44,6 +44,9 @@ public final class TypedRow {
     /** Reads the current row of {@code scope}; with null, the lines of {@link #parseLine}. */
     public TypedRow(@Nullable RowScope scope) {
         this.scope = scope;
+        if (scope != null) {
+            scope.hasTypedRecords = true;
+        }
     }
 
     /** Call after the scope has begun a row. */

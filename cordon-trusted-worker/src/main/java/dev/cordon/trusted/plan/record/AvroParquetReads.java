@@ -186,6 +186,21 @@ final class AvroParquetReads {
 
     /** Ignores that the field may be repeated. */
     private ReadNode planNode(Position nullable) throws UnsupportedReadException {
+        if (nullable.projection != null) {
+            requireRepetition(nullable.field, nullable.projection.isNullable());
+        }
+        return planContent(nullable);
+    }
+
+    /** Parquet's reader refuses to read an optional field as a required one. */
+    private static void requireRepetition(Type field, boolean isRequestedAsOptional) throws UnsupportedReadException {
+        if (!isRequestedAsOptional && field.isRepetition(Type.Repetition.OPTIONAL)) {
+            throw describeMismatch(field);
+        }
+    }
+
+    /** Does not check the field's repetition. */
+    private ReadNode planContent(Position nullable) throws UnsupportedReadException {
         Position value = new Position(
                 getNonNull(nullable.schema),
                 nullable.projection == null ? null : getNonNull(nullable.projection),
@@ -246,7 +261,8 @@ final class AvroParquetReads {
                     || !member.isRepetition(Type.Repetition.OPTIONAL)) {
                 throw describeMismatch(group);
             }
-            members.add(planNode(new Position(
+            // A projection requests each member as optional.
+            members.add(planContent(new Position(
                     branches.get(index),
                     projections == null ? null : projections.get(index),
                     member,
@@ -297,6 +313,7 @@ final class AvroParquetReads {
                                 .equals(List.of("key_value", "key", "value")))) {
             throw describeMismatch(map.field);
         }
+        requireRepetition(entry.getType(0), map.projection == null);
         RecordNode lengths = map.node.children().getFirst();
         List<RecordNode> members = lengths.children().getFirst().children();
         ReadNode key = planNode(

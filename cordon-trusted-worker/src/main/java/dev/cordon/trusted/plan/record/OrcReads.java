@@ -19,7 +19,7 @@ import org.apache.orc.TypeDescription.Category;
 import org.jspecify.annotations.Nullable;
 
 /** Plans what {@code OrcInputFormat} gives for one file, under the job's reader schema and included columns. */
-record OrcReads(ColumnSources sources) {
+record OrcReads(ColumnSources sources, @Nullable String regularValues) {
     private static final String READER_SCHEMA = "orc.mapred.input.schema";
     private static final String INCLUDED_COLUMNS = "orc.include.columns";
     private static final String HIVE_INCLUDED_COLUMNS = "hive.io.file.readcolumn.ids";
@@ -63,7 +63,9 @@ record OrcReads(ColumnSources sources) {
                 configuration.get(INCLUDED_COLUMNS, configuration.get(HIVE_INCLUDED_COLUMNS)),
                 reader.getChildren().size());
         return new ReadPlan(
-                new OrcReads(new ColumnSources(type)).planStruct(reader, file, type.getRoot(), isIncluded), null);
+                new OrcReads(new ColumnSources(type), type.getSource().get("orc.regular-values"))
+                        .planStruct(reader, file, type.getRoot(), isIncluded),
+                null);
     }
 
     private static TypeDescription parseStruct(String schema) throws UnsupportedReadException {
@@ -116,6 +118,7 @@ record OrcReads(ColumnSources sources) {
     private ReadNode planValue(TypeDescription reader, TypeDescription file, RecordNode node)
             throws UnsupportedReadException {
         Category category = reader.getCategory();
+        requireRegularValues(file);
         boolean isWidened = INTEGERS.contains(file.getCategory())
                 && INTEGERS.indexOf(file.getCategory()) < INTEGERS.indexOf(category);
         boolean isCompared = category.isPrimitive() || category == Category.UNION;
@@ -132,6 +135,25 @@ record OrcReads(ColumnSources sources) {
             case UNION -> sources.wrapOptional(node, ReadNode.createUnsupported("the mapper reads a union"));
             default -> ReadNode.createValue(selectForm(category).name(), sources.createSource(node));
         };
+    }
+
+    /** The reader converts every included value, even if the mapper never reads it. */
+    private void requireRegularValues(TypeDescription column) throws UnsupportedReadException {
+        Category category = column.getCategory();
+        if (category == Category.UNION) {
+            for (int id = column.getId() + 1; id <= column.getMaximumId(); id++) {
+                requireRegularValues(column.findSubtype(id));
+            }
+        }
+        boolean isTimestamp = category == Category.TIMESTAMP || category == Category.TIMESTAMP_INSTANT;
+        if (regularValues == null && (isTimestamp || category == Category.DECIMAL)) {
+            throw new UnsupportedReadException(
+                    "an earlier release ingested an input file, and may have changed its decimals or timestamps");
+        }
+        if (isTimestamp && "0".equals(regularValues)) {
+            throw new UnsupportedReadException(
+                    "an input file has a timestamp with negative nanoseconds, or without its writer's zone");
+        }
     }
 
     private ReadNode planItems(
