@@ -135,6 +135,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [Paying once for a check](repeated-checks.md)
 - [Comparing a first block on a sample](sampled-comparison.md), and [why it is compared whole, with the job's own reader](own-reader-decides.md)
 - [Failures of the engine within job code](engine-failures.md)
+- [Libraries for each task](libraries-for-each-task.md)
 - [Storing bytecode analyses](stored-analyses.md)
 - [What the coordinators spend in a night](coordinator-traffic.md)
 - [The cost of a row in the trusted pool](trusted-row-cost.md)

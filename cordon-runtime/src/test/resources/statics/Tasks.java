@@ -1,4 +1,6 @@
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.util.DefaultIndenter;
+import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
@@ -22,6 +24,7 @@ import org.apache.avro.Schema;
 import org.apache.avro.io.EncoderFactory;
 import org.apache.avro.reflect.*;
 import org.apache.avro.specific.SpecificData;
+import org.apache.commons.codec.language.Soundex;
 import org.apache.commons.logging.LogFactory;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.LocalFileSystem;
@@ -172,6 +175,33 @@ public class Tasks {
     public static class JsonTrees implements Callable<Object> {
         public Object call() {
             return new POJONode(new Numbered()).toString();
+        }
+    }
+
+    public static class PrettyPrinters implements Callable<Object> {
+        public Object call() throws Exception {
+            ObjectMapper json = new ObjectMapper();
+            String before = json.writerWithDefaultPrettyPrinter().writeValueAsString(List.of(1));
+            ((DefaultPrettyPrinter) json.getSerializationConfig().getDefaultPrettyPrinter())
+                    .indentArraysWith(new DefaultIndenter("", input));
+            return input + before;
+        }
+    }
+
+    public static class Introspectors implements Callable<Object> {
+        public Object call() throws Exception {
+            Object introspector = new ObjectMapper().getSerializationConfig().getAnnotationIntrospector();
+            java.lang.reflect.Field field = introspector.getClass().getDeclaredField("_cfgConstructorPropertiesImpliesCreator");
+            field.setAccessible(true);
+            field.setBoolean(introspector, !field.getBoolean(introspector));
+            return input + field.get(introspector);
+        }
+    }
+
+    public static class Soundexes implements Callable<Object> {
+        public Object call() {
+            Soundex.US_ENGLISH.setMaxLength(Soundex.US_ENGLISH.getMaxLength() + 1);
+            return input + Soundex.US_ENGLISH.getMaxLength();
         }
     }
 

@@ -30,20 +30,26 @@ public final class HadoopClassPath extends ClassLoader {
     private static final List<String> FRAMEWORK =
             List.of("org/apache/hadoop/", "dev/cordon/", "org/slf4j/", "org/apache/commons/logging/");
 
-    /** Hadoop's libraries that the engine uses too. All jobs share their classes. */
-    private static final List<String> SHARED_LIBRARIES = List.of(
-            "com/google/common/",
-            "com/google/thirdparty/",
+    /** Hadoop's libraries that the engine uses too, and whose static fields hold objects that their users can configure. */
+    private static final List<String> STATEFUL_LIBRARIES = List.of(
             "com/google/gson/",
             "com/fasterxml/jackson/core/",
             "com/fasterxml/jackson/databind/",
-            "com/fasterxml/jackson/annotation/",
             "org/apache/commons/cli/",
             "org/apache/commons/codec/",
-            "org/apache/commons/io/",
-            "org/xerial/snappy/",
-            "javax/annotation/",
-            "org/jspecify/");
+            "org/apache/commons/io/");
+
+    /** All of Hadoop's libraries that the engine uses too. */
+    private static final List<String> SHARED_LIBRARIES = Stream.concat(
+                    STATEFUL_LIBRARIES.stream(),
+                    Stream.of(
+                            "com/google/common/",
+                            "com/google/thirdparty/",
+                            "com/fasterxml/jackson/annotation/",
+                            "org/xerial/snappy/",
+                            "javax/annotation/",
+                            "org/jspecify/"))
+            .toList();
 
     /** Hadoop's other libraries. A job that does not bundle one gets it as if it did. */
     private static final List<String> PROVIDED_LIBRARIES = List.of(
@@ -96,6 +102,11 @@ public final class HadoopClassPath extends ClassLoader {
         return (internalName.startsWith("java") || isIn(FRAMEWORK, internalName) || isEngineLibrary(internalName))
                 && !internalName.startsWith("dev/cordon/")
                 && !isDefinedPerLoader(internalName);
+    }
+
+    /** Whether the loader of a task defines its own copy of this class, so that no change of its state reaches another task. */
+    public static boolean isStatefulLibrary(String internalName) {
+        return isIn(STATEFUL_LIBRARIES, internalName);
     }
 
     public static boolean isProvidedLibrary(String internalName) {

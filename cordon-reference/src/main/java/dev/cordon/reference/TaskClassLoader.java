@@ -57,6 +57,9 @@ final class TaskClassLoader extends PackageLoader implements DefaultResources.Ow
             } else if (source != null && HadoopClassPath.takesPrecedence(internalName, prefersJobClasses)) {
                 source = null;
             }
+            if (source == null && HadoopClassPath.isStatefulLibrary(internalName)) {
+                source = getParent().getResource(internalName + ".class");
+            }
             return source == null ? getParent().loadClass(name) : defineRewrittenClass(name, source);
         }
     }

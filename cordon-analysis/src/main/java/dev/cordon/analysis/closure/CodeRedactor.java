@@ -137,6 +137,7 @@ public final class CodeRedactor {
                 classes,
                 aliases,
                 !flow.getUses(TextFlowBuilder.CLASS_NAMES).contains(Use.COMPUTATION));
+        keepLambdaHostNames();
         for (ClassNode node : classes) {
             if (exposedNames.contains(node.name)) {
                 ReflectedTexts.listClassNames(node).forEach(names::keepClassName);
@@ -426,5 +427,23 @@ public final class CodeRedactor {
                 .setInternalName(names.map(node.name))
                 .setBytecode(ByteString.copyFrom(writer.toByteArray()))
                 .build();
+    }
+
+    /** The name of a lambda's class starts with that of the class that creates it, and a declared library may read it. */
+    private void keepLambdaHostNames() {
+        if (classes.stream()
+                .flatMap(CodeRedactor::streamInstructions)
+                .anyMatch(instruction ->
+                        instruction instanceof MethodInsnNode call && hierarchy.isDeclaredLibrary(call.owner))) {
+            classes.stream()
+                    .filter(node -> streamInstructions(node)
+                            .anyMatch(instruction -> instruction instanceof InvokeDynamicInsnNode dynamic
+                                    && dynamic.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")))
+                    .forEach(node -> names.keepClassName(node.name));
+        }
+    }
+
+    private static Stream<AbstractInsnNode> streamInstructions(ClassNode node) {
+        return node.methods.stream().flatMap(method -> Arrays.stream(method.instructions.toArray()));
     }
 }

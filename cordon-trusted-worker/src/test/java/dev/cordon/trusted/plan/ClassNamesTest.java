@@ -80,6 +80,27 @@ class ClassNamesTest {
     }
 
     @Test
+    void declaredLibrarySeesThePackageOfALambda() throws Exception {
+        Map<String, byte[]> classes = job.compileSource("Wards", """
+                package org.example.ward;
+                import org.apache.hadoop.io.*;
+                public class Wards extends org.apache.hadoop.mapreduce.Mapper<LongWritable, Text, Text, Text> {
+                    @Override
+                    protected void map(LongWritable offset, Text line, Context context) {
+                        Runnable lambda = () -> {};
+                        context.getCounter("report", org.apache.commons.lang3.ClassUtils.getPackageName(lambda, "")).increment(1);
+                    }
+                }
+                """);
+        JobPlan plan = job.addClasses(classes)
+                .addLibraryMapper("org.example.ward.Wards", "/visits")
+                .declareLibraries()
+                .plan();
+
+        assertThat(job.mapOutside(plan, 0)).isEqualTo(new SourceJob.Outcome(0, Map.of("org.example.ward", ROW_COUNT)));
+    }
+
+    @Test
     void declaredLibrarySeesTheNamesOfOnlyItsArguments() throws Exception {
         Map<String, byte[]> classes = job.compileSource("Wards", """
                 package org.example.ward;

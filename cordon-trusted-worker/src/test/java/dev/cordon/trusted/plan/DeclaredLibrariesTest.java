@@ -3,6 +3,7 @@ package dev.cordon.trusted.plan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.ingest.block.EncodedBlock;
@@ -149,6 +150,26 @@ class DeclaredLibrariesTest {
         }
         assertThat(mapBlocks(plan, true)).isNotEqualTo(Verdict.WRONG);
         assertThat(mapBlocks(plan, false)).isNotEqualTo(Verdict.WRONG);
+    }
+
+    @Test
+    void changeOfJacksonsDefaultsStaysInTheJob() throws Exception {
+        String before = new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(List.of(1));
+        JobPlan plan = job.addMapper(
+                        "/visits",
+                        """
+                        final com.fasterxml.jackson.databind.ObjectMapper json = new com.fasterxml.jackson.databind.ObjectMapper();
+                        {
+                            ((com.fasterxml.jackson.core.util.DefaultPrettyPrinter) json.getSerializationConfig().getDefaultPrettyPrinter())
+                                    .indentArraysWith(null);
+                        }
+                        """,
+                        "context.getCounter(\"report\", json.writerWithDefaultPrettyPrinter().writeValueAsString(List.of(1))).increment(1);")
+                .plan();
+
+        assertThat(job.mapOutside(plan, 0)).isEqualTo(new SourceJob.Outcome(0, Map.of("[1]", (long) ROW_COUNT)));
+        assertThat(new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(List.of(1)))
+                .isEqualTo(before);
     }
 
     @Test

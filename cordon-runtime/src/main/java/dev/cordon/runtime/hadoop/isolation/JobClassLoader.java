@@ -18,10 +18,13 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Defines a job's classes after a rewrite and the {@link GuardRewriter}. Each loader has its own copy of the job's static fields. */
@@ -34,28 +37,49 @@ public final class JobClassLoader extends PackageLoader implements TaskStatics.O
             .executor(Runnable::run)
             .build();
 
+    /** One array for each name, so that its guarded form is cached too. */
+    private static final Map<String, byte @Nullable []> STATEFUL_CLASS_FILES = new ConcurrentHashMap<>();
+
     private final JobCode code;
+    /** Otherwise the classes link to the engine's copies, as the models of proven calls do. */
+    private final boolean hasOwnLibraries;
+
     private final BiFunction<String, byte[], byte[]> rewrite;
     private final @Nullable ReusableClasses reusable;
     private final @Nullable TaskStatics statics;
 
     /** Creates a loader whose {@code rewrite} maps an internal name and its class file to the bytes to define. */
     public JobClassLoader(JobCode code, BiFunction<String, byte[], byte[]> rewrite) {
-        this(code, rewrite, null);
+        this(code, rewrite, code.getLibraries().isDeclared() && !mayCallJacksonModels(code), null);
+    }
+
+    /** Creates a loader for one task, whose code may be unproven. */
+    JobClassLoader(JobCode code) {
+        this(code, (_, bytecode) -> bytecode, true, null);
     }
 
     /** Creates a loader that serves one task after another. */
     JobClassLoader(JobCode code, ReusableClasses reusable) {
-        this(code, (_, bytecode) -> bytecode, reusable);
+        this(code, (_, bytecode) -> bytecode, true, reusable);
     }
 
     private JobClassLoader(
-            JobCode code, BiFunction<String, byte[], byte[]> rewrite, @Nullable ReusableClasses reusable) {
+            JobCode code,
+            BiFunction<String, byte[], byte[]> rewrite,
+            boolean hasOwnLibraries,
+            @Nullable ReusableClasses reusable) {
         super(code.getJars().stream().map(JobClassLoader::toUrl).toArray(URL[]::new));
         this.code = code;
         this.rewrite = rewrite;
+        this.hasOwnLibraries = hasOwnLibraries;
         this.reusable = reusable;
         statics = reusable == null ? null : new TaskStatics(this, reusable.getLayouts());
+    }
+
+    /** The rewrite passes the objects of such code to the engine, which links to its own Jackson. */
+    private static boolean mayCallJacksonModels(JobCode code) {
+        return Stream.of("databind/JsonNode", "databind/node/", "readValue", "dev/cordon/runtime/symbolic/")
+                .anyMatch(symbol -> !code.listClassNamesWith(symbol).isEmpty());
     }
 
     @Override
@@ -81,10 +105,13 @@ public final class JobClassLoader extends PackageLoader implements TaskStatics.O
     }
 
     /** Returns null unless each loader of {@code code} defines the class itself. */
-    static byte @Nullable [] findClassFile(JobCode code, String internalName) {
+    static byte @Nullable [] findClassFile(JobCode code, String internalName, boolean hasOwnLibraries) {
         byte[] bytecode = code.findClassFile(internalName);
         if (bytecode == null) {
             bytecode = code.getLibraries().classFiles().get(internalName);
+        }
+        if (bytecode == null && hasOwnLibraries && HadoopClassPath.isStatefulLibrary(internalName)) {
+            return STATEFUL_CLASS_FILES.computeIfAbsent(internalName, HadoopClassPath::readClassFile);
         }
         return bytecode == null
                         && (HadoopClassPath.isDefinedPerLoader(internalName)
@@ -99,8 +126,9 @@ public final class JobClassLoader extends PackageLoader implements TaskStatics.O
             return loaded;
         }
         String internalName = name.replace('.', '/');
-        byte[] bytecode =
-                reusable == null ? findClassFile(code, internalName) : findResettableClass(reusable, internalName);
+        byte[] bytecode = reusable == null
+                ? findClassFile(code, internalName, hasOwnLibraries)
+                : findResettableClass(reusable, internalName);
         if (bytecode == null) {
             return super.loadClass(name, resolve);
         }

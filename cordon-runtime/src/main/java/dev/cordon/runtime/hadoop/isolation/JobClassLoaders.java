@@ -65,6 +65,7 @@ public final class JobClassLoaders {
         return getShared(code).loader();
     }
 
+    /** Creates a loader for code that is proven or declared independent. */
     public static JobClassLoader createLoader(JobCode code) {
         return new JobClassLoader(code, (_, bytecode) -> bytecode);
     }
@@ -137,7 +138,7 @@ public final class JobClassLoaders {
                                         REUSABLE_CLASSES.get(job.code(), ReusableClasses::new),
                                         execution::requireNewClasses)
                         : null;
-        return JobConfigurations.copy(shared, leased != null ? leased : createLoader(job.code()));
+        return JobConfigurations.copy(shared, leased != null ? leased : new JobClassLoader(job.code()));
     }
 
     /** Whether the named job class, and the code that it reaches, use only constant static fields. */

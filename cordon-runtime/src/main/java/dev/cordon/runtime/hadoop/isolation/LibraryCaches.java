@@ -1,7 +1,5 @@
 package dev.cordon.runtime.hadoop.isolation;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.ser.DefaultSerializerProvider;
 import java.beans.Introspector;
 import java.util.Map;
 import java.util.ResourceBundle;
@@ -12,17 +10,12 @@ final class LibraryCaches {
     private static final Map<?, ?> LOG_FACTORIES_BY_LOADER =
             (Map<?, ?>) readField("org.apache.commons.logging.LogFactory", "factories");
 
-    /** Serves {@code JsonNode.toString}, and keeps the serializers and enum constants of the objects in a tree. */
-    private static final ObjectMapper NODE_MAPPER =
-            (ObjectMapper) readField("com.fasterxml.jackson.databind.node.InternalNodeMapper", "JSON_MAPPER");
-
     private LibraryCaches() {}
 
     /** Removes what a later task with {@code loader} would not find in a new JVM. */
     static void evictTaskObjects(ClassLoader loader) {
         ResourceBundle.clearCache(loader);
         LOG_FACTORIES_BY_LOADER.remove(loader);
-        ((DefaultSerializerProvider) NODE_MAPPER.getSerializerProvider()).flushCachedSerializers();
         Introspector.flushCaches();
     }
 

@@ -44,7 +44,7 @@ final class ReusableClasses {
 
     ReusableClasses(JobCode code) {
         this.code = code;
-        layouts = new StaticLayouts(name -> JobClassLoader.findClassFile(code, name));
+        layouts = new StaticLayouts(name -> JobClassLoader.findClassFile(code, name, true));
     }
 
     StaticLayouts getLayouts() {
@@ -66,7 +66,7 @@ final class ReusableClasses {
         String heldName = StaticsRewriter.findHeldClass(internalName);
         StaticsRewriter.Result result = rewritesByName.computeIfAbsent(
                 Objects.requireNonNullElse(heldName, internalName),
-                name -> JobClassLoader.findClassFile(code, name) instanceof byte[] classFile
+                name -> JobClassLoader.findClassFile(code, name, true) instanceof byte[] classFile
                         ? StaticsRewriter.rewriteClass(JobClassLoader.addGuards(classFile), layouts)
                         : null);
         return result == null ? null : heldName == null ? result.classFile() : result.holder();

@@ -10,8 +10,8 @@ import dev.cordon.bytecode.JobMethod;
 import dev.cordon.bytecode.LibraryRules;
 import dev.cordon.bytecode.MemberUse;
 import dev.cordon.bytecode.Reachability;
+import dev.cordon.jvm.HadoopClassPath;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -39,9 +39,6 @@ final class StaticState {
 
     /** The JDK keeps the bundles of each class loader, and a bundle may be one job's side file. */
     private static final String RESOURCE_BUNDLE = "java/util/ResourceBundle";
-
-    private static final Pattern OBJECT_MAPPER_READERS =
-            Pattern.compile("<init>|copy|(read|write|create|convert|valueTo|treeTo).*");
 
     /** Calls through which a library may reach job code that no instruction names. */
     private static final Pattern REFLECTIVE_CLASS = Pattern.compile(
@@ -101,6 +98,9 @@ final class StaticState {
     }
 
     private static boolean isShareable(ClassHierarchy hierarchy, MemberUse use) {
+        if (HadoopClassPath.isStatefulLibrary(use.owner())) {
+            return false;
+        }
         boolean isInInitializer = use.method().node().name.equals("<clinit>");
         if (use.isCall()) {
             ClassNode caller =
@@ -135,22 +135,24 @@ final class StaticState {
         return node.fields.stream().allMatch(field -> isConstant(node, field));
     }
 
-    /** Whether every job class that {@code rootName} refers to, directly or not, has no variable. */
+    /** Whether every job class that {@code rootName} refers to, directly or not, has no variable and names no library that has one. */
     private static boolean declaresNoVariable(JobCode code, String rootName) {
         Set<String> seen = new HashSet<>(Set.of(rootName));
         Deque<String> pending = new ArrayDeque<>(seen);
         Remapper collector = new Remapper(Opcodes.ASM9) {
             @Override
             public String map(String internalName) {
-                if (code.findClassFile(internalName) != null && seen.add(internalName)) {
+                if ((code.findClassFile(internalName) != null || HadoopClassPath.isStatefulLibrary(internalName))
+                        && seen.add(internalName)) {
                     pending.add(internalName);
                 }
                 return internalName;
             }
         };
-        boolean hasStaticObjectMapper = false;
-        boolean configuresObjectMapper = false;
         while (!pending.isEmpty()) {
+            if (code.findClassFile(pending.element()) == null) {
+                return false;
+            }
             ClassNode node = Objects.requireNonNull(code.readClass(pending.remove()));
             if (!hasNoVariable(node)
                     || node.methods.stream().anyMatch(StaticState::looksUpClasses)
@@ -159,13 +161,6 @@ final class StaticState {
                             .anyMatch(StaticState::storesInLibrary)) {
                 return false;
             }
-            boolean declaresObjectMapper = node.fields.stream()
-                    .anyMatch(field -> field.desc.equals("L" + LibraryRules.OBJECT_MAPPER + ";")
-                            && ((field.access & Opcodes.ACC_STATIC) != 0 || (node.access & Opcodes.ACC_ENUM) != 0));
-            hasStaticObjectMapper |= declaresObjectMapper;
-            configuresObjectMapper |= node.methods.stream()
-                    .filter(method -> !(declaresObjectMapper && method.name.equals("<clinit>")))
-                    .anyMatch(StaticState::configuresObjectMapper);
             // Nesting does not initialize a class, and would reach the driver and all its other nested classes.
             node.innerClasses.clear();
             node.nestHostClass = null;
@@ -173,14 +168,7 @@ final class StaticState {
             node.outerClass = null;
             node.accept(new ClassRemapper(new ClassNode(), collector));
         }
-        return !(hasStaticObjectMapper && configuresObjectMapper);
-    }
-
-    private static boolean configuresObjectMapper(MethodNode method) {
-        return Arrays.stream(method.instructions.toArray())
-                .anyMatch(instruction -> instruction instanceof MethodInsnNode call
-                        && call.owner.equals(LibraryRules.OBJECT_MAPPER)
-                        && !OBJECT_MAPPER_READERS.matcher(call.name).matches());
+        return true;
     }
 
     private static boolean isConstant(ClassNode owner, FieldNode field) {

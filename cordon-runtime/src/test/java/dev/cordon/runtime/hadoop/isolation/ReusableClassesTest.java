@@ -91,6 +91,9 @@ class ReusableClassesTest {
                 "ThreadLocals",
                 "DeclaredMethods",
                 "JsonTrees",
+                "PrettyPrinters",
+                "Introspectors",
+                "Soundexes",
                 "LogFactories",
                 "Beans",
                 "Proxies",
@@ -233,7 +236,7 @@ class ReusableClassesTest {
     }
 
     private String runInNewClasses(String taskName, String input) throws Exception {
-        return callTask(JobClassLoaders.createLoader(code), taskName, input);
+        return callTask(new JobClassLoader(code), taskName, input);
     }
 
     private static Outcome runTask(LoadedJob job, String taskName, String input) throws Exception {

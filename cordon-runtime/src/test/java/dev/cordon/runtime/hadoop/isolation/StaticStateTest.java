@@ -2,6 +2,8 @@ package dev.cordon.runtime.hadoop.isolation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.cordon.analysis.JobCode;
 import java.io.File;
 import java.io.IOException;
@@ -42,6 +44,7 @@ class StaticStateTest {
                 CallsCountingHelper.class,
                 ReadsMutableConstant.class,
                 CountsInLambda.class,
+                ConfiguresLibraryDefault.class,
                 CountsInEnum.class,
                 ReadsMutableElement.class,
                 ComparesWithState.class,
@@ -234,6 +237,13 @@ class StaticStateTest {
     static final class RegistersFactory {
         void run() {
             WritableFactories.setFactory(Text.class, Text::new);
+        }
+    }
+
+    static final class ConfiguresLibraryDefault {
+        void run() {
+            ((DefaultPrettyPrinter) new ObjectMapper().getSerializationConfig().getDefaultPrettyPrinter())
+                    .indentArraysWith(null);
         }
     }
 }

@@ -1,0 +1,9 @@
+#!/usr/bin/env bash
+# One job names a Writable class through a method handle. A later job, which does not, sees that name.
+source "$(dirname "$0")/../lib/small-cluster.sh"; build; start
+mkdir rows; for index in $(seq 8); do echo "$index" > "rows/$index.txt"; done
+"$CORDON" fs -put rows / || exit 2
+"$CORDON" jar job.jar Names -Dnames.alias=ward /rows /out/first || exit 2
+"$CORDON" jar job.jar Names /rows /out/second || exit 2
+"$CORDON" fs -cat /out/second/part-r-00000 > actual.txt || exit 2
+! grep ward actual.txt
