@@ -8,6 +8,7 @@ admission stayed without a majority. By reading, so did one that no gateway reac
 **Fix.** The leader runs a read's confirmation every second, and steps down after three failures and 5 s. A member refuses its vote to a candidate that cannot probe it,
 or the same leader would return. The gateways call every coordinator, and together count as one worker. A leader that only clients cannot reach still stays: no node can tell.
 
-**Test.** `CoordinatorAvailabilityTest`: `leaderThatCannotProbeItsPeersHandsOver`, `leaderThatRepeatsAFailingAdmissionStepsDownWhenItIsCutOff` and `leaderThatNoGatewayReachesHandsOver`.
+**Test.** `CoordinatorAvailabilityTest`: `leaderThatCannotProbeItsPeersHandsOver` and `leaderThatNoGatewayReachesHandsOver` failed without their fixes.
+`leaderThatRepeatsAFailingAdmissionStepsDownWhenItIsCutOff` passed without it in one run, probably since Ratis's own check fell between two admissions.
 
 **Cost.** One or two probes a second from the leader, and one call a second from each gateway to each coordinator.

@@ -7,7 +7,8 @@ acknowledged ingest was gone, all nodes were `UP`, and one of its labeled names 
 
 **Fix.** Trusted workers store [a mark of the catalog's history](../workers-as-witnesses.md), and a leader that lacks a mark starts a new incarnation.
 
-**Test.** `RecoveryProcedureTest` with `OLD_DISKS`, `CatalogIncarnationTest.oldDiskThatLacksOnlyTheLastPurgeBeginsAnIncarnation` and `TermHistoryTest`.
+**Test.** `CatalogIncarnationTest.oldDiskThatLacksOnlyTheLastPurgeBeginsAnIncarnation` failed without the check. `RecoveryProcedureTest` with `OLD_DISKS` and `TermHistoryTest` are new too.
+`PowerLossTest` rolls the marks back with the other files, and does not count their syncs among the last ones that it tries.
 
 **Cost.** Each worker makes one call a second, and syncs a small file if the catalog has changed. Each uploaded block takes one more call to the leader, and so does
 each worker's copy of an access record. Each term has one more log record.

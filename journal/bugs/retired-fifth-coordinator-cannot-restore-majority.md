@@ -25,6 +25,6 @@ against bfbe6e28, which kept one silent voter of five and restarted on three rep
 
 **Fix.** Five voters [retire nobody](../absent-voters.md). That gives 1 and 2, and 3 except in the execution above, which the workers' marks expose.
 
-**Test.** `CoordinatorAvailabilityTest` asserts 1 and 2, and `CoordinatorFaultTest` 3.
+**Test.** `CoordinatorAvailabilityTest` asserts 1 and 2, and `CoordinatorFaultTest` 3. The test of 2 failed with the retirement.
 
 **Cost.** A third member cannot restart while two are down.

@@ -9,7 +9,7 @@ volumes. They created a catalog, and the night's ingest sent a labeled name to t
 the authority's certificate, so a copy is void. An expiry would have left a window, and the untrusted pool's word could stop a cluster. A separate command would be
 plainer, but the documented installation already ends with `cluster status`, and keeps working.
 
-**Test.** `FormatRequestTest`. `DeploymentTest` used to assert that added coordinators get the file, and now asserts that none has it.
+**Test.** `FormatRequestTest`, which failed when a copy was not void. `DeploymentTest` used to assert that added coordinators get the file, and now asserts that none has it.
 
 **Cost.** A deployment whose directory was moved to another machine before the first start needs the file by hand. An earlier release's backup still has the files, and
 a snapshot of the administrator's whole volume from before the first start still has the permission.

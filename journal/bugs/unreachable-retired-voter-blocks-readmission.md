@@ -6,6 +6,7 @@
 
 **Fix.** Five voters [retire nobody](../absent-voters.md). Where several members still wait, as after an upgrade or a `catalog reconfigure`, the leader takes them in turn.
 
-**Test.** `CoordinatorAvailabilityTest.memberThatCannotCatchUpBlocksNoOtherAdmission`. The tester's script waits for a failed admission, which no longer occurs in it.
+**Test.** `CoordinatorAvailabilityTest.memberThatCannotCatchUpBlocksNoOtherAdmission` failed without the turns. The tester's script waits for a failed admission, which no longer occurs in it,
+and passes without that line.
 
 **Cost.** None.
