@@ -85,6 +85,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [Effects outside the cluster are detected in the JDK](outside-effects.md)
 - [A resume interprets no effect](resume-rule.md)
 - [Submitting a night's drivers](driver-submission.md)
+- [A process for each driver that is not proven safe to share](driver-processes.md)
 - [Recording a run](run-record.md)
 - [A run that survives its client](detached-runs.md)
 - [One version for each reader](mixed-read.md)

@@ -37,7 +37,7 @@ manual allows a rerun of a job whose output is gone, but here the resume's own c
 | A driver lists consumed input itself, and writes the result to a new name, such as a timestamp | **Not fixed**, and not reproduced. The earlier result stays, but the new one looks like remaining work. |
 | A driver first moves files one by one to an existing directory, deletes its output, and gives its job only the files that it has just moved | **Not fixed**, and not reproduced. The resume deletes the output before it refuses the empty job. The input stays. |
 | A driver uploads and removes local input, deletes the upload after its job, and is then interrupted | **Not fixed**, and not reproduced. Only the end of a call records that an upload is gone. |
-| A failed task's move of its input stays, and the resumed job does not read that file | **Not fixed**, and not reproduced. It cannot be told from the quarantine of a bad file. |
+| A failed task's move of its input stays, and the resumed job does not read that file | [Fixed later](bugs/resume-skips-input-that-failed-task-moved.md): the move is an effect. |
 | Tasks' reads outside the cluster | [Open](bugs/resume-ignores-local-file-of-task.md). |
 
 The tests of the fixes are `ResumeTest.skippedDriverSeesWhatOnlyHadoopReadsAndSkippedJobKeepsItsId` and `ExitRewriterTest`.

@@ -9,7 +9,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
   initialized its class. The [third test](bugs/shared-classes-pass-state-between-jobs.md) found no such field.
 - By reading, with any loader, no guard sees a shared class's state change through a method handle, a field, an instance method of another singleton than `StdDateFormat.instance`, a setter
   that has a result or delegates to another class, or a setter of a rarely extended class that the call names by a job's subclass. All tasks share `CodecPool`'s counts for Hadoop's codecs.
-- The drivers of a batch share what a static setter has changed, and so does a driver with its tasks on the reference.
+- On the reference, a driver shares with its tasks what a static setter has changed.
 - By reading: `TrappedCode.catchesErrors` skips methods with try-with-resources, so one of those might catch the `NoClassDefFoundError` that follows a trap in a static initializer. Eight such mappers were exact.
 - Each attempt that asks for the local file system creates one, which may add inputs to a split's cached result.
 
@@ -18,7 +18,6 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - **Seen once, and not diagnosed:** on 097ba81c, the gateway's case of `StalledDiskTest` still waited after 300 s for one of four commands (a rename, a priority change, a kill and an ingest, of which only the ingest needs a gateway), with the machine nearly idle for the last minutes. In the next case the gateway and the untrusted workers
   were not up after 180 s, probably since the timed-out case had left its fault in place. The nodes' logs were deleted with the test's directory. The test had passed on 82adb051, c410b010 and c3ce070a, and no code of the
   gateway or the coordinator changed after the last. It was neither changed nor run again.
-- A batch's drivers share `Limits.init`, so the first one's counter limits apply to the client side of all.
 - Many jobs with large settings may together exhaust the leader's heap, and concurrent `explain` commands with large jars a worker's.
 - A library that replaces Hadoop's under `mapreduce.job.user.classpath.first` still gets the resources of Hadoop's version. Commons Codec's rules are
   equal from 1.11 to 1.22; an older Snappy would get a newer native library.

@@ -154,6 +154,20 @@ final class BatchCommand implements Callable<Integer> {
         String runId = Objects.requireNonNullElseGet(
                 resumedRunId != null ? resumedRunId : suppliedRunId, RunOptions::createRunId);
         Optional<Run> earlier = findEarlierRun(transport, runId, manifest, bar);
+        RunOptions runOptions = options.createRunOptions(
+                earlier.isPresent() ? RunOptions.Mode.RESUME : RunOptions.Mode.RUN,
+                runId,
+                earlier.map(run -> Instant.ofEpochMilli(run.getStartedMillis())).orElseGet(Instant::now));
+        int concurrency = Objects.requireNonNullElse(maxConcurrency, Integer.MAX_VALUE);
+        DetachedBatch description = DetachedBatch.newBuilder()
+                .setPlacement(runOptions.placement())
+                .setTimeoutSeconds(options.timeoutSeconds)
+                .setReplacesOutput(runOptions.replacesOutput())
+                .setAllowsReuse(runOptions.allowsReuse())
+                .setMaxConcurrency(concurrency)
+                .setResumes(earlier.isPresent())
+                .addAllSkippedNames(skippedNames)
+                .build();
         if (suppliedRunId != null
                 && earlier.filter(run -> run.hasDelegation() && RunControl.mayContinue(run))
                         .isPresent()) {
@@ -161,14 +175,11 @@ final class BatchCommand implements Callable<Integer> {
                 throw new IOException("Run " + runId + " is detached and has not ended; see 'cordon batch wait " + runId
                         + "', or take the run over with --resume");
             }
+            RunControl.checkSameRun(transport, earlier.orElseThrow(), manifest, description);
             System.out.println(runId);
-            bar.printLine("Run " + runId + " is already detached, and goes on with its earlier manifest and options");
+            bar.printLine("Run " + runId + " is already detached, and goes on");
             return 0;
         }
-        RunOptions runOptions = options.createRunOptions(
-                earlier.isPresent() ? RunOptions.Mode.RESUME : RunOptions.Mode.RUN,
-                runId,
-                earlier.map(run -> Instant.ofEpochMilli(run.getStartedMillis())).orElseGet(Instant::now));
         ResumeOptions resumeOptions = new ResumeOptions(
                 rerunNames,
                 skippedNames,
@@ -187,17 +198,8 @@ final class BatchCommand implements Callable<Integer> {
         if (suppliedRunId != null) {
             run.setExpectedClientId(earlier.map(Run::getClientId).orElse(""));
         }
-        int concurrency = Objects.requireNonNullElse(maxConcurrency, Integer.MAX_VALUE);
+
         if (detaches) {
-            DetachedBatch description = DetachedBatch.newBuilder()
-                    .setPlacement(runOptions.placement())
-                    .setTimeoutSeconds(options.timeoutSeconds)
-                    .setReplacesOutput(runOptions.replacesOutput())
-                    .setAllowsReuse(runOptions.allowsReuse())
-                    .setMaxConcurrency(concurrency)
-                    .setResumes(earlier.isPresent())
-                    .addAllSkippedNames(skippedNames)
-                    .build();
             RunControl.detachRun(transport, run, manifest, description);
             System.out.println(runId);
             return 0;

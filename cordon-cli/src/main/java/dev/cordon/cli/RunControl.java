@@ -22,6 +22,8 @@ import dev.cordon.protocol.transport.Failures;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.StorageClient;
+import dev.cordon.storage.hadoop.AccessListener;
+import dev.cordon.storage.hadoop.CordonFileSystem;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -53,6 +55,23 @@ final class RunControl {
         new CatalogClient(transport.getCoordinator())
                 .startRun(run.setDelegation(new Delegations(transport.getCredentials()).signGrant(grant))
                         .build());
+    }
+
+    /** Fails unless the detached {@code run} is this user's, and already does what {@code manifest} and {@code options} ask for. */
+    static void checkSameRun(Transport transport, Run run, Manifest manifest, DetachedBatch options)
+            throws IOException {
+        String advice = "; see 'cordon batch wait %s', or take the run over with --resume".formatted(run.getId());
+        if (!run.getUser().equals(transport.getCredentials().getIdentity().id())) {
+            throw new IOException("Run " + run.getId() + " is detached, and belongs to " + run.getUser() + advice);
+        }
+        if (!DetachedBatches.isSameBatch(
+                CordonFileSystem.create(StorageClient.createForDrivers(transport), AccessListener.NONE),
+                Grant.parseFrom(run.getDelegation().getGrant()).getBatch(),
+                manifest,
+                options)) {
+            throw new IOException(
+                    "Run " + run.getId() + " is detached with other jobs, arguments, jars or options" + advice);
+        }
     }
 
     /** Returns the exit status that the run's own command has, or would have had. */

@@ -3,6 +3,7 @@ package dev.cordon.cli;
 import dev.cordon.client.batch.Batch;
 import dev.cordon.client.batch.DetachedBatches;
 import dev.cordon.client.batch.RunRecorder;
+import dev.cordon.client.driver.DriverProcess;
 import dev.cordon.client.submit.ClusterRunner;
 import dev.cordon.client.submit.ResumeOptions;
 import dev.cordon.client.submit.ResumeRule;
@@ -88,7 +89,8 @@ final class SupervisedBatch {
                         .setDelegation(assigned.getDelegation())
                         .setProcessCount(assigned.getProcessCount() + 1)
                         .build());
-        recorder.setTakeoverAction(() -> haltProcessTree(Failures.EXIT_FAILURE));
+        // The run's user has no access to this host, and so could not end a driver's subprocess.
+        recorder.setTakeoverAction(() -> DriverProcess.haltProcessTree(Failures.EXIT_FAILURE));
         int exitStatus = BatchCommand.runBatch(batch, runner, description.getMaxConcurrency(), bar, recorder);
         // After an outage the run stays open, so that the leader starts another process.
         if (exitStatus != Failures.EXIT_UNAVAILABLE) {
@@ -124,13 +126,7 @@ final class SupervisedBatch {
             } catch (IOException e) {
                 System.err.println("cordon: " + Failures.describe(e));
             }
-            haltProcessTree(Failures.EXIT_UNAVAILABLE);
+            DriverProcess.haltProcessTree(Failures.EXIT_UNAVAILABLE);
         });
-    }
-
-    /** The run's user has no access to this host, and so could not end a driver's subprocess. */
-    private static void haltProcessTree(int exitStatus) {
-        ProcessHandle.current().descendants().toList().forEach(ProcessHandle::destroyForcibly);
-        Runtime.getRuntime().halt(exitStatus);
     }
 }

@@ -23,6 +23,7 @@ public final class TemporaryFiles {
     private record LockedDirectory(Path path, FileChannel lock) {}
 
     private static @Nullable LockedDirectory directory;
+    private static @Nullable Path commandDirectory;
 
     private TemporaryFiles() {}
 
@@ -41,11 +42,17 @@ public final class TemporaryFiles {
         return Files.copy(source, copy);
     }
 
-    public static synchronized boolean contains(String path) {
-        return directory != null && path.startsWith(directory.path() + "/");
+    /** In the process of a driver, makes {@link #contains} cover the directory of its command. */
+    public static synchronized void setCommandDirectory(Path path) {
+        commandDirectory = path;
     }
 
-    private static synchronized Path getDirectory() throws IOException {
+    public static synchronized boolean contains(String path) {
+        return (directory != null && path.startsWith(directory.path() + "/"))
+                || (commandDirectory != null && path.startsWith(commandDirectory + "/"));
+    }
+
+    public static synchronized Path getDirectory() throws IOException {
         if (directory == null) {
             directory = createDirectory();
         }

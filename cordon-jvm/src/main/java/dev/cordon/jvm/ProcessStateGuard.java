@@ -87,10 +87,6 @@ public final class ProcessStateGuard {
         return previous;
     }
 
-    static @Nullable Listener findListener() {
-        return LISTENER.get();
-    }
-
     /** {@code owner} is an internal name. */
     public static @Nullable Effect findEffect(String owner, String name) {
         if (name.equals("parallelStream")) {
@@ -225,9 +221,9 @@ public final class ProcessStateGuard {
         return new PropertiesCopy();
     }
 
-    /** Replaces {@code Runtime.addShutdownHook}. The hook would run long after its job, and keep its classes until then. */
+    /** Replaces {@code Runtime.addShutdownHook}. On a worker the hook would run long after its job, and keep its classes until then. */
     public static void addShutdownHook(Runtime runtime, Thread hook) {
-        if (LISTENER.get() instanceof ProcessStateLock) {
+        if (TaskIsolation.isInstalled()) {
             runtime.addShutdownHook(hook);
         }
     }

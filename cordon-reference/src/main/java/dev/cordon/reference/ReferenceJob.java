@@ -1,7 +1,7 @@
 package dev.cordon.reference;
 
 import dev.cordon.jvm.JvmOptions;
-import dev.cordon.jvm.ProcessStateLock;
+import dev.cordon.jvm.TaskIsolation;
 import java.io.File;
 import java.io.IOException;
 import java.net.URL;
@@ -39,7 +39,7 @@ final class ReferenceJob {
 
     void runJob() throws Exception {
         try (JobFiles files = JobFiles.localize(configuration, directory);
-                var _ = ProcessStateLock.isolateJob();
+                var _ = TaskIsolation.isolateJob();
                 TaskScope scope = openScope(files.getClassPath(), TaskType.JOB_SETUP, 0)) {
             OutputCommitter committer = scope.createCommitter(
                     configuration.getNumReduceTasks() > 0

@@ -1,8 +1,7 @@
 package dev.cordon.reference;
 
 import dev.cordon.jvm.JvmOptions;
-import dev.cordon.jvm.ProcessStateGuard;
-import dev.cordon.jvm.ProcessStateLock;
+import dev.cordon.jvm.TaskIsolation;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.File;
@@ -64,7 +63,7 @@ public final class StageProcess {
     public static void main(String[] arguments) throws IOException {
         File directory = new File(arguments[2]);
         Path result = directory.toPath().resolve(RESULT_FILE);
-        ProcessStateGuard.replaceListener(new ProcessStateLock(_ -> false));
+        TaskIsolation.install();
         try {
             List<URL> classPath = new ArrayList<>();
             for (int index = 3; index < arguments.length; index++) {

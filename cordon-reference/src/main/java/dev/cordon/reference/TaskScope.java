@@ -1,6 +1,6 @@
 package dev.cordon.reference;
 
-import dev.cordon.jvm.ProcessStateLock;
+import dev.cordon.jvm.TaskIsolation;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URLClassLoader;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class TaskScope extends StatusReporter implements Reporter, Closeable {
     private final ClassLoader previousLoader = Thread.currentThread().getContextClassLoader();
     private final org.apache.hadoop.mapred.Counters taskCounters = new org.apache.hadoop.mapred.Counters();
-    private final ProcessStateLock.Scope processState = ProcessStateLock.isolateTask();
+    private final TaskIsolation.Scope processState = TaskIsolation.isolateTask();
     private final Closeable openFiles = ReferenceFileSystem.startProcessScope();
     private final URLClassLoader classLoader;
     private final BundledFileSystems fileSystems;

@@ -20,6 +20,9 @@ public final class BlobOutputStream extends OutputStream {
     private final Lease lease;
     private final CallableRaisingIOE<String> writerTagSource;
     private final List<Block> blocks = new ArrayList<>();
+    /** Hold a prefix of the buffer. Each is longer than the next. */
+    private final List<Block> partialBlocks = new ArrayList<>();
+
     private byte[] buffer = new byte[4096];
     private @Nullable String writerTag;
     private int bufferedBytes;
@@ -66,9 +69,30 @@ public final class BlobOutputStream extends OutputStream {
         FileEntry.Builder file = FileEntry.newBuilder().setPath(path).addAllBlocks(blocks);
         long storedLength = getStoredLength();
         if (flushedLength > storedLength) {
-            file.addBlocks(writeBlob((int) (flushedLength - storedLength)));
+            file.addBlocks(writeBlob(0, (int) (flushedLength - storedLength)));
         }
         return file.setLength(Math.max(flushedLength, storedLength)).build();
+    }
+
+    /**
+     * Returns an unpublished file with all bytes so far, and leaves the stream open. A new blob absorbs the earlier ones of up to twice
+     * its length, so a ledger's file has few blobs, and each byte is stored a logarithmic number of times.
+     */
+    public synchronized FileEntry storeWrittenBytes(String path) throws IOException {
+        checkWritable();
+        int offset = (int) partialBlocks.stream().mapToLong(Block::getLength).sum();
+        if (offset < bufferedBytes) {
+            while (!partialBlocks.isEmpty() && partialBlocks.getLast().getLength() < 2L * (bufferedBytes - offset)) {
+                offset -= (int) partialBlocks.removeLast().getLength();
+            }
+            partialBlocks.add(writeBlob(offset, bufferedBytes - offset));
+        }
+        return FileEntry.newBuilder()
+                .setPath(path)
+                .setLength(getStoredLength() + bufferedBytes)
+                .addAllBlocks(blocks)
+                .addAllBlocks(partialBlocks)
+                .build();
     }
 
     private long getStoredLength() {
@@ -111,16 +135,17 @@ public final class BlobOutputStream extends OutputStream {
     /** After a failure the stream stays unwritable, so a file with a gap is never published. */
     private void writeBuffer() throws IOException {
         writable = false;
-        blocks.add(writeBlob(bufferedBytes));
+        blocks.add(writeBlob(0, bufferedBytes));
+        partialBlocks.clear();
         bufferedBytes = 0;
         writable = true;
     }
 
-    private Block writeBlob(int length) throws IOException {
+    private Block writeBlob(int offset, int length) throws IOException {
         if (writerTag == null) {
             writerTag = writerTagSource.apply();
         }
-        return blobs.writeBlob(ByteBuffer.wrap(buffer, 0, length), writerTag);
+        return blobs.writeBlob(ByteBuffer.wrap(buffer, offset, length).slice(), writerTag);
     }
 
     private void checkWritable() throws IOException {

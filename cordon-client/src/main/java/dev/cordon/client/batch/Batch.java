@@ -24,7 +24,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 
-/** Runs a manifest's drivers in this JVM, each as soon as those that it is after have succeeded. */
+/** Runs a manifest's drivers, each as soon as those that it is after have succeeded. */
 public final class Batch implements Closeable {
     /** Told of each driver, on the thread that runs the batch. */
     public interface Listener {

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.util.functional.FunctionRaisingIOE;
 
 /** Stores a manifest with its code in the cluster, and fetches it on the trusted worker that runs it. */
 public final class DetachedBatches {
@@ -31,6 +32,25 @@ public final class DetachedBatches {
     /** Returns the stored description, which is {@code options} with the jobs of {@code manifest}. */
     public static StoredFile storeBatch(StoredFileUploader uploader, Manifest manifest, DetachedBatch options)
             throws IOException {
+        return uploader.uploadFile(
+                "/batch",
+                ByteSource.wrap(
+                        describeBatch(uploader::uploadJar, manifest, options).toByteArray()));
+    }
+
+    /** Whether {@code stored} has the jobs, the code and the {@code options} of {@code manifest}. Either may be a resume. */
+    public static boolean isSameBatch(FileSystem files, StoredFile stored, Manifest manifest, DetachedBatch options)
+            throws IOException {
+        return DetachedBatch.parseFrom(readFile(files, stored)).toBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setResumes(options.getResumes())
+                .build()
+                .equals(describeBatch(StoredFileUploader::describeJar, manifest, options));
+    }
+
+    private static DetachedBatch describeBatch(
+            FunctionRaisingIOE<ByteSource, StoredFile> jarStore, Manifest manifest, DetachedBatch options)
+            throws IOException {
         DetachedBatch.Builder description = options.toBuilder().setFormatVersion(FORMAT_VERSION);
         try (ClientClassPath classPath = new ClientClassPath(System.getenv())) {
             description.setClassPathPrecedesHadoop(classPath.precedesHadoop());
@@ -40,14 +60,14 @@ public final class DetachedBatches {
                     throw new IOException("HADOOP_CLASSPATH has the directory " + entry
                             + ", but --detach copies only jars to the cluster");
                 }
-                description.addClassPath(uploader.uploadJar(MoreFiles.asByteSource(entry)));
+                description.addClassPath(jarStore.apply(MoreFiles.asByteSource(entry)));
             }
         }
         Map<Path, StoredFile> storedJars = new HashMap<>();
         for (Manifest.Entry entry : manifest.entries()) {
             StoredFile jar = storedJars.get(entry.jar());
             if (jar == null) {
-                jar = uploader.uploadJar(ByteSource.wrap(Files.readAllBytes(entry.jar())));
+                jar = jarStore.apply(ByteSource.wrap(Files.readAllBytes(entry.jar())));
                 storedJars.put(entry.jar(), jar);
             }
             description
@@ -60,7 +80,7 @@ public final class DetachedBatches {
                     .setPriority(entry.priority())
                     .setIndependentLibraries(entry.hasIndependentLibraries());
         }
-        return uploader.uploadFile("/batch", ByteSource.wrap(description.build().toByteArray()));
+        return description.build();
     }
 
     /** Copies the jars to {@code directory}. Every analyst can write the stored files, so each is compared with its hash. */

@@ -38,13 +38,11 @@ final class AccessRewriter extends BufferedMethod {
         }
         for (AbstractInsnNode instruction : instructions.toArray()) {
             if (instruction instanceof MethodInsnNode call
+                    && (call.owner + "." + call.name + call.desc).equals("java/lang/System.getenv()Ljava/util/Map;")) {
+                instructions.insert(call, createCall("observeVariables", "(Ljava/util/Map;)Ljava/util/Map;"));
+            } else if (instruction instanceof MethodInsnNode call
                     && DriverCalls.isObserved(call.owner, call.name, call.desc)) {
                 instructions.insertBefore(call, reportCall(call, firstFreeLocal));
-            } else if (instruction instanceof MethodInsnNode call
-                    && call.name.matches("getConnection|connect")
-                    && call.desc.endsWith(")Ljava/sql/Connection;")) {
-                instructions.insert(call, createCall("afterConnect", "(Ljava/sql/Connection;)V"));
-                instructions.insert(call, new InsnNode(DUP));
             } else if (instruction instanceof MethodInsnNode call && call.name.equals("addShutdownHook")) {
                 instructions.insertBefore(call, createCall("beforeAddShutdownHook", "()V"));
             } else if (instruction instanceof MethodInsnNode call

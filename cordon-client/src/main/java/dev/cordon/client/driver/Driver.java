@@ -1,7 +1,5 @@
 package dev.cordon.client.driver;
 
-import dev.cordon.jvm.ProcessStateGuard;
-import dev.cordon.jvm.ProcessStateLock;
 import dev.cordon.protocol.transport.Failures;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -49,32 +47,36 @@ public record Driver(
         return new Driver(mainClass, jar, mainClass, words, priority);
     }
 
-    /** Returns when the driver has called {@code System.exit}, has thrown, or has no non-daemon thread left. */
+    /**
+     * Calls the driver in this JVM, for which it needs a {@link SharingProof}. Returns when it has called {@code System.exit}, has
+     * thrown, or has returned.
+     */
     public DriverResult run(DriverEnvironment environment) throws InterruptedException {
-        try (DriverClassLoader loader = new DriverClassLoader(jar, environment);
-                ProcessStateLock stateLock = loader.getStateLock()) {
-            Thread.Builder builder = Thread.ofPlatform().group(new ThreadGroup(name));
-            Thread main = builder.name(name).unstarted(() -> {
-                ProcessStateGuard.replaceListener(stateLock);
-                runMain(loader);
-            });
-            main.setDaemon(false);
-            main.setContextClassLoader(loader);
-            main.start();
-            int status;
-            try {
-                status = loader.getExitStatus().get();
-            } finally {
-                loader.getConnections().closeConnections();
-            }
-            return status == 0
-                    ? DriverResult.SUCCESS
-                    : new DriverResult(
-                            status == Failures.EXIT_USAGE ? status : Failures.EXIT_FAILURE,
-                            className + " exited with status " + status);
+        try (DriverClassLoader loader = new DriverClassLoader(jar, environment)) {
+            startMain(loader);
+            return createResult(loader.getExitStatus().get());
         } catch (ExecutionException | IOException e) {
             return DriverResult.fromException(e);
         }
+    }
+
+    /** The loader's exit status completes when the driver has called {@code System.exit}, has thrown, or has no non-daemon thread left. */
+    void startMain(DriverClassLoader loader) {
+        Thread main = Thread.ofPlatform()
+                .group(new ThreadGroup(name))
+                .name(name)
+                .daemon(false)
+                .unstarted(() -> runMain(loader));
+        main.setContextClassLoader(loader);
+        main.start();
+    }
+
+    DriverResult createResult(int exitStatus) {
+        return exitStatus == 0
+                ? DriverResult.SUCCESS
+                : new DriverResult(
+                        exitStatus == Failures.EXIT_USAGE ? exitStatus : Failures.EXIT_FAILURE,
+                        className + " exited with status " + exitStatus);
     }
 
     private void runMain(DriverClassLoader loader) {

@@ -2,16 +2,17 @@ package dev.cordon.client.driver;
 
 import dev.cordon.jvm.JdbcDrivers;
 import dev.cordon.jvm.ProcessStateGuard;
+import dev.cordon.jvm.SqlStatements;
 import java.io.File;
 import java.nio.file.FileSystems;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -52,8 +53,14 @@ public final class DriverCalls {
             "java/sql/(Date|Timestamp)\\.<init>|java/text/\\w*DateFormat\\.format|"
                     + "java/time/\\w+\\.(ofEpoch.*|ofInstant|atZone|atOffset|truncatedTo)|java/time/(?!Instant)\\w+\\.now"
                     + "|java/util/((Date|GregorianCalendar)\\.<init>|\\w*Calendar\\.getInstance)|org/joda/time/\\w+\\.(now|<init>)");
-    private static final Pattern SQL_METHOD =
-            Pattern.compile("java/sql/(\\w*Statement\\.(execute\\w*|addBatch)|Connection\\.(prepare\\w+|commit))");
+    private static final Pattern SQL_METHOD = Pattern.compile(
+            "java/sql/(\\w*Statement\\.(execute\\w*|addBatch|getResultSet)|Connection\\.(prepare\\w+|commit|getMetaData))");
+    private static final Pattern SQL_READING_METHOD =
+            Pattern.compile(".*\\.(executeQuery|getResultSet|prepareCall|getMetaData)");
+    /** The result of such a statement depends on rows or files that the driver has not supplied. */
+    private static final Pattern SQL_READING_WORD =
+            Pattern.compile("(?i)\\b(select|call|exec|execute|copy|load|using)\\b");
+
     private static final Pattern LIBRARY_CLASS = Pattern.compile("org\\.(h2|hsqldb|apache\\.(derby|logging))\\..*");
     private static final Pattern LOGGING_CLASS =
             Pattern.compile(".*\\.(apache\\.(log4j|logging)|qos\\.logback|slf4j)\\..*");
@@ -150,21 +157,19 @@ public final class DriverCalls {
         }
     }
 
-    public static void afterConnect(@Nullable Connection connection) {
-        if (connection != null) {
-            DriverClassLoader.find(WALKER.getCallerClass().getClassLoader())
-                    .ifPresent(loader -> loader.getConnections().addConnection(connection));
-        }
-    }
-
-    /** The hook of an embedded database or a logging library needs no open connection. */
+    /** The hook of an embedded database or a logging library is no effect. */
     public static void beforeAddShutdownHook() {
         Class<?> caller = WALKER.getCallerClass();
         if (!LIBRARY_CLASS.matcher(caller.getName()).matches()) {
             findAccesses(caller).ifPresent(accesses -> accesses.recordEffect("added a shutdown hook"));
-            DriverClassLoader.find(caller.getClassLoader())
-                    .ifPresent(loader -> loader.getConnections().recordShutdownHook());
         }
+    }
+
+    /** Replaces the result of {@code System.getenv()}. */
+    public static Map<String, String> observeVariables(Map<String, String> variables) {
+        return findAccesses(WALKER.getCallerClass())
+                .<Map<String, String>>map(ObservedVariables::new)
+                .orElse(variables);
     }
 
     /** Replaces the argument of {@code FileUtil.copy}. */
@@ -185,7 +190,7 @@ public final class DriverCalls {
                         signature.substring(0, ownerEnd), signature.substring(ownerEnd + 1, signature.indexOf('(')));
     }
 
-    static boolean mayDiscardFile(String signature) {
+    private static boolean mayDiscardFile(String signature) {
         String method = signature.substring(0, signature.indexOf('('));
         if (mayUpdateFile(method)) {
             return true;
@@ -295,7 +300,7 @@ public final class DriverCalls {
         Optional<String> text = findText(operands);
         if (VARIABLE_METHOD.matcher(method).matches()) {
             if (method.endsWith("getenv")) {
-                accesses.recordEnvironmentVariable(text.orElse(""));
+                text.ifPresent(accesses::recordEnvironmentVariable);
             } else if (method.endsWith("getProperties")) {
                 accesses.recordProperty("", false);
             } else {
@@ -312,6 +317,14 @@ public final class DriverCalls {
             }
         } else if (SQL_METHOD.matcher(method).matches()) {
             accesses.recordEffect(DATABASE_EFFECT);
+            if (!accesses.hasUnverifiableRead()
+                    && (SQL_READING_METHOD.matcher(method).matches()
+                            || SQL_READING_WORD
+                                    .matcher(SqlStatements.extractSyntax(text.orElse("")))
+                                    .find())
+                    && !JdbcDrivers.isCaller()) {
+                accesses.recordUnverifiableRead();
+            }
         }
     }
 

@@ -3,8 +3,6 @@ package dev.cordon.client.driver;
 import dev.cordon.api.ZstdCodec;
 import dev.cordon.jvm.DefaultResources;
 import dev.cordon.jvm.HadoopClassPath;
-import dev.cordon.jvm.PackageLoader;
-import dev.cordon.jvm.ProcessStateLock;
 import java.io.IOException;
 import java.net.URL;
 import java.nio.file.Path;
@@ -15,20 +13,17 @@ import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The classes and Hadoop configuration of one driver. */
-public final class DriverClassLoader extends PackageLoader implements DefaultResources.Owner {
+public final class DriverClassLoader extends RewritingLoader implements DefaultResources.Owner {
     private static final List<String> SHARED_PREFIXES =
             List.of("java.", "javax.", "org.apache.hadoop.", "org.slf4j.", "dev.cordon.api.");
 
     private final DefaultResources defaultResources = new DefaultResources();
-    private final OpenConnections connections = new OpenConnections();
+
     private final JobJar jar;
     private final DriverEnvironment environment;
     /** Replaced once the jar's providers are known, whose constructors may already read settings. */
@@ -36,16 +31,10 @@ public final class DriverClassLoader extends PackageLoader implements DefaultRes
 
     private final CompletableFuture<Integer> exitStatus = new CompletableFuture<>();
 
-    private final Set<String> rewrittenClassNames = ConcurrentHashMap.newKeySet();
-    private final ProcessStateLock stateLock = new ProcessStateLock(rewrittenClassNames::contains);
-
     DriverClassLoader(JobJar jar, DriverEnvironment environment) throws IOException {
-        super(jar.getClassPath());
+        super(jar.getClassPath(), HadoopClassPath.LOADER);
         this.jar = jar;
         this.environment = environment;
-        String checkName = StateLockCheck.class.getName();
-        byte[] check = Objects.requireNonNull(HadoopClassPath.readClassFile(checkName.replace('.', '/')));
-        defineClass(checkName, check, 0, check.length);
         resources = new HadoopResources(environment.getSiteSettings());
         BundledServices.loadSharedCodecs();
         Map<String, String> settings = BundledServices.createSettings(this, ZstdCodec.class.getName());
@@ -70,18 +59,6 @@ public final class DriverClassLoader extends PackageLoader implements DefaultRes
 
     boolean isDriverJar(Path path) {
         return path.equals(jar.getPath());
-    }
-
-    void addRewrittenClass(String name) {
-        rewrittenClassNames.add(name);
-    }
-
-    OpenConnections getConnections() {
-        return connections;
-    }
-
-    public ProcessStateLock getStateLock() {
-        return stateLock;
     }
 
     /** The first completion decides the driver's outcome. */
@@ -152,13 +129,9 @@ public final class DriverClassLoader extends PackageLoader implements DefaultRes
         String internalName = name.replace('.', '/');
         if (isDefinedPerLoader(internalName)
                 && HadoopClassPath.readClassFile(internalName) instanceof byte[] classFile) {
-            byte[] bytecode;
-            if (LibraryClassLoader.isOptionParser(internalName)) {
-                bytecode = LibraryClassLoader.rewriteOptionParser(classFile);
-            } else {
-                bytecode = ExitRewriter.rewrite(classFile);
-                addRewrittenClass(name);
-            }
+            byte[] bytecode = LibraryClassLoader.isOptionParser(internalName)
+                    ? LibraryClassLoader.rewriteOptionParser(classFile)
+                    : ExitRewriter.rewrite(classFile);
             return defineClass(name, bytecode, 0, bytecode.length);
         }
         if (jar.findClientClassFile(name) instanceof URL source) {
@@ -170,7 +143,6 @@ public final class DriverClassLoader extends PackageLoader implements DefaultRes
         try {
             definePackageOf(name);
             byte[] bytecode = jar.readRewrittenClass(name);
-            addRewrittenClass(name);
             return defineClass(
                     name,
                     bytecode,
@@ -186,17 +158,19 @@ public final class DriverClassLoader extends PackageLoader implements DefaultRes
         try {
             byte[] bytecode = ExitRewriter.rewrite(readClassFile(source));
             definePackageOf(name);
-            addRewrittenClass(name);
             return defineClass(name, bytecode, 0, bytecode.length, findCodeSource(name, source));
         } catch (IOException | IllegalArgumentException e) {
             throw new ClassNotFoundException(source + " is unreadable: " + e.getMessage(), e);
         }
     }
 
-    /** JobControl is rewritten as the driver's own classes are, so that its sleeps let other drivers run. */
+    /** Whether a driver gets the class of the JDK or of Hadoop, even if its jar has one of this name. */
+    static boolean isProvidedByParent(String className) {
+        return SHARED_PREFIXES.stream().anyMatch(className::startsWith)
+                && HadoopClassPath.LOADER.getResource(className.replace('.', '/') + ".class") != null;
+    }
+
     private static boolean isDefinedPerLoader(String internalName) {
-        return HadoopClassPath.isDefinedPerLoader(internalName)
-                || LibraryClassLoader.isOptionParser(internalName)
-                || internalName.matches("org/apache/hadoop/mapred(uce/lib)?/jobcontrol/.*");
+        return HadoopClassPath.isDefinedPerLoader(internalName) || LibraryClassLoader.isOptionParser(internalName);
     }
 }

@@ -1,14 +1,14 @@
 package dev.cordon.client.driver;
 
-import dev.cordon.jvm.ProcessStateLock;
+import dev.cordon.jvm.TaskIsolation;
 import java.lang.StackWalker.Option;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 
 /**
  * Replaces {@code System.exit} in a driver's classes: it ends that driver, and not the JVM. As with the original, the
- * call never returns, so no {@code catch} or {@code finally} block runs after it. The main thread ends, and so
- * frees the driver's memory, where it can unwind without reaching a library's exception handler. Others stay parked.
+ * call never returns, so no {@code catch} or {@code finally} block runs after it. In a shared JVM the main thread ends, and so
+ * frees the driver's memory, where it can unwind without reaching a library's exception handler. Any other stays parked.
  */
 public final class DriverExit {
     /** Unwinds a driver's main thread to {@link Driver}. */
@@ -20,7 +20,7 @@ public final class DriverExit {
 
     public static void exit(int status) {
         completeDriver(status);
-        if (!ProcessStateLock.mayBeInUnguardedMethod() && canUnwind()) {
+        if (!TaskIsolation.isInstalled() && canUnwind()) {
             throw new ExitError();
         }
         parkThread();
@@ -52,7 +52,7 @@ public final class DriverExit {
                 .ifPresent(loader -> loader.getExitStatus().complete(status));
     }
 
-    /** Replaces {@code Runtime.exit} and {@code Runtime.halt}. */
+    /** Replaces {@code Runtime.exit}. */
     public static void exit(Runtime runtime, int status) {
         exit(status);
     }

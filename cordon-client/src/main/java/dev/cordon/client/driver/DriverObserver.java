@@ -21,6 +21,15 @@ final class DriverObserver implements AccessObserver {
     private static final Pattern SETTINGS_READER = Pattern.compile(
             "org\\.apache\\.hadoop\\.(mapreduce\\.JobSubmitter|util\\.GenericOptionsParser|conf\\.Configuration)\\..*");
 
+    /** Streaming's driver runs the program {@code env}, whose output reaches only its job's settings. */
+    private static final Pattern STREAMING_ENVIRONMENT =
+            Pattern.compile("org\\.apache\\.hadoop\\.streaming\\.Environment\\.<init>");
+    /** It writes the job's jar to a temporary file. */
+    private static final Pattern STREAMING_PACKAGER =
+            Pattern.compile("org\\.apache\\.hadoop\\.streaming\\.StreamJob\\.packageJobJar");
+
+    private static final Pattern DRIVER_MANAGER = Pattern.compile("java\\.sql\\.DriverManager\\.getConnection");
+
     private DriverObserver() {}
 
     /** Observes the current thread, those that it starts, and the common pool. */
@@ -33,9 +42,8 @@ final class DriverObserver implements AccessObserver {
     @Override
     public void beforeAccess(Access access) {
         if (!(findLoader(access).orElse(null) instanceof DriverClassLoader loader)
-                || !(loader.getEnvironment().findExternalAccesses().orElse(null) instanceof ExternalAccesses accesses)
-                // The threads of an embedded database may still close its files.
-                || (loader.getExitStatus().isDone() && access.kind().hasPath())) {
+                || !(loader.getEnvironment().findExternalAccesses().orElse(null)
+                        instanceof ExternalAccesses accesses)) {
             return;
         }
         switch (access.kind()) {
@@ -45,17 +53,37 @@ final class DriverObserver implements AccessObserver {
                     recordRead(access, accesses);
                 }
             }
-            case WRITE_FILE -> accesses.recordFileWrite(access.target());
+            case WRITE_FILE -> recordWrite(access, accesses);
             case DELETE_FILE -> {
                 if (Files.exists(access.getPath(), LinkOption.NOFOLLOW_LINKS)) {
-                    accesses.recordFileWrite(access.target());
+                    recordWrite(access, accesses);
                 }
             }
             case CREATE_DIRECTORY -> accesses.recordDirectoryCreation(access.target());
             // An address may hold a password.
-            case CONNECT -> accesses.recordEffect("connected to a database or a server");
-            case START_PROCESS -> accesses.recordSubprocess();
-            case LOAD_LIBRARY -> accesses.recordEffect("loaded a native library");
+            case CONNECT -> recordOpaqueEffect("connected to a database or a server", access, accesses);
+            case START_PROCESS -> {
+                if (!access.hasCaller(STREAMING_ENVIRONMENT)) {
+                    accesses.recordSubprocess();
+                }
+            }
+            case LOAD_LIBRARY -> recordOpaqueEffect("loaded a native library", access, accesses);
+        }
+    }
+
+    private static void recordWrite(Access access, ExternalAccesses accesses) {
+        if (access.hasCaller(STREAMING_PACKAGER)) {
+            accesses.recordScratchFile(access.target());
+        } else {
+            accesses.recordFileWrite(access.target());
+        }
+    }
+
+    /** What a JDBC driver reads shows in the statements that {@link DriverCalls} sees. */
+    private static void recordOpaqueEffect(String effect, Access access, ExternalAccesses accesses) {
+        accesses.recordEffect(effect);
+        if (!access.hasCaller(DRIVER_MANAGER) && !JdbcDrivers.isCaller()) {
+            accesses.recordUnverifiableRead();
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.cordon.client.driver;
 
 import dev.cordon.protocol.transport.Failures;
+import java.io.Serializable;
 
 /**
  * How a driver ended.
@@ -8,7 +9,7 @@ import dev.cordon.protocol.transport.Failures;
  * @param exitStatus zero, or one of {@link Failures}' statuses
  * @param failure the cause in words; empty on success
  */
-public record DriverResult(int exitStatus, String failure) {
+public record DriverResult(int exitStatus, String failure) implements Serializable {
     public static final DriverResult SUCCESS = new DriverResult(0, "");
 
     public static DriverResult fromException(Throwable exception) {

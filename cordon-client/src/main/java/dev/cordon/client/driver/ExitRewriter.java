@@ -1,18 +1,13 @@
 package dev.cordon.client.driver;
 
-import dev.cordon.jvm.ConstantPool;
 import dev.cordon.jvm.DefaultResources;
-import dev.cordon.jvm.MethodReferences;
 import dev.cordon.jvm.ProcessStateRewriter;
 import dev.cordon.jvm.UnguardedMethods;
-import org.objectweb.asm.ClassReader;
-import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.ClassNode;
 
 /** Redirects calls and method references that would end the JVM to {@link DriverExit}. */
 final class ExitRewriter extends MethodVisitor {
@@ -33,7 +28,7 @@ final class ExitRewriter extends MethodVisitor {
     }
 
     private static byte[] insertGuards(byte[] original) {
-        byte[] bytecode = addBridges(original);
+        byte[] bytecode = BridgeClasses.addBridges(original);
         try {
             return rewrite(bytecode, Integer.MAX_VALUE);
         } catch (MethodTooLargeException e) {
@@ -44,25 +39,9 @@ final class ExitRewriter extends MethodVisitor {
     private static byte[] rewrite(byte[] bytecode, int maxObservedInstructionCount) {
         return ProcessStateRewriter.rewriteClass(
                 bytecode,
-                next -> new StateLockRewriter(new AccessRewriter(
+                next -> new AccessRewriter(
                         new HandlerBypass(new ExitRewriter(DefaultResources.redirectCalls(next))),
-                        maxObservedInstructionCount)));
-    }
-
-    private static byte[] addBridges(byte[] bytecode) {
-        if (!ConstantPool.listStrings(bytecode).contains("java/lang/invoke/LambdaMetafactory")) {
-            return bytecode;
-        }
-        ClassNode node = new ClassNode();
-        new ClassReader(bytecode).accept(node, 0);
-        // A pool thread that calls a bridge waits for the class's initializer, which may wait for that thread.
-        boolean mayDeadlock = node.methods.stream().anyMatch(method -> method.name.equals("<clinit>"))
-                && ConstantPool.listStrings(bytecode).stream()
-                        .anyMatch(text -> text.startsWith("parallel") || text.equals("java/util/stream/StreamSupport"));
-        MethodReferences.addBridges(node, mayDeadlock ? DriverCalls::mayDiscardFile : DriverCalls::requiresBridge);
-        ClassWriter writer = new ClassWriter(0);
-        node.accept(writer);
-        return writer.toByteArray();
+                        maxObservedInstructionCount));
     }
 
     @Override
@@ -70,8 +49,10 @@ final class ExitRewriter extends MethodVisitor {
         if (isExit(owner, name)) {
 
             super.visitMethodInsn(Opcodes.INVOKESTATIC, TARGET, "exit", getTargetDescriptor(owner), false);
-        } else if (owner.equals("org/apache/hadoop/util/ExitUtil") && descriptor.startsWith("(I")) {
-            // Its terminate and halt take a status, and optionally a message or a cause.
+        } else if (owner.equals("org/apache/hadoop/util/ExitUtil")
+                && name.equals("terminate")
+                && descriptor.startsWith("(I")) {
+            // It takes a status, and optionally a message or a cause.
             if (Type.getArgumentCount(descriptor) == 2) {
                 super.visitInsn(Opcodes.POP);
             }
@@ -94,8 +75,7 @@ final class ExitRewriter extends MethodVisitor {
     }
 
     private static boolean isExit(String owner, String name) {
-        return (owner.equals("java/lang/System") || owner.equals("java/lang/Runtime"))
-                && (name.equals("exit") || name.equals("halt"));
+        return (owner.equals("java/lang/System") || owner.equals("java/lang/Runtime")) && name.equals("exit");
     }
 
     private static String getTargetDescriptor(String owner) {

@@ -9,7 +9,6 @@ import com.google.common.io.Files;
 import dev.cordon.client.TemporaryFiles;
 import dev.cordon.protocol.catalog.PathDepth;
 import java.io.File;
-import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -23,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -33,7 +33,10 @@ public final class ExternalAccesses {
     private static final String PROPERTY = "property";
     private static final String DATE = "date";
     private static final String OUTPUT = "output";
+    /** Only the records of earlier releases have this kind. */
     private static final String SUBPROCESS = "subprocess";
+    /** The shell and the launcher set these, and they are no part of the whole environment that a driver has read. */
+    private static final Pattern LAUNCHER_VARIABLE = Pattern.compile("_|SHLVL|OLDPWD|CORDON_(LAUNCHER|JAVA_OPTIONS)");
 
     /** The host's name may take a lookup, which only a driver that writes local files needs. */
     private static final Supplier<LocalOutputs> LOCAL_OUTPUTS = Suppliers.memoize(LocalOutputs::forThisProcess);
@@ -48,6 +51,8 @@ public final class ExternalAccesses {
     private final Set<String> createdDirectories = ConcurrentHashMap.newKeySet();
     private final Set<String> writtenPaths = ConcurrentHashMap.newKeySet();
     private final Set<String> writtenProperties = ConcurrentHashMap.newKeySet();
+    private final Set<String> scratchPaths = ConcurrentHashMap.newKeySet();
+    private volatile boolean hasEffect;
     private volatile boolean hasUnverifiableRead;
     private volatile boolean hasInspectedFiles;
 
@@ -71,7 +76,10 @@ public final class ExternalAccesses {
 
     /** Returns false for a file that the driver or the engine has written, which is no input. */
     private boolean tryRecordFile(String path, PathDepth depth) {
-        if (TemporaryFiles.contains(path) || writtenPaths.contains(path) || createdDirectories.contains(path)) {
+        if (TemporaryFiles.contains(path)
+                || scratchPaths.contains(path)
+                || writtenPaths.contains(path)
+                || createdDirectories.contains(path)) {
             return false;
         }
         recordState(depth + ":" + path);
@@ -101,10 +109,15 @@ public final class ExternalAccesses {
         writtenPaths.add(path);
     }
 
-    /** Precedes the start of a subprocess. Its files are unknown, so only the same host and working directory have them. */
+    /** Precedes a change of the local {@code path}, which only this call uses. That is neither an effect nor an input. */
+    void recordScratchFile(String path) {
+        scratchPaths.add(path);
+    }
+
+    /** Precedes the start of a subprocess, which may read anything. */
     void recordSubprocess() {
         recordEffect("started a subprocess");
-        recordState(SUBPROCESS + ":");
+        recordUnverifiableRead();
     }
 
     /** Precedes a creation of the local directory {@code path}. That is no effect, since a repetition changes nothing. */
@@ -136,10 +149,14 @@ public final class ExternalAccesses {
         hasUnverifiableRead = true;
     }
 
-    /** Precedes an {@code effect}, which is the predicate of a sentence about the driver. It may read anything too. */
+    /** Precedes an {@code effect}, which is the predicate of a sentence about the driver. */
     void recordEffect(String effect) {
         effectListener.accept(effect);
-        hasUnverifiableRead = true;
+        hasEffect = true;
+    }
+
+    public boolean hasEffect() {
+        return hasEffect;
     }
 
     public boolean hasUnverifiableRead() {
@@ -174,12 +191,11 @@ public final class ExternalAccesses {
     /**
      * Names one of {@code states}, a result of {@link #listStates}, that no longer holds.
      *
-     * @param comparesAmbientState whether to compare the date and the whole environment, which often reach only a log line
+     * @param comparesDate whether to compare the date, which often reaches only a log line
      */
-    public static Optional<String> findChange(Map<String, String> states, boolean comparesAmbientState) {
+    public static Optional<String> findChange(Map<String, String> states, boolean comparesDate) {
         return states.entrySet().stream()
-                .filter(state -> comparesAmbientState
-                        || !Set.of(DATE + ":", VARIABLE + ":").contains(state.getKey()))
+                .filter(state -> comparesDate || !state.getKey().equals(DATE + ":"))
                 .filter(state -> !isUnchanged(state.getKey(), state.getValue()))
                 .findFirst()
                 .map(state -> describeKey(state.getKey()));
@@ -222,7 +238,12 @@ public final class ExternalAccesses {
         String name = key.substring(kind.length() + 1);
         Object state = switch (kind) {
             case WORKING_DIRECTORY -> getWorkingDirectory();
-            case VARIABLE -> name.isEmpty() ? new TreeMap<>(System.getenv()) : Arrays.asList(System.getenv(name));
+            case VARIABLE ->
+                name.isEmpty()
+                        ? new TreeMap<>(Maps.filterKeys(
+                                System.getenv(),
+                                variable -> !LAUNCHER_VARIABLE.matcher(variable).matches()))
+                        : Arrays.asList(System.getenv(name));
             case PROPERTY -> name.isEmpty() ? listPropertyOptions() : Arrays.asList(System.getProperty(name));
             case DATE -> LocalDate.now();
             case SUBPROCESS -> LOCAL_OUTPUTS.get().hostName() + ":" + getWorkingDirectory();
@@ -232,8 +253,9 @@ public final class ExternalAccesses {
     }
 
     private static List<String> listPropertyOptions() {
-        return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        return DriverLaunch.listSharedOptions().stream()
                 .filter(option -> option.startsWith("-D") && !option.startsWith("-Dcordon."))
+                .distinct()
                 .toList();
     }
 

@@ -1,7 +1,6 @@
 package dev.cordon.client.driver;
 
 import dev.cordon.jvm.DefaultResources;
-import dev.cordon.jvm.PackageLoader;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -15,7 +14,7 @@ import org.objectweb.asm.commons.ClassRemapper;
 import org.objectweb.asm.commons.SimpleRemapper;
 
 /** Replaces the loader that Hadoop creates for {@code -libjars}, so that those classes are rewritten as a driver's own are. */
-public final class LibraryClassLoader extends PackageLoader implements DefaultResources.Owner {
+public final class LibraryClassLoader extends RewritingLoader implements DefaultResources.Owner {
     /** Empty if the driver has replaced its class loader with an unrelated one. */
     private final Optional<DriverClassLoader> driverLoader;
 
@@ -61,7 +60,6 @@ public final class LibraryClassLoader extends PackageLoader implements DefaultRe
         try {
             byte[] bytecode = ExitRewriter.rewrite(readClassFile(source));
             definePackageOf(name);
-            driverLoader.get().addRewrittenClass(name);
             return defineClass(name, bytecode, 0, bytecode.length, findCodeSource(name, source));
         } catch (IOException | IllegalArgumentException e) {
             throw new ClassNotFoundException(source + " is unreadable: " + e.getMessage(), e);

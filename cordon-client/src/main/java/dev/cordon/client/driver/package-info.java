@@ -1,4 +1,4 @@
-/** Runs the main method of a job's jar, isolated from other drivers in the same JVM. */
+/** Runs the main method of a job's jar: in the command's JVM if that is proven safe, and otherwise in a process of its own. */
 @NullMarked
 package dev.cordon.client.driver;
 

@@ -1,45 +1,36 @@
 package dev.cordon.client.submit;
 
-import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cordon.client.driver.Driver;
-import dev.cordon.client.driver.ExternalAccesses;
 import dev.cordon.protocol.catalog.PathDepth;
-import dev.cordon.protocol.job.InputFile;
+import dev.cordon.protocol.job.JobExplanation;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
-import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.run.DriverCall;
 import dev.cordon.protocol.run.DriverStates;
 import dev.cordon.protocol.run.Run;
 import dev.cordon.storage.CatalogClient;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Precedes each change that one call of a batch's driver makes: classifies it, applies the {@link ResumeRule}, and has it
- * recorded. Each method throws to prevent the change. Thread-safe.
+ * The command's side of one call of a driver. In a run it precedes each change that the call makes: classifies it, applies
+ * the {@link ResumeRule}, and has it recorded. Thread-safe.
  */
-final class CallMonitor {
+final class CallMonitor implements CallSupervisor {
     /** Shorter than the start of another command, so a driver's loop of statements need not ask each time. */
     private static final long OWNERSHIP_CHECK_INTERVAL_NANOS = 200_000_000;
 
     private final ClusterRunner runner;
     private final Driver driver;
-    private final DriverInputs inputs;
+
     private final CatalogClient catalog;
     private final ResumeRule rule;
     private final CallRecorder recorder;
@@ -54,11 +45,11 @@ final class CallMonitor {
         void run() throws IOException;
     }
 
-    CallMonitor(ClusterRunner runner, Driver driver, DriverInputs inputs) throws IOException {
+    CallMonitor(ClusterRunner runner, Driver driver) throws IOException {
         this.runner = runner;
         this.driver = driver;
-        this.inputs = inputs;
-        catalog = runner.getStorage().catalog();
+
+        catalog = runner.getCluster().getStorage().catalog();
         rule = new ResumeRule(runner, driver);
         recorder = new CallRecorder(runner.getJournal(), driver.name());
         upstreamJobId = runner.getUpstreamJobId(driver);
@@ -67,99 +58,94 @@ final class CallMonitor {
         }
     }
 
-    boolean isRerun() {
+    @Override
+    public void onReport(JobReport report, boolean isSubmission) {
+        if (isSubmission) {
+            runner.getEarlierJobs().recordAdoption(report.getId());
+        }
+        runner.recordJob(report);
+        runner.getListener().onReport(driver, report);
+    }
+
+    @Override
+    public void onOtherFramework(String description) {
+        runner.getListener().onOtherFramework(driver, description);
+    }
+
+    @Override
+    public void onExplanation(JobSpec spec, JobExplanation explanation) {
+        runner.getListener().onExplanation(driver, spec, explanation);
+    }
+
+    @Override
+    public boolean isRerun() {
         return rule.isRerun();
     }
 
-    /** {@code effect} is the predicate of a sentence about the driver, such as "started a subprocess". */
-    void beforeExternalEffect(String effect) throws IOException {
+    @Override
+    public String computeDriverKey() throws IOException {
+        return runner.computeDriverKey(driver);
+    }
+
+    @Override
+    public List<Long> listUnreusableJobIds() throws IOException {
+        return runner.listUnreusableJobIds(driver);
+    }
+
+    @Override
+    public void beforeExternalEffect(String effect) throws IOException {
         runCheck(() -> {
             rule.checkExternalEffect(effect);
             long nowNanos = System.nanoTime();
             if (nowNanos - ownershipCheckNanos >= OWNERSHIP_CHECK_INTERVAL_NANOS) {
-                runUninterruptibly(() -> {
-                    rule.checkRunningJobs(recorder.getCall());
-                    // The catalog cannot refuse a change of another system, but it refuses this update after a
-                    // takeover.
-                    catalog.updateRun(Run.newBuilder()
-                            .setId(runner.getOptions().runId())
-                            .setClientId(runner.getClient().getClientId())
-                            .build());
-                    recorder.recordEffect(effect);
-                });
+
+                rule.checkRunningJobs(recorder.getCall());
+                // The catalog cannot refuse a change of another system, but it refuses this update after a takeover.
+                catalog.updateRun(Run.newBuilder()
+                        .setId(runner.getOptions().runId())
+                        .setClientId(runner.getClient().getClientId())
+                        .build());
+                recorder.recordEffect(effect);
                 ownershipCheckNanos = nowNanos;
             }
         });
     }
 
-    /** An interrupt fails a call of the catalog, but need not fail the effect, such as the write of a local file. */
-    private static void runUninterruptibly(Check check) throws IOException {
-        FutureTask<Check> task = new FutureTask<>(() -> {
-            check.run();
-            return check;
-        });
-        Thread.ofPlatform()
-                .daemon()
-                .name("effect-recorder")
-                .inheritInheritableThreadLocals(false)
-                .start(task);
-        try {
-            Uninterruptibles.getUninterruptibly(task);
-        } catch (ExecutionException e) {
-            Throwable cause = Objects.requireNonNull(e.getCause());
-            Throwables.throwIfInstanceOf(cause, IOException.class);
-            Throwables.throwIfUnchecked(cause);
-            throw new IOException(cause);
-        }
-    }
-
-    /** Precedes an {@code effect} on the cluster tree {@code path}. */
-    void beforeChange(String effect, String path) throws IOException {
+    @Override
+    public void beforeChange(String effect, String path) throws IOException {
         runCheck(() -> {
             rule.checkRunningJobs(recorder.getCall());
             recorder.recordChange(effect, path);
         });
     }
 
-    /** Precedes the deletion of the existing cluster tree {@code path}. */
-    void beforeDeletion(String path) throws IOException {
-        if (inputs.hasOriginalInput(path)) {
-            beforeChange("deleted its input " + path, path);
-            return;
-        }
+    @Override
+    public void beforeDeletion(String path) throws IOException {
         runCheck(() -> {
             rule.checkRunningJobs(recorder.getCall());
             recorder.recordDeletion(path);
         });
     }
 
-    /** The driver has named {@code path} as a job's output directory. The submission may yet fail, as for a missing input. */
-    void recordOutput(String path) {
+    @Override
+    public void recordOutput(String path) {
         recorder.addJobChange(DriverCall.newBuilder().addOutputPaths(path).build());
     }
 
-    /** {@link DriverInputs} must have the job's input. */
-    void beforeSubmission(JobSpec spec, List<InputFile> inputFiles) throws IOException {
-        String outputPath = spec.getOutputPath();
+    @Override
+    public void beforeResumedSubmission(
+            String stageName, String outputPath, List<String> inputPaths, List<String> originalPaths)
+            throws IOException {
         runCheck(() -> {
             rule.checkRunningJobs(recorder.getCall());
-            rule.checkJobOutput(spec.getStageName(), outputPath, inputFiles);
-            rule.checkJobInput(
-                    outputPath,
-                    inputFiles.stream()
-                            .filter(file -> !inputs.isProduct(file.getPath()))
-                            .toList());
-            if (!outputPath.isEmpty() && inputs.hasOriginalInput(outputPath)) {
-                recorder.recordChange("submitted a job that writes to its input " + outputPath, outputPath);
-            }
+            rule.checkJobOutput(stageName, outputPath, inputPaths);
+            rule.checkJobInput(outputPath, originalPaths);
         });
     }
 
     /** A driver may catch a refusal, or the failure to write a record, so that prevents all of its later changes too. */
     private void runCheck(Check check) throws IOException {
-        if (failure instanceof IOException earlier) {
-            throw new IOException(earlier.getMessage(), earlier);
-        }
+        rethrowFailure();
         try {
             check.run();
         } catch (IOException e) {
@@ -168,31 +154,25 @@ final class CallMonitor {
         }
     }
 
-    /** Why a change was prevented. */
-    Optional<IOException> findFailure() {
-        return Optional.ofNullable(failure);
+    @Override
+    public void rethrowFailure() throws IOException {
+        if (failure instanceof IOException earlier) {
+            throw new IOException(earlier.getMessage(), earlier);
+        }
     }
 
-    /** {@code jobs} are in the order of their submission. */
-    void recordEnd(boolean hasSucceeded, Collection<JobReport> jobs, ExternalAccesses external) throws IOException {
+    @Override
+    public void recordEnd(boolean hasSucceeded, List<JobReport> jobs, DriverStates observed) throws IOException {
         List<String> taskChangedPaths = new ArrayList<>();
         for (JobReport job : jobs) {
-            if (job.getState() == JobState.JOB_STATE_SUCCEEDED) {
-                inputs.recordTaskAccesses(job);
-            }
             DriverCall change = EarlierJobs.describeJob(job, catalog);
             recorder.addJobChange(change);
             if (!change.getEffect().isEmpty()) {
                 taskChangedPaths.addAll(change.getChangedPathsList());
             }
         }
-        DriverStates.Builder states = DriverStates.newBuilder()
-                .setDriverKey(runner.computeDriverKey(driver))
-                .putAllClusterStates(inputs.listStates())
-                .putAllExternalStates(external.listStates())
-                .setUpstreamJobId(upstreamJobId)
-                .setHasUnverifiableRead(
-                        external.hasUnverifiableRead() || jobs.stream().anyMatch(JobReport::getReadExternally));
+        DriverStates.Builder states =
+                observed.toBuilder().setDriverKey(computeDriverKey()).setUpstreamJobId(upstreamJobId);
         // The driver has listed its input before its own tasks changed that.
         states.putAllClusterStates(readAncestorStates(taskChangedPaths, states::containsClusterStates));
         if (!driver.upstreamNames().isEmpty()) {

@@ -2,10 +2,11 @@ package dev.cordon.client.submit;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import dev.cordon.client.JobClient;
 import dev.cordon.client.driver.Driver;
+import dev.cordon.client.driver.DriverProcess;
 import dev.cordon.client.driver.DriverResult;
 import dev.cordon.client.driver.DriverRunner;
+import dev.cordon.client.driver.SharingProof;
 import dev.cordon.loader.LostBlobs;
 import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.catalog.RunClient;
@@ -13,38 +14,21 @@ import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.run.DriverCall;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.StorageClient;
-import dev.cordon.storage.hadoop.AccessListener;
-import dev.cordon.storage.hadoop.CordonFileSystem;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.apache.hadoop.fs.FileSystem;
 
-/** Runs drivers against a cluster. They share its connections and uploaded jars. */
+/** Runs drivers against a cluster, in this JVM if they have a {@link SharingProof}, and keeps the records of their run. */
 public final class ClusterRunner implements DriverRunner {
-    private static final int MIN_POLL_WAIT_MILLIS = 2_000;
-    /** A longer wait would delay the news of why a job waits. */
-    private static final int MAX_POLL_WAIT_MILLIS = 30_000;
-
-    private static final int POLL_WAIT_MILLIS_PER_JOB = 150;
+    private static final long INITIAL_HEAP_BYTES = 24L << 20;
 
     private final RunOptions options;
     private final JobListener listener;
-    private final RunClient client;
-    private final String platform;
-    private final StorageClient storage;
-    private final JobClient jobs;
-    private final FileSystem files;
-    private final ContentUploader uploader;
-    private final RowLayouts rowLayouts;
-    private final SplitCache splits;
-    private final AtomicInteger activePollCount = new AtomicInteger();
+    private final ClusterClient cluster;
     private final CallJournal journal;
     private final ResumeOptions resumeOptions;
     private final EarlierJobs earlierJobs;
@@ -65,28 +49,20 @@ public final class ClusterRunner implements DriverRunner {
         this.resumeOptions = resumeOptions;
         this.options = options;
         this.listener = listener;
-        client = RunClient.newBuilder()
+        RunClient client = RunClient.newBuilder()
                 .setRunId(options.runId())
                 .setClientId(UUID.randomUUID().toString())
                 .build();
-        platform = transport.getConfig().regionalSettings().toString();
-        StorageClient shared = StorageClient.createForDrivers(transport);
-        storage = options.runId().isEmpty()
-                ? shared
-                : new StorageClient(shared.catalog().getRunView(client), shared.blobs());
-        jobs = new JobClient(transport.getCoordinator());
-        files = CordonFileSystem.create(storage, AccessListener.NONE);
-        uploader = new ContentUploader(files, storage.catalog(), ContentUploader.RENEWAL_AGE);
-        rowLayouts = new RowLayouts(storage.catalog());
-        splits = new SplitCache(storage.catalog());
+        cluster = new ClusterClient(transport, options, client);
+        StorageClient storage = cluster.getStorage();
         journal = new CallJournal(
-                files,
+                cluster.getFiles(),
                 options,
                 path -> LostBlobs.findLostPath(
                                 transport, storage, List.of(storage.catalog().getFile(path)))
                         .isPresent());
         lostOutputs = new LostOutputs(transport, storage);
-        earlierJobs = new EarlierJobs(journal, storage.catalog(), jobs);
+        earlierJobs = new EarlierJobs(journal, storage.catalog(), cluster.getJobs());
     }
 
     /** Must precede the catalog's record of a new run, or the run cannot be resumed. */
@@ -107,8 +83,7 @@ public final class ClusterRunner implements DriverRunner {
                     return DriverResult.SUCCESS;
                 }
             }
-            DriverSession session = new DriverSession(this, driver);
-            DriverResult result = session.finish(driver.run(session));
+            DriverResult result = callDriver(driver);
             if (result.isSuccess()) {
                 lostOutputs.checkReplaced(driver.name());
             }
@@ -116,6 +91,19 @@ public final class ClusterRunner implements DriverRunner {
         } catch (IOException e) {
             return DriverResult.fromException(e);
         }
+    }
+
+    private DriverResult callDriver(Driver driver) throws IOException, InterruptedException {
+        CallMonitor monitor = new CallMonitor(this, driver);
+        if (SharingProof.findObstacle(driver, false).isEmpty()) {
+            DriverSession session = new DriverSession(cluster, driver, monitor);
+            return session.finish(driver.run(session));
+        }
+        if (!options.runId().isEmpty()) {
+            // Otherwise the processes of a batch would each upload it.
+            cluster.getUploader().uploadLocalJar(driver.jar().getCopy());
+        }
+        return DriverProcess.runDriver(driver, cluster.createSessionFactory(), monitor, INITIAL_HEAP_BYTES);
     }
 
     private synchronized void loadRecords() throws IOException {
@@ -164,9 +152,10 @@ public final class ClusterRunner implements DriverRunner {
     /** A digest of the driver's jar, class path, class and arguments, and of the platform. */
     String computeDriverKey(Driver driver) throws IOException {
         Hasher hasher = Hashing.sha256().newHasher();
-        hasher.putUnencodedChars(uploader.uploadLocalJar(driver.jar().getCopy()));
+        hasher.putUnencodedChars(
+                cluster.getUploader().uploadLocalJar(driver.jar().getCopy()));
         hasher.putUnencodedChars(driver.jar().getClientClassPath().computeDigest());
-        hasher.putUnencodedChars(platform + '\0' + driver.className());
+        hasher.putUnencodedChars(cluster.getPlatform() + '\0' + driver.className());
         driver.arguments().forEach(argument -> hasher.putUnencodedChars('\0' + argument));
         return hasher.hash().toString();
     }
@@ -202,17 +191,6 @@ public final class ClusterRunner implements DriverRunner {
         return lostOutputs;
     }
 
-    /** Returns when the job has ended, or after a wait that grows with the number of jobs being polled. */
-    JobReport waitForJob(long jobId) throws IOException {
-        long waitMillis = (long) activePollCount.incrementAndGet() * POLL_WAIT_MILLIS_PER_JOB;
-        try {
-            return jobs.waitForJob(
-                    jobId, Duration.ofMillis(Math.clamp(waitMillis, MIN_POLL_WAIT_MILLIS, MAX_POLL_WAIT_MILLIS)));
-        } finally {
-            activePollCount.decrementAndGet();
-        }
-    }
-
     RunOptions getOptions() {
         return options;
     }
@@ -221,37 +199,12 @@ public final class ClusterRunner implements DriverRunner {
         return listener;
     }
 
-    StorageClient getStorage() {
-        return storage;
-    }
-
-    JobClient getJobs() {
-        return jobs;
-    }
-
-    FileSystem getFiles() {
-        return files;
-    }
-
-    ContentUploader getUploader() {
-        return uploader;
-    }
-
-    SplitCache getSplitCache() {
-        return splits;
-    }
-
-    RowLayouts getRowLayouts() {
-        return rowLayouts;
+    ClusterClient getCluster() {
+        return cluster;
     }
 
     /** Identifies this command within its run. */
     public RunClient getClient() {
-        return client;
-    }
-
-    /** What the results of all jobs depend on, apart from their own code, settings and input. */
-    String getPlatform() {
-        return platform;
+        return cluster.getClient();
     }
 }

@@ -69,7 +69,7 @@ final class ContentUploader {
                 .sum();
     }
 
-    private static String computeJarPath(ByteSource content) throws IOException {
+    static String computeJarPath(ByteSource content) throws IOException {
         return JARS_DIRECTORY + content.hash(Hashing.sha256()) + ".jar";
     }
 

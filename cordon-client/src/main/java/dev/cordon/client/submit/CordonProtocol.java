@@ -1,6 +1,5 @@
 package dev.cordon.client.submit;
 
-import dev.cordon.jvm.ProcessStateLock;
 import dev.cordon.protocol.job.CounterValue;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.reference.TasklessProtocol;
@@ -41,9 +40,7 @@ final class CordonProtocol extends TasklessProtocol {
         if (!session.getReports().containsKey(jobId)) {
             return null;
         }
-        try (var _ = ProcessStateLock.releaseWhileWaiting()) {
-            return new ReportedStatus(jobId, session.pollJob(jobId));
-        }
+        return new ReportedStatus(jobId, session.pollJob(jobId));
     }
 
     @Override
@@ -62,7 +59,7 @@ final class CordonProtocol extends TasklessProtocol {
     @Override
     public void killJob(JobID jobId) throws IOException {
         session.checkRunning();
-        session.getRunner().getJobs().killJob(session.getLastReport(jobId).getId());
+        session.getCluster().getJobs().killJob(session.getLastReport(jobId).getId());
     }
 
     @Override
@@ -75,7 +72,7 @@ final class CordonProtocol extends TasklessProtocol {
             case "VERY_LOW" -> -2;
             default -> Integer.parseInt(priorityName);
         };
-        session.getRunner()
+        session.getCluster()
                 .getJobs()
                 .setJobPriority(session.getLastReport(jobId).getId(), priority);
     }

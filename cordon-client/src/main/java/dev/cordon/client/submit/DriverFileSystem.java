@@ -8,19 +8,15 @@ import dev.cordon.protocol.files.PathAttributes;
 import dev.cordon.protocol.job.OutputRule;
 import dev.cordon.protocol.transport.ClusterUnavailableException;
 import dev.cordon.storage.hadoop.ClusterFileSystem;
+import dev.cordon.storage.hadoop.ClusterOutputStream;
 import dev.cordon.storage.hadoop.CordonFileSystem;
-import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
@@ -52,7 +48,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
 
     @Override
     public Path getWorkingDirectory() {
-        return session.getWorkingDirectory();
+        return wrapRoot(session.getWorkingDirectory());
     }
 
     @Override
@@ -73,7 +69,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
     @Override
     public FSDataInputStream open(Path path, int bufferSize) throws IOException {
         session.recordInspection();
-        session.publishSyncedStreams(getAbsolutePath(path)::equals);
+
         return call(() -> getCluster().open(makeQualified(path), bufferSize));
     }
 
@@ -91,10 +87,8 @@ public final class DriverFileSystem extends ClusterFileSystem {
         }
         session.recordWrite("wrote " + getAbsolutePath(path), getAbsolutePath(path));
         session.getInputs().recordProduct(getAbsolutePath(path));
-        DriverStream stream = new DriverStream(
-                getAbsolutePath(path),
-                call(() -> getCluster().createOutput(makeQualified(path), overwrite, attributes)),
-                openStreams::remove);
+        FSDataOutputStream output = call(() -> getCluster().createOutput(makeQualified(path), overwrite, attributes));
+        DriverStream stream = new DriverStream((ClusterOutputStream) output.getWrappedStream(), openStreams::remove);
         openStreams.add(stream);
         session.closeAtExit(this);
         return new FSDataOutputStream(stream, null);
@@ -126,8 +120,8 @@ public final class DriverFileSystem extends ClusterFileSystem {
         super.close();
     }
 
-    Set<DriverStream> getOpenStreams() {
-        return openStreams;
+    boolean hasOpenStream() {
+        return !openStreams.isEmpty();
     }
 
     void closeStreams(boolean hasSucceeded) throws IOException {
@@ -164,36 +158,29 @@ public final class DriverFileSystem extends ClusterFileSystem {
 
     @Override
     public boolean rename(Path source, Path target) throws IOException {
-        publishSyncedLengths(source);
+
         boolean entersDirectory = call(() ->
-                        session.getRunner().getStorage().catalog().findStatus(getAbsolutePath(target)))
+                        session.getCluster().getStorage().catalog().findStatus(getAbsolutePath(target)))
                 .filter(PathStatus::getDirectory)
                 .isPresent();
-        String sourcePath = getAbsolutePath(source);
-        return renamePath(
-                sourcePath,
+        session.recordRename(
+                getAbsolutePath(source),
                 entersDirectory
                         ? getAbsolutePath(new Path(target, new Path(null, null, "./" + source.getName())))
-                        : getAbsolutePath(target),
-                () -> isExplaining() || call(() -> getCluster().rename(makeQualified(source), makeQualified(target))));
+                        : getAbsolutePath(target));
+        return isExplaining() || call(() -> getCluster().rename(makeQualified(source), makeQualified(target)));
     }
 
     @Override
     @SuppressWarnings("deprecation")
     protected void rename(Path source, Path target, Options.Rename... options) throws IOException {
-        publishSyncedLengths(source);
-        renamePath(
-                getAbsolutePath(source),
-                getAbsolutePath(target),
-                () -> isExplaining()
-                        || call(() -> {
-                            getCluster()
-                                    .renameExactly(
-                                            makeQualified(source),
-                                            makeQualified(target),
-                                            List.of(options).contains(Options.Rename.OVERWRITE));
-                            return true;
-                        }));
+
+        session.recordRename(getAbsolutePath(source), getAbsolutePath(target));
+        applyChange(() -> getCluster()
+                .renameExactly(
+                        makeQualified(source),
+                        makeQualified(target),
+                        List.of(options).contains(Options.Rename.OVERWRITE)));
     }
 
     @Override
@@ -273,13 +260,11 @@ public final class DriverFileSystem extends ClusterFileSystem {
         }
         if (!DriverSession.isSubmitting()) {
             session.recordInspection();
-            String listedPath = getAbsolutePath(path);
-            publishNewStreams(file -> file.equals(listedPath) || listedPath.equals(new File(file).getParent()));
             session.getKnowledge().recordListing();
         }
         FileStatus[] statuses = lookUp(path, () -> session.listStatus(makeQualified(path)));
         session.recordListing(getAbsolutePath(path), statuses);
-        return applySyncedLengths(statuses);
+        return statuses;
     }
 
     @Override
@@ -289,71 +274,12 @@ public final class DriverFileSystem extends ClusterFileSystem {
         }
         if (!DriverSession.isSubmitting()) {
             session.recordInspection();
-            publishNewStreams(getAbsolutePath(path)::equals);
+
             session.getKnowledge().recordLookup(getAbsolutePath(path), path.toString());
         }
         FileStatus status = lookUp(path, () -> getCluster().getFileStatus(makeQualified(path)));
         session.getInputs().recordStatuses(getAbsolutePath(path), PathDepth.PATH_DEPTH_STATUS, status);
-        return applySyncedLengths(status)[0];
-    }
-
-    /** A publication copies the whole file, so a status request causes only the first one of a stream. */
-    private void publishNewStreams(Predicate<String> isSelected) throws IOException {
-        Map<String, Long> lengthsByPath = getUnpublishedLengths();
-        session.publishSyncedStreams(file -> isSelected.test(file) && !lengthsByPath.containsKey(file));
-    }
-
-    /** Precedes a rename of {@code source}, whose files must have the lengths that their statuses have shown. */
-    private void publishSyncedLengths(Path source) throws IOException {
-        Map<String, Long> lengthsByPath = getUnpublishedLengths();
-        Set<String> trees = Set.of(getAbsolutePath(source));
-        session.publishSyncedStreams(file -> lengthsByPath.containsKey(file) && PathTrees.isWithin(file, trees));
-    }
-
-    /** Records and calls {@code rename}, and returns its result. Open streams follow their files. */
-    private boolean renamePath(String source, String target, CallableRaisingIOE<Boolean> rename) throws IOException {
-        Map<DriverStream, String> pathsByStream = new HashMap<>();
-        for (DriverStream stream : session.listOpenStreams()) {
-            stream.findPath()
-                    .filter(path -> PathTrees.isWithin(path, Set.of(source)))
-                    .ifPresent(path -> pathsByStream.put(stream, path));
-        }
-        session.recordRename(source, target);
-        pathsByStream.forEach(DriverStream::setPath);
-        boolean isRenamed = rename.apply();
-        if (isRenamed) {
-            pathsByStream.forEach((stream, path) -> stream.setPath(target + path.substring(source.length())));
-        }
-        return isRenamed;
-    }
-
-    /** The synced length of each open file whose published version lacks the latest sync, by path. */
-    private Map<String, Long> getUnpublishedLengths() {
-        Map<String, Long> lengthsByPath = new HashMap<>();
-        session.listOpenStreams().forEach(stream -> stream.addUnpublishedLength(lengthsByPath));
-        return lengthsByPath;
-    }
-
-    private FileStatus[] applySyncedLengths(FileStatus... statuses) {
-        Map<String, Long> lengthsByPath = getUnpublishedLengths();
-        if (lengthsByPath.isEmpty() || DriverSession.isSubmitting()) {
-            return statuses;
-        }
-        return Stream.of(statuses)
-                .map(status -> lengthsByPath.get(getAbsolutePath(status.getPath())) instanceof Long length
-                        ? new FileStatus(
-                                length,
-                                status.isDirectory(),
-                                status.getReplication(),
-                                status.getBlockSize(),
-                                status.getModificationTime(),
-                                status.getAccessTime(),
-                                status.getPermission(),
-                                status.getOwner(),
-                                status.getGroup(),
-                                status.getPath())
-                        : status)
-                .toArray(FileStatus[]::new);
+        return status;
     }
 
     /** Hadoop's output check precedes the submission, and would refuse a job that may reuse or replace its output. */

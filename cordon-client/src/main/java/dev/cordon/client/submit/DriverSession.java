@@ -4,19 +4,21 @@ import com.google.common.hash.Hashing;
 import dev.cordon.client.driver.BundledServices;
 import dev.cordon.client.driver.Driver;
 import dev.cordon.client.driver.DriverClassLoader;
-import dev.cordon.client.driver.DriverEnvironment;
 import dev.cordon.client.driver.DriverExit;
 import dev.cordon.client.driver.DriverResult;
+import dev.cordon.client.driver.DriverScope;
 import dev.cordon.client.driver.DryRunGuard;
 import dev.cordon.client.driver.ExternalAccesses;
 import dev.cordon.protocol.InputManifest;
 import dev.cordon.protocol.catalog.PathDepth;
 import dev.cordon.protocol.catalog.PathStatus;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.job.InputFile;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.job.OutputRule;
+import dev.cordon.protocol.run.DriverStates;
 import dev.cordon.protocol.transport.ClusterUnavailableException;
 import dev.cordon.protocol.transport.Failures;
 import dev.cordon.storage.StorageClient;
@@ -27,8 +29,6 @@ import dev.cordon.storage.hadoop.PendingFiles;
 import dev.cordon.storage.hadoop.ReadSet;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.Collections;
@@ -44,7 +44,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
@@ -55,18 +54,19 @@ import org.apache.hadoop.security.Credentials;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one driver on a cluster: what it has seen and read, and the jobs that it has submitted. */
-final class DriverSession implements DriverEnvironment, AccessListener {
+final class DriverSession implements DriverScope, AccessListener {
     static final String FRAMEWORK_NAME = "cordon";
 
     private static final int MAX_SUBMISSION_ATTEMPTS = 10;
 
-    private final ClusterRunner runner;
+    private final ClusterClient cluster;
     private final StorageClient storage;
     private final Driver driver;
     private final CordonFileSystem files;
     private final DriverInputs inputs;
-    /** Empty outside a run. */
-    private final Optional<CallMonitor> monitor;
+    private final CallSupervisor supervisor;
+    /** The same, or empty outside a run. */
+    private final Optional<CallSupervisor> monitor;
 
     private final DriverKnowledge knowledge;
     private final ReadSet readSet;
@@ -78,6 +78,9 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     private final Map<JobID, SplitListing> listingsByJob = new ConcurrentHashMap<>();
     /** Unique, but the same in each resume, which may reuse the files that tasks have named after their job. */
     private final String jobIdSeed;
+
+    /** Added to the ordinal of each job, since on Hadoop no two jobs of a cluster have the same number. */
+    private final int jobNumberOffset;
 
     private final AtomicInteger lastJobNumber = new AtomicInteger();
     private final ThreadLocal<DirectoryPrefetcher> prefetchers = ThreadLocal.withInitial(this::createPrefetcher);
@@ -100,18 +103,20 @@ final class DriverSession implements DriverEnvironment, AccessListener {
 
     private record Submission(JobSpec spec, InputManifest manifest) {}
 
-    DriverSession(ClusterRunner runner, Driver driver) throws IOException {
+    DriverSession(ClusterClient cluster, Driver driver, CallSupervisor supervisor) throws IOException {
         external = new ExternalAccesses(this::recordExternalEffect);
-        this.runner = runner;
+        this.cluster = cluster;
+        this.supervisor = supervisor;
         this.driver = driver;
         knowledge = new DriverKnowledge(driver.arguments());
-        String runId = runner.getOptions().runId();
+        String runId = cluster.getOptions().runId();
         jobIdSeed = runId.isEmpty() ? UUID.randomUUID().toString() : runId + driver.name();
-        storage = runner.getStorage().createFailStopView();
+        jobNumberOffset = Hashing.sha256().hashUnencodedChars(jobIdSeed).asInt() >>> 2;
+        storage = cluster.getStorage().createFailStopView();
         files = CordonFileSystem.create(storage, this).trackPendingFiles(new PendingFiles());
-        readSet = new ReadSet(runner.getStorage().catalog());
-        inputs = new DriverInputs(runner.getStorage().catalog(), versionsByPath);
-        monitor = runId.isEmpty() ? Optional.empty() : Optional.of(new CallMonitor(runner, driver, inputs));
+        readSet = new ReadSet(cluster.getStorage().catalog());
+        inputs = new DriverInputs(cluster.getStorage().catalog(), versionsByPath);
+        monitor = runId.isEmpty() ? Optional.empty() : Optional.of(supervisor);
         workingDirectory = files.getHomeDirectory();
     }
 
@@ -147,7 +152,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         return external;
     }
 
-    /** A driver's other threads outlive its {@code System.exit} while the command runs other drivers. */
+    /** A driver's other threads go on while its end waits for its jobs. */
     void checkRunning() throws IOException {
         if (hasEnded) {
             throw new IOException("Driver " + driver.name() + " has ended, so its threads cannot use the cluster");
@@ -157,9 +162,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     }
 
     private void recordExternalEffect(String effect) {
-        if (isShuttingDown()) {
-            return;
-        }
+
         try {
             checkRunning();
             monitor.orElseThrow().beforeExternalEffect(effect);
@@ -168,16 +171,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         }
     }
 
-    /** A driver's shutdown hook runs after its end. Adding it was an effect. */
-    private static boolean isShuttingDown() {
-        try {
-            return Runtime.getRuntime().removeShutdownHook(Thread.currentThread());
-        } catch (IllegalStateException e) {
-            return true;
-        }
-    }
-
-    /** Precedes the driver's own replacement of anything at or below {@code path}. See {@link CallMonitor#beforeChange}. */
+    /** Precedes the driver's own replacement of anything at or below {@code path}. See {@link CallSupervisor#beforeChange}. */
     void recordWrite(String effect, String path) throws IOException {
         if (monitor.isPresent()) {
             monitor.get().beforeChange(effect, path);
@@ -196,10 +190,12 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     boolean prepareDeletion(String path) throws IOException {
         boolean mayExist = true;
         if (monitor.isPresent()) {
-            if (storage.catalog().findStatus(path).isPresent()) {
-                monitor.get().beforeDeletion(path);
+            if (storage.catalog().findStatus(path).isEmpty()) {
+                mayExist = hasOpenStream();
+            } else if (inputs.hasOriginalInput(path)) {
+                monitor.get().beforeChange("deleted its input " + path, path);
             } else {
-                mayExist = !listOpenStreams().isEmpty();
+                monitor.get().beforeDeletion(path);
             }
         }
         recordOwnChange(path);
@@ -207,7 +203,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     }
 
     private void recordOwnChange(String path) throws IOException {
-        listOpenStreams().forEach(stream -> stream.recordChange(path));
+
         hasChangedFiles = true;
         inputs.recordWrite(path);
     }
@@ -223,11 +219,6 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         recordWrite(effect, source);
     }
 
-    /** Whether {@code --rerun} names the driver. */
-    boolean isRerun() {
-        return monitor.filter(CallMonitor::isRerun).isPresent();
-    }
-
     /** The driver itself is about to read or list a cluster path. */
     void recordInspection() {
         hasInspectedFiles = true;
@@ -235,32 +226,19 @@ final class DriverSession implements DriverEnvironment, AccessListener {
 
     /** Whether what an earlier command of the run has done may decide which jobs the driver submits. */
     boolean maySkipJobs() {
-        return hasInspectedFiles || hasChangedFiles || external.hasUnverifiableRead() || external.hasInspectedFiles();
+        return hasInspectedFiles
+                || hasChangedFiles
+                || external.hasUnverifiableRead()
+                || external.hasEffect()
+                || external.hasInspectedFiles();
     }
 
     void closeAtExit(DriverFileSystem fileSystem) {
         unclosedFileSystems.add(fileSystem);
     }
 
-    List<DriverStream> listOpenStreams() {
-        return unclosedFileSystems.stream()
-                .flatMap(fileSystem -> fileSystem.getOpenStreams().stream())
-                .toList();
-    }
-
-    /** Precedes a read of each path that {@code isSelected}, which on Hadoop sees what a stream has synced. */
-    void publishSyncedStreams(Predicate<String> isSelected) throws IOException {
-        for (DriverStream stream : listOpenStreams()) {
-            stream.publishSyncedContent(isSelected, path -> {
-                checkRunning();
-                Path file = new Path(null, null, path);
-                OutputStream output = files.createOutput(file, true, files.getAttributes(file));
-                try (InputStream input = runner.getFiles().open(file)) {
-                    input.transferTo(output);
-                }
-                return output;
-            });
-        }
+    private boolean hasOpenStream() {
+        return unclosedFileSystems.stream().anyMatch(DriverFileSystem::hasOpenStream);
     }
 
     Set<DriverFileSystem> getUnclosedFileSystems() {
@@ -275,12 +253,16 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         return Objects.requireNonNullElse(outputRulesByPath.remove(path), OutputRule.OUTPUT_RULE_ADD);
     }
 
-    ClusterRunner getRunner() {
-        return runner;
+    ClusterClient getCluster() {
+        return cluster;
+    }
+
+    CallSupervisor getSupervisor() {
+        return supervisor;
     }
 
     RunOptions getOptions() {
-        return runner.getOptions();
+        return cluster.getOptions();
     }
 
     Driver getDriver() {
@@ -315,14 +297,14 @@ final class DriverSession implements DriverEnvironment, AccessListener {
 
     /** Hadoop asks for the ID just before it computes the job's splits. */
     JobID createJobId(Configuration configuration) throws IOException {
-        publishSyncedStreams(_ -> true);
+
         // A resumed driver that skips a finished job gives its number to a job with other settings.
         String key = getOptions().runId().isEmpty()
                 ? jobIdSeed
                 : jobIdSeed + StagedJob.collectPortableSettings(configuration);
         JobID jobId = new JobID(
                 Long.toUnsignedString(Hashing.sha256().hashUnencodedChars(key).asLong()),
-                lastJobNumber.incrementAndGet());
+                jobNumberOffset + lastJobNumber.incrementAndGet());
         if (monitor.isPresent() && configuration.get(FileOutputFormat.OUTDIR) instanceof String output) {
             monitor.get()
                     .recordOutput(new Path(workingDirectory, output).toUri().getPath());
@@ -331,6 +313,11 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         listingsByJob.put(jobId, new SplitListing(configuration));
         discardPrefetchedListings();
         return jobId;
+    }
+
+    /** The driver's name, and the ordinal of its job {@code jobId}. */
+    String getStageName(JobID jobId) {
+        return driver.name() + "/" + (jobId.getId() - jobNumberOffset);
     }
 
     boolean tryDeferSplits(Configuration configuration) {
@@ -360,7 +347,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     }
 
     DirectoryPrefetcher createPrefetcher() {
-        return new DirectoryPrefetcher(runner.getStorage().catalog());
+        return new DirectoryPrefetcher(cluster.getStorage().catalog());
     }
 
     void recordListing(String path, FileStatus[] statuses) {
@@ -410,7 +397,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         Long version = versionsByPath.get(path);
         return version != null
                 ? version
-                : runner.getStorage().catalog().getFile(path).getVersion();
+                : cluster.getStorage().catalog().getFile(path).getVersion();
     }
 
     DriverKnowledge getKnowledge() {
@@ -465,13 +452,13 @@ final class DriverSession implements DriverEnvironment, AccessListener {
     private JobReport submitSpec(JobID jobId, JobSpec spec, InputManifest manifest, Configuration driverConfiguration)
             throws IOException {
         if (getOptions().mode() == RunOptions.Mode.EXPLAIN) {
-            runner.getListener().onExplanation(driver, spec, runner.getJobs().explainJob(spec));
+            supervisor.onExplanation(spec, cluster.getJobs().explainJob(spec));
             exitDriver(driverConfiguration);
         }
         inputs.recordJobInput(manifest);
         String outputPath = spec.getOutputPath();
         if (monitor.isPresent()) {
-            monitor.get().beforeSubmission(spec, manifest.getFiles());
+            checkSubmission(spec, manifest);
         }
         if (!outputPath.isEmpty()) {
             inputs.recordWrite(outputPath);
@@ -480,29 +467,44 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         submissionLock.readLock().lock();
         try {
             checkRunning();
-            JobReport report = runner.getJobs().submitJob(spec, manifest);
-            runner.getEarlierJobs().recordAdoption(report.getId());
+            JobReport report = cluster.getJobs().submitJob(spec, manifest);
+
             if (report.getAdopted() && report.getState() == JobState.JOB_STATE_RUNNING) {
                 unverifiedSubmissions.put(jobId, new Submission(spec, manifest));
             }
-            return recordReport(jobId, report);
+            return recordReport(jobId, report, true);
         } finally {
             submissionLock.readLock().unlock();
         }
     }
 
+    /** {@link DriverInputs} must have the job's input. */
+    private void checkSubmission(JobSpec spec, InputManifest manifest) throws IOException {
+        String outputPath = spec.getOutputPath();
+        supervisor.rethrowFailure();
+        if (getOptions().mode() == RunOptions.Mode.RESUME) {
+            List<String> inputPaths =
+                    manifest.getFiles().stream().map(InputFile::getPath).toList();
+            supervisor.beforeResumedSubmission(
+                    spec.getStageName(),
+                    outputPath,
+                    inputPaths,
+                    inputPaths.stream().filter(path -> !inputs.isProduct(path)).toList());
+        }
+        if (!outputPath.isEmpty() && inputs.hasOriginalInput(outputPath)) {
+            supervisor.beforeChange("submitted a job that writes to its input " + outputPath, outputPath);
+        }
+    }
+
     /** Reports that the driver is about to run a job with another framework. An explanation ends the driver instead. */
     void reportOtherFramework(String frameworkName, Configuration driverConfiguration) throws IOException {
-        runner.getListener()
-                .onOtherFramework(
-                        driver,
-                        "it sets %s=%s, so its jobs run %s, and not on the cluster"
-                                .formatted(
-                                        MRConfig.FRAMEWORK_NAME,
-                                        frameworkName,
-                                        frameworkName.equals(MRConfig.LOCAL_FRAMEWORK_NAME)
-                                                ? "locally, in the client's process"
-                                                : "elsewhere"));
+        supervisor.onOtherFramework("it sets %s=%s, so its jobs run %s, and not on the cluster"
+                .formatted(
+                        MRConfig.FRAMEWORK_NAME,
+                        frameworkName,
+                        frameworkName.equals(MRConfig.LOCAL_FRAMEWORK_NAME)
+                                ? "locally, in the client's process"
+                                : "elsewhere"));
         if (getOptions().mode() == RunOptions.Mode.EXPLAIN) {
             exitDriver(driverConfiguration);
         }
@@ -528,7 +530,7 @@ final class DriverSession implements DriverEnvironment, AccessListener {
             return report;
         }
         try {
-            return recordReport(jobId, verifyAdoptedJob(jobId, runner.waitForJob(report.getId())));
+            return recordReport(jobId, verifyAdoptedJob(jobId, cluster.waitForJob(report.getId())), false);
         } catch (ClusterUnavailableException e) {
             throw recordFailure(e);
         }
@@ -548,22 +550,46 @@ final class DriverSession implements DriverEnvironment, AccessListener {
                 .setStageJobId(report.getId())
                 .addAllLostJobIds(mayBeStale ? List.of(report.getId()) : List.of())
                 .build();
-        return report.getAdopted() ? runner.getJobs().submitJob(repeated, submission.manifest) : report;
+        return report.getAdopted() ? cluster.getJobs().submitJob(repeated, submission.manifest) : report;
     }
 
     /** Ends the driver's use of the cluster, waits for its jobs, closes its file systems, and records the end of its call. */
-    DriverResult finish(DriverResult driverResult) {
+    @Override
+    public DriverResult finish(DriverResult driverResult) {
         DriverResult result = endDriver(driverResult);
         if (monitor.isEmpty() || result.exitStatus() == Failures.EXIT_UNAVAILABLE) {
             return result;
         }
-        result = monitor.get().findFailure().map(DriverResult::fromException).orElse(result);
         try {
-            monitor.get().recordEnd(result.isSuccess(), reports.values(), external);
+            supervisor.rethrowFailure();
+        } catch (IOException e) {
+            result = DriverResult.fromException(e);
+        }
+        try {
+            supervisor.recordEnd(result.isSuccess(), List.copyOf(reports.values()), collectStates());
             return result;
         } catch (IOException e) {
             return result.isSuccess() ? DriverResult.fromException(e) : result;
         }
+    }
+
+    @Override
+    public void interrupt() {
+        endDriver(new DriverResult(Failures.EXIT_FAILURE, "interrupted"));
+    }
+
+    private DriverStates collectStates() throws IOException {
+        for (JobReport job : reports.values()) {
+            if (job.getState() == JobState.JOB_STATE_SUCCEEDED) {
+                inputs.recordTaskAccesses(job);
+            }
+        }
+        return DriverStates.newBuilder()
+                .putAllClusterStates(inputs.listStates())
+                .putAllExternalStates(external.listStates())
+                .setHasUnverifiableRead(external.hasUnverifiableRead()
+                        || reports.values().stream().anyMatch(JobReport::getReadExternally))
+                .build();
     }
 
     private DriverResult endDriver(DriverResult driverResult) {
@@ -611,17 +637,17 @@ final class DriverSession implements DriverEnvironment, AccessListener {
         return driverResult;
     }
 
-    private JobReport recordReport(JobID jobId, JobReport report) {
+    private JobReport recordReport(JobID jobId, JobReport report, boolean isSubmission) throws IOException {
         if (report.getState() == JobState.JOB_STATE_FAILED) {
             knowledge.recordDataRead();
         }
-        runner.recordJob(report);
+
         reports.put(jobId, report);
         if (report.getState() != JobState.JOB_STATE_RUNNING) {
             // The job's tasks may have written any path.
             readSet.forgetSubtree("/");
         }
-        runner.getListener().onReport(driver, report);
+        supervisor.onReport(report, isSubmission);
         return report;
     }
 }

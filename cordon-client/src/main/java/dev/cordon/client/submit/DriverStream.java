@@ -1,73 +1,23 @@
 package dev.cordon.client.submit;
 
+import dev.cordon.storage.hadoop.ClusterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import org.apache.hadoop.fs.StreamCapabilities;
 import org.apache.hadoop.fs.Syncable;
-import org.jspecify.annotations.Nullable;
+import org.apache.hadoop.fs.impl.StoreImplementationUtils;
 
-/** A driver's stream to a cluster file. As on Hadoop, the end of the driver completes it. Thread-safe. */
-final class DriverStream extends OutputStream implements Syncable {
-    /** The cluster's files, for the repeated publication of a stream. */
-    interface Store {
-        /** Returns a stream that will replace the file {@code path}, and that has received its content. */
-        OutputStream reopenFile(String path) throws IOException;
-    }
-
+/** A driver's stream to a cluster file. As on Hadoop, a sync is durable, and the end of the driver completes the file. Thread-safe. */
+final class DriverStream extends OutputStream implements Syncable, StreamCapabilities {
+    private final ClusterOutputStream file;
     private final Consumer<DriverStream> onClosed;
-    private OutputStream file;
-    /** Null once the driver has deleted or replaced the file. */
-    private @Nullable String path;
-
-    private long byteCount;
-    private long syncedByteCount;
-    private boolean isPublished;
     private boolean isSynced;
-    private boolean hasUnpublishedSync;
     private boolean isClosed;
 
-    DriverStream(String path, OutputStream file, Consumer<DriverStream> onClosed) {
-        this.path = path;
+    DriverStream(ClusterOutputStream file, Consumer<DriverStream> onClosed) {
         this.file = file;
         this.onClosed = onClosed;
-    }
-
-    synchronized Optional<String> findPath() {
-        return Optional.ofNullable(path);
-    }
-
-    synchronized void setPath(String path) {
-        this.path = path;
-    }
-
-    /** Precedes a change of anything at or below {@code changedPath}. */
-    synchronized void recordChange(String changedPath) {
-        if (path != null && PathTrees.isWithin(path, Set.of(changedPath))) {
-            path = null;
-        }
-    }
-
-    /** If its path {@code isSelected}, publishes what the driver has synced, and continues the stream in its next version. */
-    synchronized void publishSyncedContent(Predicate<String> isSelected, Store store) throws IOException {
-        if (hasUnpublishedSync && !isClosed && path != null && isSelected.test(path)) {
-            hasUnpublishedSync = false;
-            isClosed = true;
-            file.close();
-            file = store.reopenFile(path);
-            isClosed = false;
-            isPublished = true;
-        }
-    }
-
-    /** Adds the synced length to {@code lengthsByPath} if the file's published version lacks the latest sync. */
-    synchronized void addUnpublishedLength(Map<String, Long> lengthsByPath) {
-        if (isPublished && hasUnpublishedSync && !isClosed && path != null) {
-            lengthsByPath.put(path, syncedByteCount);
-        }
     }
 
     @Override
@@ -77,23 +27,25 @@ final class DriverStream extends OutputStream implements Syncable {
 
     @Override
     public synchronized void write(byte[] bytes, int offset, int length) throws IOException {
-        if (isClosed) {
-            throw new IOException("The stream is closed");
-        }
+        checkOpen();
         file.write(bytes, offset, length);
-        byteCount += length;
     }
 
     @Override
-    public void hflush() {
+    public void hflush() throws IOException {
         hsync();
     }
 
     @Override
-    public synchronized void hsync() {
+    public synchronized void hsync() throws IOException {
+        checkOpen();
+        file.publishWrittenBytes();
         isSynced = true;
-        syncedByteCount = byteCount;
-        hasUnpublishedSync = true;
+    }
+
+    @Override
+    public boolean hasCapability(String capability) {
+        return StoreImplementationUtils.isProbeForSyncable(capability);
     }
 
     @Override
@@ -111,5 +63,11 @@ final class DriverStream extends OutputStream implements Syncable {
             close();
         }
         isClosed = true;
+    }
+
+    private void checkOpen() throws IOException {
+        if (isClosed) {
+            throw new IOException("The stream is closed");
+        }
     }
 }

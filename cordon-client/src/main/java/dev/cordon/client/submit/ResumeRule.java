@@ -5,7 +5,6 @@ import static dev.cordon.client.submit.PathTrees.isWithin;
 import dev.cordon.client.driver.Driver;
 import dev.cordon.client.driver.ExternalAccesses;
 import dev.cordon.protocol.catalog.PathDepth;
-import dev.cordon.protocol.job.InputFile;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.run.DriverCall;
@@ -23,7 +22,7 @@ import java.util.stream.Collectors;
 
 /**
  * Decides whether a resume calls one driver. It never interprets an effect: a driver that has had one is skipped if it has
- * succeeded and is unchanged, and is otherwise refused, unless {@link ResumeOptions} name it.
+ * succeeded and is known to be unchanged, and is otherwise refused, unless {@link ResumeOptions} name it.
  */
 public final class ResumeRule {
     private final ClusterRunner runner;
@@ -69,6 +68,11 @@ public final class ResumeRule {
         if (effect.isPresent()) {
             if (findChange(records, call, states, false).orElse(null) instanceof String change) {
                 throw createRefusal(effect.get() + ", and " + change + " since it succeeded");
+            }
+            if (states.getHasUnverifiableRead()) {
+                throw createRefusal(
+                        effect.get()
+                                + ", and has succeeded, but what it or its tasks read outside the cluster may have changed since");
             }
             return Optional.of("skipped, since it " + effect.get() + ", has succeeded, and is unchanged");
         }
@@ -137,7 +141,7 @@ public final class ResumeRule {
     }
 
     /** Refuses a job that would read a result of this run that was computed from its own earlier output, as for a running total. */
-    void checkJobInput(String outputPath, List<InputFile> originalInputs) throws IOException {
+    void checkJobInput(String outputPath, List<String> originalPaths) throws IOException {
         Optional<JobReport> earlierJob = earlierJobs.listJobs().stream()
                 .filter(job -> job.getState() == JobState.JOB_STATE_SUCCEEDED
                         && EarlierJobs.getDriverName(job).equals(driver.name())
@@ -152,19 +156,19 @@ public final class ResumeRule {
                         && !job.getOutputPath().isEmpty())
                 .map(JobReport::getOutputPath)
                 .collect(Collectors.toSet());
-        for (InputFile file : originalInputs) {
-            if (isWithin(file.getPath(), laterOutputs)) {
-                throw createRefusal("would read " + file.getPath()
-                        + ", which this run wrote after the same job had read its input");
+        for (String path : originalPaths) {
+            if (isWithin(path, laterOutputs)) {
+                throw createRefusal(
+                        "would read " + path + ", which this run wrote after the same job had read its input");
             }
         }
     }
 
     /**
-     * Refuses a job that would add a second result of {@code inputFiles} to that of a succeeded call with the same jar and
+     * Refuses a job that would add a second result of {@code inputPaths} to that of a succeeded call with the same jar and
      * arguments, as if {@code outputPath} has the time in its name.
      */
-    void checkJobOutput(String stageName, String outputPath, List<InputFile> inputFiles) throws IOException {
+    void checkJobOutput(String stageName, String outputPath, List<String> inputPaths) throws IOException {
         List<JobReport> ownJobs = earlierJobs.listJobs().stream()
                 .filter(job -> EarlierJobs.getDriverName(job).equals(driver.name()))
                 .toList();
@@ -186,8 +190,9 @@ public final class ResumeRule {
             if (completedJobIds.contains(job.getId())
                     && job.getStageName().equals(stageName)
                     && !job.getOutputPath().isEmpty()
-                    && inputFiles.stream().allMatch(file -> isWithin(file.getPath(), inputTrees))
-                    && runner.getStorage()
+                    && inputPaths.stream().allMatch(path -> isWithin(path, inputTrees))
+                    && runner.getCluster()
+                            .getStorage()
                             .catalog()
                             .findStatus(job.getOutputPath())
                             .isPresent()) {
@@ -211,7 +216,7 @@ public final class ResumeRule {
                 runner.getListener().onResumeDecision(driver, "waits for its job " + job.getId() + " to end");
                 JobReport report = job;
                 while (report.getState() == JobState.JOB_STATE_RUNNING) {
-                    report = runner.waitForJob(job.getId());
+                    report = runner.getCluster().waitForJob(job.getId());
                 }
                 earlierJobs.recordJob(report);
                 reportsById.put(job.getId(), report);
@@ -238,8 +243,8 @@ public final class ResumeRule {
     }
 
     /** Describes a difference from what the succeeded {@code call} used, other than the changes of the drivers after it. */
-    private Optional<String> findChange(
-            RunRecords records, DriverCall call, DriverStates states, boolean comparesAmbientState) throws IOException {
+    private Optional<String> findChange(RunRecords records, DriverCall call, DriverStates states, boolean comparesDate)
+            throws IOException {
         if (!states.getDriverKey().equals(runner.computeDriverKey(driver))) {
             return Optional.of("its jar, its arguments or the cluster's regional settings have changed");
         }
@@ -250,7 +255,7 @@ public final class ResumeRule {
                                 && records.findEffect(upstream).isPresent())) {
             return Optional.of("a driver that it is after has run again");
         }
-        if (ExternalAccesses.findChange(states.getExternalStatesMap(), comparesAmbientState)
+        if (ExternalAccesses.findChange(states.getExternalStatesMap(), comparesDate)
                         .orElse(null)
                 instanceof String subject) {
             return Optional.of(subject + " has changed");
@@ -298,7 +303,7 @@ public final class ResumeRule {
     }
 
     private String readState(String key) throws IOException {
-        return DriverInputs.readState(runner.getStorage().catalog(), key);
+        return DriverInputs.readState(runner.getCluster().getStorage().catalog(), key);
     }
 
     private IOException createRefusal(String reason) {

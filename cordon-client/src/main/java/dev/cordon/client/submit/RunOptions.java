@@ -1,6 +1,7 @@
 package dev.cordon.client.submit;
 
 import dev.cordon.protocol.job.Placement;
+import java.io.Serializable;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -23,7 +24,8 @@ public record RunOptions(
         Duration jobTimeout,
         boolean replacesOutput,
         long deadlineMillis,
-        boolean allowsReuse) {
+        boolean allowsReuse)
+        implements Serializable {
     /** Holds a directory for each run, with the records of its drivers' calls. */
     public static final String RUNS_DIRECTORY = "/.cordon/runs";
 

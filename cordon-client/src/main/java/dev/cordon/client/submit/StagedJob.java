@@ -106,7 +106,7 @@ final class StagedJob {
 
     /** For a job whose input was hidden from Hadoop's submitter. Leaves the settings as the submitter would have. */
     InputManifest loadCachedSplits(SplitListing listing) throws IOException {
-        SplitCache.Splits splits = session.getRunner()
+        SplitCache.Splits splits = session.getCluster()
                 .getSplitCache()
                 .getSplits(session, job, listing.getRequestedMapCount(), isUnchanged -> {
                     Map<String, String> pathStates = new HashMap<>();
@@ -185,16 +185,16 @@ final class StagedJob {
         if (!options.runId().isEmpty()) {
             DriverCalls.recordVariables(session.getExternalAccesses(), job, settings.keySet());
             stageKey.putBytes(spec.build().toByteArray())
-                    .putUnencodedChars(session.getRunner().getPlatform());
+                    .putUnencodedChars(session.getCluster().getPlatform());
             settings.forEach((name, value) -> stageKey.putUnencodedChars('\0' + name + '\0' + value));
             spec.setRunId(options.runId())
-                    .setClientId(session.getRunner().getClient().getClientId())
-                    .setRepeatsSideEffects(session.isRerun())
-                    .setAllowsRepetition(session.isRerun())
+                    .setClientId(session.getCluster().getClient().getClientId())
+                    .setRepeatsSideEffects(session.getSupervisor().isRerun())
+                    .setAllowsRepetition(session.getSupervisor().isRerun())
                     .setMaySkipJobs(session.maySkipJobs())
-                    .addAllLostJobIds(session.getRunner().listUnreusableJobIds(session.getDriver()))
-                    .setDriverKey(session.getRunner().computeDriverKey(session.getDriver()))
-                    .setStageName(session.getDriver().name() + "/" + jobId.getId())
+                    .addAllLostJobIds(session.getSupervisor().listUnreusableJobIds())
+                    .setDriverKey(session.getSupervisor().computeDriverKey())
+                    .setStageName(session.getStageName(jobId))
                     .setStageKey(stageKey.hash().toString());
         }
         return manifest.attach(spec.putAllSettings(settings)
@@ -204,7 +204,7 @@ final class StagedJob {
                 .setOutputRule(outputRule)
                 .setHadoopJobId(jobId.toString())
                 .setPlacement(options.placement())
-                .setClassBytes(session.getRunner().getUploader().sumClassBytes(spec.getJarPathsList()))
+                .setClassBytes(session.getCluster().getUploader().sumClassBytes(spec.getJarPathsList()))
                 .setAllowsReuse(options.allowsReuse())
                 .setPriority(session.getDriver().priority())
                 .setIndependentLibraries(session.getDriver().hasIndependentLibraries())
@@ -258,7 +258,7 @@ final class StagedJob {
 
     /** The driver's own jar comes last, so a job that names no jar still finds its classes. */
     private Set<String> uploadJars() throws IOException {
-        ContentUploader uploader = session.getRunner().getUploader();
+        ContentUploader uploader = session.getCluster().getUploader();
         JobJar driverJar = session.getDriver().jar();
         Set<String> jarPaths = new LinkedHashSet<>();
         String jobJar = job.get(MRJobConfig.JAR);
@@ -367,7 +367,7 @@ final class StagedJob {
     }
 
     private String uploadSideFile(Path path) throws IOException {
-        ContentUploader uploader = session.getRunner().getUploader();
+        ContentUploader uploader = session.getCluster().getUploader();
         String suffix = isLocal(path) ? path.toUri().getPath() : "/" + path.getName();
         Optional<FileTree> tree = findClientDirectory(path);
         return tree.isPresent()
@@ -387,7 +387,7 @@ final class StagedJob {
 
     private void addRowLayouts(InputManifest manifest) throws IOException {
         if (RowLayouts.mayReadRows(job)) {
-            session.getRunner().getRowLayouts().writeLayouts(manifest, job);
+            session.getCluster().getRowLayouts().writeLayouts(manifest, job);
         }
     }
 
@@ -409,7 +409,7 @@ final class StagedJob {
             return session.getStaging().getContent(absolutePath);
         }
         session.getInputs().recordTree(getClusterPath(session, path));
-        FileSystem files = session.getRunner().getFiles();
+        FileSystem files = session.getCluster().getFiles();
         Path clusterPath = new Path(getClusterPath(session, path));
         if (files.getFileStatus(clusterPath).isDirectory()) {
             return ClassPathEntries.packDirectory(files, clusterPath);

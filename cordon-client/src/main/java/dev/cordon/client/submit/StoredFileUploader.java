@@ -22,6 +22,11 @@ public final class StoredFileUploader {
         return describeUpload(uploader.uploadJar(content), content);
     }
 
+    /** What {@link #uploadJar} returns, without the upload. */
+    public static StoredFile describeJar(ByteSource content) throws IOException {
+        return describeUpload(ContentUploader.computeJarPath(content), content);
+    }
+
     /** The stored path ends with {@code suffix}, which is an absolute path. */
     public StoredFile uploadFile(String suffix, ByteSource content) throws IOException {
         return describeUpload(uploader.uploadFile(suffix, content), content);

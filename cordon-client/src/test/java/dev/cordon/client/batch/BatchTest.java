@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
 import java.util.function.IntConsumer;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
@@ -138,19 +137,19 @@ class BatchTest {
 
     /** A handler that ran would keep its thread alive. */
     public static final class CatchingDriver {
-        public static void main(String[] arguments) {
+        public static void main(String[] arguments) throws InterruptedException {
             try {
                 new CatchingDriver();
             } catch (Throwable e) {
-                new Semaphore(0).acquireUninterruptibly();
+                Thread.sleep(Long.MAX_VALUE);
             }
         }
 
-        private CatchingDriver() {
+        private CatchingDriver() throws InterruptedException {
             try {
                 System.exit(7);
             } finally {
-                new Semaphore(0).acquireUninterruptibly();
+                Thread.sleep(Long.MAX_VALUE);
             }
         }
     }

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two drivers set different zones and wait for each other, so each must yield the process's state while it runs. */
+/** Two drivers set different zones and wait for each other, so each needs a process of its own. */
 @Timeout(120)
 class DriverStateTest {
     @ParameterizedTest

@@ -11,8 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +23,7 @@ import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodVisitor;
@@ -37,17 +40,7 @@ class DriverCallsTest implements Opcodes {
         Path path = writeJar(directory, OWNER + ".class", createClass(isJdbcDriver));
         List<String> effects = new ArrayList<>();
         ExternalAccesses accesses = new ExternalAccesses(effects::add);
-        DriverEnvironment environment = new DriverEnvironment() {
-            @Override
-            public Map<String, String> getSiteSettings() {
-                return Map.of();
-            }
-
-            @Override
-            public Optional<ExternalAccesses> findExternalAccesses() {
-                return Optional.of(accesses);
-            }
-        };
+        DriverEnvironment environment = createEnvironment(accesses);
 
         try (JobJar jar = new JobJar(path);
                 DriverClassLoader loader = new DriverClassLoader(jar, environment)) {
@@ -83,6 +76,76 @@ class DriverCallsTest implements Opcodes {
         }
 
         assertThat(calls).containsExactly("insertRow");
+    }
+
+    @Test
+    void lookupInTheMapOfVariablesIsAReadOfOneAndAnIterationAReadOfAll(@TempDir Path directory) throws Exception {
+        Map<String, String> lookup =
+                callReader(directory, "lookUpVariable", "PATH").listStates();
+        Map<String, String> iteration =
+                callReader(directory, "copyVariables", "PATH").listStates();
+
+        assertThat(lookup).containsOnlyKeys("variable:PATH");
+        assertThat(iteration).containsOnlyKeys("variable:");
+        assertThat(ExternalAccesses.findChange(Map.of("variable:", "earlier"), false))
+                .isPresent();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "delete from totals, false",
+        "insert into notes values ('select'), false",
+        "insert into totals select * from staging, true",
+        "call refresh(), true"
+    })
+    void statementThatReadsRowsIsAnUnverifiableRead(String sql, boolean expected, @TempDir Path directory)
+            throws Exception {
+        assertThat(callReader(directory, "executeSql", sql).hasUnverifiableRead())
+                .isEqualTo(expected);
+    }
+
+    private static ExternalAccesses callReader(Path directory, String methodName, String argument) throws Exception {
+        String entryName = Type.getInternalName(ExternalReader.class) + ".class";
+        ExternalAccesses accesses = new ExternalAccesses(_ -> {});
+        try (JobJar jar = new JobJar(
+                        writeJar(directory, entryName, Resources.toByteArray(Resources.getResource(entryName))));
+                DriverClassLoader loader = new DriverClassLoader(jar, createEnvironment(accesses))) {
+            loader.loadClass(ExternalReader.class.getName())
+                    .getMethod(methodName, Statement.class, String.class)
+                    .invoke(null, Reflection.newProxy(Statement.class, (_, _, _) -> 0), argument);
+        }
+        return accesses;
+    }
+
+    private static DriverEnvironment createEnvironment(ExternalAccesses accesses) {
+        return new DriverEnvironment() {
+            @Override
+            public Map<String, String> getSiteSettings() {
+                return Map.of();
+            }
+
+            @Override
+            public Optional<ExternalAccesses> findExternalAccesses() {
+                return Optional.of(accesses);
+            }
+        };
+    }
+
+    /** Driver code. */
+    public static final class ExternalReader {
+        private ExternalReader() {}
+
+        public static String lookUpVariable(Statement unused, String name) {
+            return System.getenv().getOrDefault(name, "");
+        }
+
+        public static boolean copyVariables(Statement unused, String name) {
+            return new HashMap<>(System.getenv()).containsKey(name);
+        }
+
+        public static int executeSql(Statement statement, String sql) throws SQLException {
+            return statement.executeUpdate(sql);
+        }
     }
 
     /** Driver code. */

@@ -1,19 +1,17 @@
 package dev.cordon.client.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Label;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 
@@ -40,7 +38,7 @@ class ExitRewriterTest implements Opcodes {
     }
 
     @Test
-    void exitInAnUnguardedMethodEndsOnlyItsDriverAndDoesNotUnwind(@TempDir Path directory) throws Exception {
+    void exitInAnUnguardedMethodEndsOnlyItsDriverAndRunsNoHandler(@TempDir Path directory) throws Exception {
         Path path = directory.resolve("job.jar");
         try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(path))) {
             output.putNextEntry(new JarEntry("Large.class"));
@@ -48,29 +46,32 @@ class ExitRewriterTest implements Opcodes {
         }
 
         try (JobJar jar = new JobJar(path)) {
-            assertThat(new Driver("unguarded", jar, "Large", List.of(), 0).run(Map::of))
+            assertThat(DriverRunner.REFERENCE.run(new Driver("unguarded", jar, "Large", List.of(), 0)))
                     .isEqualTo(new DriverResult(1, "Large exited with status 7"));
-            await().until(() -> Thread.getAllStackTraces().entrySet().stream()
-                    .filter(thread -> thread.getKey().getName().equals("unguarded"))
-                    .flatMap(thread -> Stream.of(thread.getValue()))
-                    .anyMatch(frame -> frame.getMethodName().equals("parkThread")));
         }
     }
 
-    /** Each call of {@code close} would be followed by a check of the state lock. */
+    /** Each call of {@code start} would be preceded by a guard. The handler would halt with another status. */
     private static byte[] createUnguardedDriver() {
-        ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
+        ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_FRAMES);
         writer.visit(V17, ACC_PUBLIC, "Large", null, "java/lang/Object", null);
-        MethodVisitor close = writer.visitMethod(ACC_STATIC, "close", "()V", null, null);
-        close.visitInsn(RETURN);
-        close.visitMaxs(0, 0);
         MethodVisitor main = writer.visitMethod(ACC_PUBLIC | ACC_STATIC, "main", "([Ljava/lang/String;)V", null, null);
         main.visitCode();
-        for (int index = 0; index < 15_000; index++) {
-            main.visitMethodInsn(INVOKESTATIC, "Large", "close", "()V", false);
-        }
+        Label start = new Label();
+        Label handler = new Label();
+        main.visitTryCatchBlock(start, handler, handler, null);
+        main.visitLabel(start);
         main.visitIntInsn(BIPUSH, 7);
         main.visitMethodInsn(INVOKESTATIC, "java/lang/System", "exit", "(I)V", false);
+        for (int index = 0; index < 15_000; index++) {
+            main.visitInsn(ACONST_NULL);
+            main.visitMethodInsn(INVOKEVIRTUAL, "java/lang/Thread", "start", "()V", false);
+        }
+        main.visitInsn(RETURN);
+        main.visitLabel(handler);
+        main.visitMethodInsn(INVOKESTATIC, "java/lang/Runtime", "getRuntime", "()Ljava/lang/Runtime;", false);
+        main.visitIntInsn(BIPUSH, 8);
+        main.visitMethodInsn(INVOKEVIRTUAL, "java/lang/Runtime", "halt", "(I)V", false);
         main.visitInsn(RETURN);
         main.visitMaxs(0, 0);
         return writer.toByteArray();

@@ -430,12 +430,15 @@ public final class Catalog {
         return running.needsRecord(read);
     }
 
-    /** Empty unless the job runs or has succeeded, since the writes of any other are undone. */
+    /** The changes of a failed or killed job are undone, except for the paths that its failing task has moved away. */
     public List<PathState> listPathStates(long jobId) {
         StoredJob job = jobs.getJob(jobId);
+        List<PathState> states = running.listPathStates(job);
         return job.getReport().getState() == JobState.JOB_STATE_SUCCEEDED || running.isRunning(jobId)
-                ? running.listPathStates(job)
-                : List.of();
+                ? states
+                : states.stream()
+                        .filter(state -> state.getOldState() > 0 && namespace.findNode(state.getPath()) == null)
+                        .toList();
     }
 
     public long getChangeStamp(String path) {

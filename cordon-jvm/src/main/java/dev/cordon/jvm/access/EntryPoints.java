@@ -53,6 +53,7 @@ final class EntryPoints {
         addNetworkPoints(points);
         points.addAll(InputPoints.listAll());
         points.addAll(StaticsPoints.listAll());
+        points.add(HaltListener.POINT);
         addPoints(
                 points,
                 "jdk/internal/loader/NativeLibraries",

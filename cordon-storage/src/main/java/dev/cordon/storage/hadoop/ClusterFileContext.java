@@ -7,6 +7,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.DelegateToFileSystem;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsAction;
 import org.apache.hadoop.util.ReflectionUtils;
 
 /** Gives {@code FileContext} the view of {@code cordon:} paths that {@code FileSystem} has under the same configuration. */
@@ -27,6 +28,11 @@ public final class ClusterFileContext extends DelegateToFileSystem {
     @Override
     public void renameInternal(Path source, Path target, boolean overwrite) throws IOException {
         ((ClusterFileSystem) fsImpl).renameExactly(source, target, overwrite);
+    }
+
+    @Override
+    public void access(Path path, FsAction action) throws IOException {
+        fsImpl.access(path, action);
     }
 
     /** As {@code FileSystem} does, this accepts a colon. */

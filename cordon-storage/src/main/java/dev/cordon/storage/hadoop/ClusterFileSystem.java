@@ -21,6 +21,7 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.ParentNotDirectoryException;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsAction;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.util.DataChecksum;
 import org.apache.hadoop.util.Progressable;
@@ -42,7 +43,23 @@ public abstract class ClusterFileSystem extends AttributeFileSystem {
             CommonPathCapabilities.FS_PERMISSIONS,
             CommonPathCapabilities.FS_XATTRS);
 
-    private Path workingDirectory = new Path(ROOT_URI);
+    private static final Path ROOT_DIRECTORY = new RootDirectory();
+
+    private Path workingDirectory = ROOT_DIRECTORY;
+
+    /** Jobs append "/NAME" to the text of their working directory. After {@code cordon:/}, that would name a host. */
+    private static final class RootDirectory extends Path {
+        private static final long serialVersionUID = 1;
+
+        RootDirectory() {
+            super(ROOT_URI);
+        }
+
+        @Override
+        public String toString() {
+            return ROOT_URI.getScheme() + "://";
+        }
+    }
 
     public abstract FSDataOutputStream createOutput(Path path, boolean overwrite, PathAttributes attributes)
             throws IOException;
@@ -163,6 +180,12 @@ public abstract class ClusterFileSystem extends AttributeFileSystem {
                 (int) checksum.getValue(), DataChecksum.Type.CRC32C, HDFS_BYTES_PER_CHECKSUM);
     }
 
+    /** Only a certificate decides access, so every existing path permits every action. */
+    @Override
+    public final void access(Path path, FsAction action) throws IOException {
+        getFileStatus(path);
+    }
+
     @Override
     public final boolean hasPathCapability(Path path, String capability) throws IOException {
         return super.hasPathCapability(path, capability) || CAPABILITIES.contains(capability);
@@ -185,12 +208,17 @@ public abstract class ClusterFileSystem extends AttributeFileSystem {
 
     @Override
     public Path getHomeDirectory() {
-        return new Path(ROOT_URI);
+        return ROOT_DIRECTORY;
     }
 
     @Override
     public Path getWorkingDirectory() {
-        return workingDirectory;
+        return wrapRoot(workingDirectory);
+    }
+
+    /** Returns {@code directory} in a form to whose text a job can append "/NAME". */
+    protected static Path wrapRoot(Path directory) {
+        return directory.isRoot() ? ROOT_DIRECTORY : directory;
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.catalog.MakeDirectory;
 import dev.cordon.protocol.catalog.NodeState;
 import dev.cordon.protocol.catalog.PathStatus;
+import dev.cordon.protocol.catalog.Publish;
 import dev.cordon.protocol.catalog.SetAttributes;
 import dev.cordon.protocol.catalog.TaskAttempt;
 import dev.cordon.protocol.catalog.WorkerStatus;
@@ -17,7 +18,6 @@ import dev.cordon.storage.Replication;
 import dev.cordon.storage.StorageClient;
 import io.grpc.Status;
 import java.io.FileNotFoundException;
-import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Arrays;
@@ -140,7 +140,7 @@ public class CordonFileSystem extends ClusterFileSystem {
         return status;
     }
 
-    private FileEntry lookUpFile(String path) throws IOException {
+    FileEntry lookUpFile(String path) throws IOException {
         return CatalogClient.requireFile(path, lookUpPath(path, true));
     }
 
@@ -332,33 +332,7 @@ public class CordonFileSystem extends ClusterFileSystem {
         }
         BlobOutputStream blobs = createBlobStream(storage, catalogPath);
         pending.addStream(new PendingFiles.Target(blobs, catalogPath, overwrite, attributes));
-        return new FSDataOutputStream(
-                new FilterOutputStream(blobs) {
-                    private boolean closed;
-
-                    @Override
-                    public void write(byte[] source, int offset, int length) throws IOException {
-                        blobs.write(source, offset, length);
-                    }
-
-                    @Override
-                    public void close() throws IOException {
-                        if (!closed) {
-                            closed = true;
-                            try (blobs) {
-                                if (pending.removeStream(blobs) instanceof PendingFiles.Target target) {
-                                    publishFile(
-                                            blobs.finishFile(target.path()).toBuilder()
-                                                    .setCreator(creator)
-                                                    .setAttributes(target.attributes())
-                                                    .build(),
-                                            target.overwrite());
-                                }
-                            }
-                        }
-                    }
-                },
-                statistics);
+        return new FSDataOutputStream(new ClusterOutputStream(this, blobs, pending, creator), statistics);
     }
 
     /** {@code path} is where the stream's file will be published. The internal files of a client hold no user's records. */
@@ -376,6 +350,17 @@ public class CordonFileSystem extends ClusterFileSystem {
                         overwrite
                                 ? ExistingFileRule.EXISTING_FILE_RULE_REPLACE
                                 : ExistingFileRule.EXISTING_FILE_RULE_FAIL);
+        getInstallation().listener.onPathChanged(file.getPath());
+    }
+
+    /** Fails unless the file's current version is {@code expectedVersion}. */
+    void replaceVersion(FileEntry file, long expectedVersion) throws IOException {
+        getCatalog()
+                .publishFiles(Publish.newBuilder()
+                        .addFiles(file)
+                        .setExistingFileRule(ExistingFileRule.EXISTING_FILE_RULE_REPLACE)
+                        .putExpectedVersions(file.getPath(), expectedVersion)
+                        .build());
         getInstallation().listener.onPathChanged(file.getPath());
     }
 

@@ -41,6 +41,11 @@ public final class PendingFiles {
         targetsByStream.put(target.stream, target);
     }
 
+    /** Returns null if the stream is closed, or its file was deleted or replaced. */
+    synchronized @Nullable Target findTarget(BlobOutputStream stream) {
+        return targetsByStream.get(stream);
+    }
+
     /** Returns null if the stream's file was deleted or replaced. */
     synchronized @Nullable Target removeStream(BlobOutputStream stream) {
         return targetsByStream.remove(stream);

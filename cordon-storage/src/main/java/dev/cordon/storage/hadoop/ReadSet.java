@@ -8,20 +8,26 @@ import dev.cordon.storage.VersionConflictException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The file versions that one reader has listed or opened. It refuses to open a file when that would mix two versions of
  * a directory tree, such as a job's output from before and after its replacement. Thread-safe.
  *
- * <p>Only paths that share a directory other than the root are compared. A rename keeps version numbers, so
+ * <p>Files are compared if they are in one directory, or below one that the reader has listed, or if one change has published
+ * or moved the one and retired the other. The root directory does not count. A rename keeps version numbers, so
  * only the catalog's change stamp shows that a tree needs no new validation.
  */
 public final class ReadSet implements AccessListener {
@@ -34,6 +40,12 @@ public final class ReadSet implements AccessListener {
     private final Map<String, TreeSnapshot> snapshotsByDirectory = new HashMap<>();
     /** The roots are the topmost listed directories that have subdirectories. */
     private final NavigableMap<String, TreeWalk> walksByRoot = new TreeMap<>();
+
+    /** For each top-level directory, the opened files that are no longer current. */
+    private final Map<String, RetiredFiles> retiredFilesByTree = new HashMap<>();
+
+    /** Maps each path to the catalog times at which it may have been replaced or deleted. */
+    private record RetiredFiles(long stamp, Map<String, Set<Long>> changeTimesByPath) {}
 
     public ReadSet(CatalogClient catalog) {
         this.catalog = catalog;
@@ -70,10 +82,15 @@ public final class ReadSet implements AccessListener {
         }
         versionsByPath.put(path, file.getVersion());
         openedPaths.add(path);
-        if (!validatedPaths.contains(path)) {
-            validateTree(getTree(path), getParent(path));
+        String directory = getParent(path);
+        String listedRoot = findWalk(directory) instanceof TreeWalk walk ? walk.getRoot() : directory;
+        if (!directory.isEmpty()) {
+            if (!validatedPaths.contains(path)) {
+                validateTree(listedRoot, directory);
+            }
+            validatePublication(file, listedRoot);
         }
-        if (findWalk(getParent(path)) instanceof TreeWalk walk) {
+        if (findWalk(directory) instanceof TreeWalk walk) {
             if (walk.needsSnapshot(file)) {
                 walk.setSnapshot(readSnapshot(walk.getRoot()));
             }
@@ -128,6 +145,63 @@ public final class ReadSet implements AccessListener {
             }
         }
         validatedPaths.addAll(currentPaths);
+    }
+
+    /** Checks that the change which put {@code file} in its place has not replaced or deleted a file that was opened outside {@code listedRoot}. */
+    private void validatePublication(FileEntry file, String listedRoot) throws IOException {
+        String tree = getTree(file.getPath());
+        SortedSet<String> paths = openedPaths.subSet(getChildPrefix(tree), getSubtreeEnd(tree));
+        if (Stream.of(paths.first(), paths.last()).allMatch(path -> path.startsWith(listedRoot + "/"))) {
+            return;
+        }
+        for (Map.Entry<String, Set<Long>> retired :
+                readRetiredFiles(tree, paths).changeTimesByPath().entrySet()) {
+            if (openedPaths.contains(retired.getKey())
+                    && (retired.getValue().contains(file.getModifiedCatalogMillis())
+                            || wasMovedOver(file, retired.getKey()))) {
+                throw reportConflict(retired.getKey());
+            }
+        }
+    }
+
+    private RetiredFiles readRetiredFiles(String tree, Set<String> paths) throws IOException {
+        long stamp = catalog.getChangeStamp(tree);
+        if (retiredFilesByTree.get(tree) instanceof RetiredFiles known && known.stamp() == stamp) {
+            return known;
+        }
+        RetiredFiles retired = new RetiredFiles(stamp, new HashMap<>());
+        Map<String, FileEntry> currentFiles = catalog.findFiles(List.copyOf(paths), false);
+        for (String path : paths) {
+            if (!(currentFiles.get(path) instanceof FileEntry current)) {
+                retired.changeTimesByPath().put(path, readDeletionTimes(path));
+            } else if (!Objects.equals(versionsByPath.get(path), current.getVersion())) {
+                retired.changeTimesByPath().put(path, Set.of(current.getModifiedCatalogMillis()));
+            }
+        }
+        retiredFilesByTree.put(tree, retired);
+        return retired;
+    }
+
+    /** The time of the latest deletion in each ancestor of {@code path}. */
+    private Set<Long> readDeletionTimes(String path) throws IOException {
+        Set<Long> times = new HashSet<>();
+        for (String ancestor = getParent(path); !ancestor.isEmpty(); ancestor = getParent(ancestor)) {
+            catalog.findStatus(ancestor)
+                    .ifPresent(status -> times.add(status.getEntry().getDeletionCatalogMillis()));
+        }
+        return times;
+    }
+
+    /** Whether {@code file} may have been moved with a directory that now has the place of an ancestor of {@code otherPath}. */
+    private static boolean wasMovedOver(FileEntry file, String otherPath) {
+        for (String formerPath : file.getFormerPathsList()) {
+            String suffix = Strings.commonSuffix(formerPath, file.getPath());
+            int keptLength = suffix.contains("/") ? suffix.length() - suffix.indexOf('/') : 0;
+            if (otherPath.startsWith(file.getPath().substring(0, file.getPath().length() - keptLength) + "/")) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the walk whose root is {@code path} or one of its ancestors. */

@@ -76,6 +76,11 @@ class DetachedBatchTest {
         assertThat(cordon.run(command).assertSuccess().output()).isEqualTo("failover\n");
         assertThat(cordon.run(command).assertSuccess().errors()).contains("already detached");
         cordon.run("batch", "--cluster=alice", "--run-id=failover", manifest).assertFailure(1, "is detached");
+        cordon.run("batch", "--detach", "--run-id=failover", manifest).assertFailure(1, "belongs to alice");
+        Path corrected = Files.writeString(
+                directory.resolve("corrected.yaml"), Files.readString(manifest).replace("first", "next"));
+        cordon.run("batch", "--cluster=alice", "--detach", "--run-id=failover", corrected)
+                .assertFailure(1, "other jobs, arguments");
         Files.delete(directory.resolve("failover.jar"));
         waitUntil(() -> Files.exists(gate.directory().resolve("reached")));
         String workerId = WORKER_IDS.stream()
@@ -210,7 +215,7 @@ class DetachedBatchTest {
 
         cordon.run(command).assertSuccess();
 
-        cordon.run("batch", "wait", "script").assertFailure(1, "the host or the working directory of its subprocess");
+        cordon.run("batch", "wait", "script").assertFailure(1, "Not resumed, because it started a subprocess");
     }
 
     @Test

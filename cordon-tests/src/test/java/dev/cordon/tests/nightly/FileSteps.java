@@ -26,6 +26,7 @@ import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.input.FileSplit;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
+import org.apache.hadoop.mapreduce.lib.output.NullOutputFormat;
 
 /** A driver whose jobs keep each input row. Arguments: ROOT STEP..., where a step is an operation and paths below ROOT. */
 public final class FileSteps {
@@ -54,6 +55,12 @@ public final class FileSteps {
                     case "gate" -> ResumeJobs.passGate(localPrefix + "-task-gate");
                     case "append-local" -> appendLine(localPrefix);
                     case "append-on-thread" -> appendOnThread(localPrefix);
+                    case "archive-and-fail" -> {
+                        Path source = ((FileSplit) context.getInputSplit()).getPath();
+                        FileSystem.get(context.getConfiguration())
+                                .rename(source, source.getParent().suffix("-archived"));
+                        throw new IOException("The task fails");
+                    }
                     case "read-local" -> {
                         for (File file : new File(new File(localPrefix).getParent() + root, "local").listFiles()) {
                             context.write(Files.readString(file.toPath()), null);
@@ -162,6 +169,14 @@ public final class FileSteps {
                 FSDataOutputStream stream = files.create(paths[0]);
                 stream.writeBytes("synced");
                 stream.hsync();
+            }
+            case "name-after-job" -> {
+                Job job = Job.getInstance();
+                job.setOutputFormatClass(NullOutputFormat.class);
+                FileInputFormat.setInputPaths(job, paths[0]);
+                job.waitForCompletion(false);
+                files.create(new Path(paths[1], "" + job.getJobID().getId()), false)
+                        .close();
             }
             case "subprocess" -> new ProcessBuilder("true").start().waitFor();
             case "gate" -> ResumeJobs.passGate(localPrefix + "-driver-gate");

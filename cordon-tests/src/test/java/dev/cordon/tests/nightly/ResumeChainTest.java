@@ -71,12 +71,13 @@ class ResumeChainTest extends ResumeFixture {
 
         assertThat(listRefusedNames(cordon.run("batch", "--resume", runId, manifest)))
                 .as("only a later driver's changes in the cluster are known to be the run's")
-                .containsExactlyInAnyOrder("cleaned0", "scanned0", "listed0");
+                .containsExactlyInAnyOrder("cleaned0", "scanned0", "listed0", "recalled0");
         assertThat(cordon.downloadTree("/files")).containsExactlyInAnyOrderEntriesOf(expected);
 
         putFile("files/archived/inbox/late", "late");
         putFile("files/merged/inbox/late", "late");
-        CommandResult resume = cordon.run("batch", "--resume", runId, "--skip=cleaned0,scanned0,listed0", manifest);
+        CommandResult resume =
+                cordon.run("batch", "--resume", runId, "--skip=cleaned0,scanned0,listed0,recalled0", manifest);
 
         assertThat(listRefusedNames(resume)).containsExactlyInAnyOrder("archived0", "merged1");
         assertThat(readOutput("/files/archived/out")).isEqualTo("0\tinbox\n");
@@ -121,19 +122,22 @@ class ResumeChainTest extends ResumeFixture {
             putFile("tables/corrected", "a\nb\n");
             List<String> states = listStates(runId);
 
-            assertThat(listRefusedNames(cordon.run("batch", "--resume", runId, manifest)))
-                    .containsExactlyInAnyOrder("corrected0", "reloaded0", "inserted0", "late1");
+            // A statement that reads rows is refused although it has succeeded, and a plain load is skipped.
+            assertThat(listRefusedNames(cordon.run("batch", "--resume", runId, "--skip=late0", manifest)))
+                    .containsExactlyInAnyOrder("unchanged1", "corrected0", "reloaded0", "inserted0", "late1");
             assertThat(listStates(runId)).isEqualTo(states);
             assertThat(countRows(urlFormat.formatted("corrected"), "staging")).isEqualTo(1);
 
-            String skipOption = "--skip=inserted0,late1";
+            String skipOption = "--skip=unchanged1,inserted0,late0,late1";
             CommandResult resume =
                     cordon.run("batch", "--resume", runId, "--rerun=corrected0,reloaded0", skipOption, manifest);
             resume.assertFailure(1, "a driver that it is after has run again");
             assertThat(listRefusedNames(resume)).containsExactly("corrected1");
+            skipOption += ",reloaded0,inserted1";
             cordon.run("batch", "--resume", runId, "--rerun=corrected1", skipOption, manifest)
                     .assertSuccess();
-            cordon.run("batch", "--resume", runId, skipOption, manifest).assertSuccess();
+            cordon.run("batch", "--resume", runId, skipOption + ",corrected1", manifest)
+                    .assertSuccess();
 
             for (Chain chain : chains) {
                 assertThat(countRows(urlFormat.formatted(chain.name), "visits"))

@@ -299,7 +299,7 @@ class ResumeInterruptionTest extends ResumeFixture {
     }
 
     @Test
-    void endOfADriverClosesItsStreamsAndEndsItsThreadsUseOfTheCluster() throws IOException {
+    void endOfADriverRunsItsHooksClosesItsStreamsAndEndsItsThreads() throws IOException {
         String marker = "'-Dmarker=" + directory.resolve("exited") + "', ";
         cordon.run(
                         "batch",
@@ -309,8 +309,23 @@ class ResumeInterruptionTest extends ResumeFixture {
                                 describeJob("later", marker + "after-exit, /ended", "exit")))
                 .assertSuccess();
         assertThat(cordon.run("fs", "-ls", "-C", "-R", "/ended/out").output().lines())
-                .containsExactly("/ended/out/unclosed", "/ended/out/unclosed/report");
-        assertThat(cordon.downloadTree("/ended/out")).isEqualTo(Map.of("unclosed/report", "total"));
+                .containsExactly("/ended/out/exit", "/ended/out/unclosed", "/ended/out/unclosed/report");
+        assertThat(cordon.downloadTree("/ended/out")).isEqualTo(Map.of("exit", "buffered", "unclosed/report", "total"));
+    }
+
+    @Test
+    void syncedRowsSurviveTheirCommand() throws Exception {
+        Gate gate = closeGate("ledger-driver");
+        RunningCommand command =
+                cordon.startCommand("batch", writeManifest(describeSteps("/ledger", "sync rows, gate")));
+        gate.waitUntilReached(command);
+        List<ProcessHandle> drivers = command.process().children().toList();
+
+        command.process().destroyForcibly();
+
+        assertThat(drivers).hasSize(1);
+        command.result().join();
+        assertThat(cordon.run("fs", "-cat", "/ledger/rows").output()).isEqualTo("synced");
     }
 
     @Test

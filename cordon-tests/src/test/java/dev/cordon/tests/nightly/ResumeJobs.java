@@ -7,6 +7,7 @@ import java.io.FileReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.PrintWriter;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
@@ -45,6 +46,7 @@ import org.apache.hadoop.mapreduce.lib.output.MultipleOutputs;
 import org.apache.hadoop.mapreduce.lib.output.NullOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.TextOutputFormat;
 import org.apache.hadoop.mapreduce.lib.reduce.LongSumReducer;
+import org.apache.hadoop.util.ShutdownHookManager;
 import org.apache.hadoop.util.Tool;
 import org.apache.hadoop.util.ToolRunner;
 
@@ -382,22 +384,20 @@ public final class ResumeJobs extends Configured implements Tool {
                 }
             }
             case "exit" -> {
+                Files.writeString(
+                        java.nio.file.Path.of(getConf().get("marker")),
+                        "" + ProcessHandle.current().pid());
+                PrintWriter writer = new PrintWriter(files.create(output), false, UTF_8);
+                writer.print("buffered");
+                ShutdownHookManager.get().addShutdownHook(writer::close, FileSystem.SHUTDOWN_HOOK_PRIORITY + 1);
                 Thread.ofPlatform().start(() -> System.exit(0));
-                java.nio.file.Path marker = java.nio.file.Path.of(getConf().get("marker"));
-                while (!Files.exists(marker)) {
-                    Thread.sleep(50);
-                }
-                try (OutputStream late = files.create(output)) {
-                    late.write(1);
-                } finally {
-                    Files.delete(marker);
-                }
+                Thread.sleep(Long.MAX_VALUE);
             }
             case "after-exit" -> {
-                java.nio.file.Path marker =
-                        Files.createFile(java.nio.file.Path.of(getConf().get("marker")));
-                while (Files.exists(marker)) {
-                    Thread.sleep(50);
+                if (ProcessHandle.of(Long.parseLong(
+                                Files.readString(java.nio.file.Path.of(getConf().get("marker")))))
+                        .isPresent()) {
+                    throw new IOException("The threads of the earlier driver still run");
                 }
             }
             default -> throw new IllegalArgumentException(mode);

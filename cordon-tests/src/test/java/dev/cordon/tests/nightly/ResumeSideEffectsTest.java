@@ -47,6 +47,42 @@ class ResumeSideEffectsTest extends ResumeFixture {
     }
 
     @Test
+    void inputThatAFailedTaskHasMovedIsAnEffect() throws IOException {
+        putFile("lost/inbox/rows", "a\n");
+        Path manifest = writeManifest(describeSteps("/lost", "task inbox out archive-and-fail"));
+        String runId = getRunId(cordon.run("batch", manifest));
+
+        cordon.run("batch", "--resume", runId, manifest).assertFailure(1, "whose tasks changed /lost/inbox/rows");
+    }
+
+    @Test
+    void firstJobsOfTwoDriversHaveDifferentNumbers() throws IOException {
+        putFile("numbers/inbox/rows", "a\n");
+        String job = describeSteps("/numbers", "name-after-job inbox out");
+
+        cordon.run("batch", writeManifest(job, job.replaceFirst("numbers", "other")))
+                .assertSuccess();
+
+        assertThat(cordon.downloadTree("/numbers/out")).hasSize(2);
+    }
+
+    @Test
+    void streamingJobIsResumedOnceItsInputHasArrived() throws IOException {
+        Path manifest = writeManifest(
+                "- {name: count, jar: %s, class: org.apache.hadoop.streaming.HadoopStreaming, args: [%s]}\n"
+                        .formatted(
+                                Path.of("target/published-jobs/hadoop-streaming.jar")
+                                        .toAbsolutePath(),
+                                "-mapper, cat, -reducer, cat, -input, /streamed/inbox, -output, /streamed/out"));
+        String runId = getRunId(cordon.run("batch", manifest));
+        putFile("streamed/inbox/rows", "ICU\t7\n");
+
+        cordon.run("batch", "--resume", runId, manifest).assertSuccess();
+
+        assertThat(readOutput("/streamed/out")).isEqualTo("ICU\t7\n");
+    }
+
+    @Test
     void changeOfAnExtendedAttributeIsAnEffect() throws IOException {
         putFile("marked/inbox/rows", "a\n");
         Path manifest = writeManifest(describeSteps("/marked", "extend-attribute inbox"));
@@ -166,11 +202,8 @@ class ResumeSideEffectsTest extends ResumeFixture {
                     describeJob("cat", "subprocess, /queried"));
             String runId = getRunId(cordon.run("batch", manifest).assertSuccess());
             Files.writeString(factor, "3");
-            assertThat(cordon.run("batch", "--resume", runId, manifest)
-                            .assertSuccess()
-                            .errors())
-                    .containsPattern("url: skipped, since it .*connect")
-                    .containsPattern("cat: skipped, since it started");
+            assertThat(listRefusedNames(cordon.run("batch", "--resume", runId, manifest)))
+                    .containsExactlyInAnyOrder("url", "cat");
             assertThat(readOutput("/queried/out/*")).isEqualTo("ICU\t20\n".repeat(2));
             cordon.run("batch", "--resume", runId, "--rerun=url", "--rerun=cat", manifest)
                     .assertSuccess();

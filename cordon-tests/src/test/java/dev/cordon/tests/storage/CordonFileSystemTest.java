@@ -13,6 +13,7 @@ import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.DictionaryPaths;
 import dev.cordon.storage.VersionConflictException;
 import dev.cordon.storage.hadoop.AccessListener;
+import dev.cordon.storage.hadoop.ClusterOutputStream;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import dev.cordon.storage.hadoop.ReadSet;
 import java.io.EOFException;
@@ -29,6 +30,7 @@ import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsAction;
 import org.apache.hadoop.util.functional.RemoteIterators;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -116,6 +118,64 @@ class CordonFileSystemTest {
             assertThatThrownBy(() -> reader.open(new Path("/mixed", nextName)))
                     .isInstanceOf(VersionConflictException.class);
         }
+    }
+
+    @Test
+    void readerNeverMixesTwoDirectoriesThatWereSwapped() throws IOException {
+        replaceTree("/swapped/next", "a/0", "b/0");
+        replaceTree("/swapped/current", "a/0", "b/0");
+        FileSystem reader = CordonFileSystem.create(cluster.storage, new ReadSet(cluster.catalog));
+        reader.open(new Path("/swapped/current/a/0")).close();
+
+        files.rename(new Path("/swapped/current"), new Path("/swapped/previous"));
+        files.rename(new Path("/swapped/next"), new Path("/swapped/current"));
+
+        assertThatThrownBy(() -> reader.open(new Path("/swapped/current/b/0")))
+                .isInstanceOf(VersionConflictException.class);
+    }
+
+    @Test
+    void replacementOfAFileInAnotherDirectoryFailsNoRead() throws IOException {
+        replaceTree("/user/finance", "charges");
+        replaceTree("/user/etl", "status");
+        FileSystem reader = CordonFileSystem.create(cluster.storage, new ReadSet(cluster.catalog));
+        reader.open(new Path("/user/etl/status")).close();
+
+        replaceTree("/user/etl", "status");
+
+        assertThat(reader.open(new Path("/user/finance/charges"))).isEmpty();
+    }
+
+    @Test
+    void eachSyncPublishesAllBytesInFewBlobsUntilAnotherWriterTakesTheFile() throws IOException {
+        Path path = new Path("/synced/ledger");
+        ClusterOutputStream stream = (ClusterOutputStream) files.create(path).getWrappedStream();
+        byte[] content = new byte[40];
+        new Random(2).nextBytes(content);
+        FileSystem reader = CordonFileSystem.create(cluster.storage, AccessListener.NONE);
+        for (int index = 0; index < content.length; index++) {
+            stream.write(content[index]);
+            stream.publishWrittenBytes();
+            assertThat(reader.open(path)).hasBinaryContent(Arrays.copyOf(content, index + 1));
+            assertThat(cluster.catalog.getFile("/synced/ledger").getBlocksCount())
+                    .isLessThan(7);
+        }
+
+        reader.create(path, true).close();
+        stream.write(1);
+
+        assertThatThrownBy(stream::publishWrittenBytes).hasMessageContaining("Another writer");
+        assertThatThrownBy(stream::close).hasMessageContaining("Another writer");
+    }
+
+    @Test
+    void pathBelowTheWorkingDirectoryCanBeConcatenatedAndItsCreatorHasAccess() throws IOException {
+        files.mkdirs(new Path(files.getWorkingDirectory() + "/concatenated"));
+
+        files.access(new Path(files.getHomeDirectory() + "/concatenated"), FsAction.WRITE);
+        assertThat(cluster.catalog.findStatus("/concatenated")).isPresent();
+        assertThatThrownBy(() -> files.access(new Path("/absent"), FsAction.READ))
+                .isInstanceOf(FileNotFoundException.class);
     }
 
     @Test
