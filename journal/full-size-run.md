@@ -104,3 +104,5 @@ of by sender. The leader's log shows where the time went. In the last 70 s, 1,80
 in all, up to 19,800 results waited, completions took 3 to 7 times their modeled cost, and 8,986 attempts were speculative.
 [Task fragments](task-fragments.md) has the change that followed. The night with failures took 55% longer than the one before it; two of its
 machines were lost unplanned.
+
+A later run on 70 + 422 machines has [the table of where the time goes](full-size-table.md).
