@@ -147,7 +147,7 @@ No find lost data or changed an answer. This run fixed none of them.
    and start again on another worker (estimate). The client printed nothing meanwhile. This may be the unexplained slow ingest of [the earlier run](full-size-run.md).
 2. **Each replay task fetches from every store.** Six jobs replay 1,190 splits each, and `ReduceDispatcher` gives each task all filled stores: about 490,000 calls (calculated).
    In the warm night the fetches held task slots for **2,361 s, for 77 s of replaying**; at 7 + 90 they took 21 s. That is 17 s of both slots of every worker, and 30 s in night 3.
-   Meanwhile the trusted cores were 40% idle, and no completion ran from 90 to 105 s although results waited, so those jobs reduced late. Calls grow with splits times workers.
+   Meanwhile the trusted cores were 40% idle, and no completion ran from 90 to 105 s although up to 16,700 results waited, so those jobs reduced late. Calls grow with splits times workers.
 3. **One slow machine holds up a sharded ingest.** Its plain loop ran at 145 MB/s, against a median of 370, and it had the same 17 files. It finished 108 s after the next slowest, and 228 s after the median.
    Only a file larger than 1.5 shares is labeled by other workers.
 4. **The index bounds `release --wait`, and most of it is discarded.** Exactly as many calls were open as there are workers, but workers were 45% idle: the slow machine averaged 3.7 of them.
