@@ -22,7 +22,7 @@ public final class FileSystemScope implements AutoCloseable {
     /** The {@code unique} field of Hadoop's own keys is never negative. */
     private static final AtomicLong LAST_ID = new AtomicLong();
 
-    /** The {@code unique} fields of the keys that this scope has qualified. */
+    /** The {@code unique} fields of the keys that were created in this scope. */
     private final Set<Long> usedIds = ConcurrentHashMap.newKeySet();
 
     private final @Nullable FileSystemScope previous = CURRENT.get();
@@ -53,9 +53,10 @@ public final class FileSystemScope implements AutoCloseable {
     /** Call with each new {@code FileSystem.Cache.Key}, before its first use. */
     public static void qualifyKey(Object key) {
         try {
-            if (CURRENT.get() instanceof FileSystemScope scope
-                    && readField(key, "unique").equals(0L)) {
-                long id = scope.currentId;
+            if (CURRENT.get() instanceof FileSystemScope scope) {
+                // FileSystem.newInstance has chosen a key of its own.
+                long uniqueId = (Long) readField(key, "unique");
+                long id = uniqueId == 0 ? scope.currentId : uniqueId;
                 scope.usedIds.add(id);
                 getField(key.getClass(), "unique").setLong(key, id);
             }

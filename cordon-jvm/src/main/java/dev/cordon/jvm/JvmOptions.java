@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,11 +32,16 @@ public record JvmOptions(
     private static final Pattern BEHAVIOR_FLAG =
             Pattern.compile("(-[ed]a|-(en|dis)ableassertions)(:.*)?|--add-(opens|exports)=.*|--enable-preview");
     private static final Pattern IGNORED_PROPERTY = Pattern.compile(
-            "(log4j2?|hadoop|yarn|hdp|com\\.sun\\.management)\\..*|java\\.(net\\.preferIPv4Stack|io\\.tmpdir|library\\.path|security\\.egd|awt\\.headless)|HADOOP_USER_NAME");
+            "(log4j2?|com\\.sun\\.management)\\..*|(hadoop|yarn)\\.(.*\\.)?log.*|java\\.(net\\.preferIPv4Stack|io\\.tmpdir|security\\.egd|awt\\.headless)|HADOOP_USER_NAME");
+    /** A site sets these properties and variables for all of its jobs, few of which read them. */
+    private static final Pattern INSTALLATION_OPTION =
+            Pattern.compile("(hadoop|yarn|hdp)\\..*|java\\.library\\.path|TZ|PATH|JAVA_HOME|(LD|JAVA)_LIBRARY_PATH"
+                    + "|(HADOOP|YARN)_(\\w+_)?(HOME|(CONF|LOG)_DIR|OPTS|CLASSPATH|LOGGER|HEAPSIZE|USER_NAME)");
+
+    private static final Pattern VARIABLE_REFERENCE = Pattern.compile("\\$[A-Za-z_]\\w*|\\$\\{\\w+}|\\{\\{\\w+}}");
+    private static final String LIBRARY_PATH = "java.library.path";
     private static final Pattern JDK_PROPERTY =
             Pattern.compile("(java|javax|jdk|sun|com\\.sun|user|file|line|https?|socks\\w*|networkaddress)\\..*");
-    private static final Pattern IGNORED_VARIABLE =
-            Pattern.compile("HADOOP_.*|YARN_.*|JAVA_HOME|(LD|JAVA)_LIBRARY_PATH|PATH|CLASSPATH");
     private static final long DEFAULT_STACK_BYTES = 1 << 20;
 
     public static JvmOptions forMapTasks(Configuration job) {
@@ -48,19 +54,50 @@ public record JvmOptions(
 
     /** Whether the property configures only logging, monitoring or the platform's installation. */
     static boolean isIgnoredProperty(String name) {
-        return IGNORED_PROPERTY.matcher(name).matches();
+        return IGNORED_PROPERTY.matcher(name).matches()
+                || (INSTALLATION_OPTION.matcher(name).matches() && name.contains("."));
     }
 
-    /** Returns an option that a shared JVM cannot honor, given whether the job may read a property that the JDK does not. */
-    public Optional<String> findUnsharedOption(Predicate<String> mayReadProperty) {
+    /**
+     * Returns an option that a shared JVM cannot honor.
+     *
+     * @param mayReadProperty whether the job may read a property that the JDK does not
+     * @param usesInstallationOption whether it depends on a property or variable that describes the platform's installation
+     */
+    public Optional<String> findUnsharedOption(
+            Predicate<String> mayReadProperty, Predicate<String> usesInstallationOption) {
         return Stream.of(
                         properties.keySet().stream()
-                                .filter(name -> JDK_PROPERTY.matcher(name).matches() || mayReadProperty.test(name))
+                                .filter(name ->
+                                        INSTALLATION_OPTION.matcher(name).matches()
+                                                ? usesInstallationOption.test(name)
+                                                : JDK_PROPERTY.matcher(name).matches() || mayReadProperty.test(name))
                                 .map(name -> "-D" + name),
                         flags.stream(),
-                        environment.keySet().stream())
+                        environment.keySet().stream()
+                                .filter(name ->
+                                        !INSTALLATION_OPTION.matcher(name).matches()
+                                                || usesInstallationOption.test(name)))
                 .flatMap(options -> options)
                 .findFirst();
+    }
+
+    /** Expands the variables and the library path as YARN's launch script does, for a JVM that runs in {@code directory}. */
+    public JvmOptions expandVariables(Path directory) {
+        Map<String, String> expanded =
+                new TreeMap<>(Map.of("PWD", directory.toAbsolutePath().toString()));
+        environment.forEach((name, value) -> expanded.put(name, expandValue(value.replace("\"", ""), expanded)));
+        Map<String, String> expandedProperties = new TreeMap<>(properties);
+        expandedProperties.computeIfPresent(LIBRARY_PATH, (_, value) -> expandValue(value, expanded));
+        return new JvmOptions(expandedProperties, flags, expanded, heapBytes);
+    }
+
+    private static String expandValue(String value, Map<String, String> assigned) {
+        return VARIABLE_REFERENCE.matcher(value).replaceAll(reference -> {
+            String name = reference.group().replaceAll("\\W", "");
+            return Matcher.quoteReplacement(
+                    assigned.getOrDefault(name, System.getenv().getOrDefault(name, "")));
+        });
     }
 
     /** Returns options that also set the property, unless these already do. */
@@ -98,7 +135,7 @@ public record JvmOptions(
     private static JvmOptions parse(Configuration job, String stage) {
         Map<String, String> environment = parseEnvironment(job, stage);
         Map<String, String> properties = new TreeMap<>();
-        if (environment.remove("TZ") instanceof String timeZone) {
+        if (environment.get("TZ") instanceof String timeZone) {
             properties.put("user.timezone", timeZone);
         }
         List<String> flags = new ArrayList<>();
@@ -129,14 +166,16 @@ public record JvmOptions(
         }
         properties
                 .entrySet()
-                .removeIf(property ->
-                        isIgnoredProperty(property.getKey()) || isCurrent(property.getKey(), property.getValue()));
+                .removeIf(
+                        property -> IGNORED_PROPERTY.matcher(property.getKey()).matches()
+                                || isCurrent(property.getKey(), property.getValue()));
         return new JvmOptions(properties, flags, environment, heapBytes);
     }
 
     private static Map<String, String> parseEnvironment(Configuration job, String stage) {
         String setting = "mapreduce." + stage + ".env";
-        Map<String, String> environment = new TreeMap<>();
+        // A value may refer to an earlier one.
+        Map<String, String> environment = new LinkedHashMap<>();
         for (String assignment :
                 job.get(setting, job.get("mapred.child.env", "")).split(",(?=\\s*\\w+=)")) {
             String[] parts = assignment.strip().split("=", 2);
@@ -145,7 +184,7 @@ public record JvmOptions(
             }
         }
         environment.putAll(job.getPropsWithPrefix(setting + "."));
-        environment.keySet().removeIf(IGNORED_VARIABLE.asMatchPredicate());
+        environment.remove("CLASSPATH");
         return environment;
     }
 

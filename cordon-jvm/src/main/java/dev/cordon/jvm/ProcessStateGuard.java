@@ -221,10 +221,15 @@ public final class ProcessStateGuard {
         return new PropertiesCopy();
     }
 
-    /** Replaces {@code Runtime.addShutdownHook}. On a worker the hook would run long after its job, and keep its classes until then. */
+    /** Replaces {@code Runtime.addShutdownHook}. On a worker the hook runs at the {@link TaskExit}. */
     public static void addShutdownHook(Runtime runtime, Thread hook) {
         if (TaskIsolation.isInstalled()) {
             runtime.addShutdownHook(hook);
+        } else {
+            TaskExit.addJvmHook(
+                    hook,
+                    StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+                            .getCallerClass());
         }
     }
 

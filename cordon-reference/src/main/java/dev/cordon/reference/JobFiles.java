@@ -30,6 +30,9 @@ import org.apache.hadoop.util.RunJar;
  * there while the job runs, and jobs that have side files run one at a time.
  */
 final class JobFiles implements Closeable {
+    /** The entry of the job's directory that has a link to each side file. */
+    static final String LINK_DIRECTORY = "resources";
+
     private static final ReentrantLock WORKING_DIRECTORY_LOCK = new ReentrantLock();
     private final List<URL> classPath = new ArrayList<>();
     private final List<File> links = new ArrayList<>();
@@ -42,6 +45,10 @@ final class JobFiles implements Closeable {
     static JobFiles localize(JobConf configuration, File directory) throws IOException {
         JobFiles files = new JobFiles();
         try {
+            configuration.set(
+                    MRJobConfig.JOB_LOCAL_DIR,
+                    Files.createDirectories(new File(directory, "work").toPath())
+                            .toString());
             if (configuration.getJar() != null) {
                 files.addJobJar(toFile(new Path(configuration.getJar()).toUri()), new File(directory, "unpacked"));
             }
@@ -49,7 +56,7 @@ final class JobFiles implements Closeable {
             files.addSideFiles(
                     configuration, MRJobConfig.CACHE_ARCHIVES, "mapreduce.job.cache.local.archives", directory);
             files.classPath.addFirst(
-                    SideResources.createLinks(new File(directory, "resources").toPath(), files.targetsByLinkName));
+                    SideResources.createLinks(new File(directory, LINK_DIRECTORY).toPath(), files.targetsByLinkName));
             if (Thread.currentThread().getContextClassLoader() instanceof URLClassLoader driverLoader) {
                 files.classPath.addAll(List.of(driverLoader.getURLs()));
             }

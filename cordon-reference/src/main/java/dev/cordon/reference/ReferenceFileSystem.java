@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -20,13 +21,33 @@ public final class ReferenceFileSystem extends LocalFileSystem {
     private static final long BLOCK_BYTES = 128L << 20;
     private static final InheritableThreadLocal<@Nullable OpenFiles> OPEN_FILES = new InheritableThreadLocal<>();
 
-    /** {@code FileSystem.getLocal} names the machine's own disk on Hadoop too. No instance is cached. */
-    private final boolean isLocalDisk = StackWalker.getInstance()
-            .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(FileSystem.class.getName())
-                    && List.of("getLocal", "newInstanceLocal").contains(frame.getMethodName())));
+    /** Those of the process's two cached file systems on Hadoop. No instance is cached here. */
+    private static final InheritableThreadLocal<@Nullable WorkingDirectories> WORKING_DIRECTORIES =
+            new InheritableThreadLocal<>();
+
+    /** {@code FileSystem.getLocal} names the machine's own disk on Hadoop too. */
+    private final boolean isLocalDisk = isCreatedBy("getLocal", "newInstanceLocal");
+
+    /** Null stands for the JVM's directory. */
+    private record WorkingDirectories(
+            @Nullable Path initial, AtomicReference<@Nullable Path> cluster, AtomicReference<@Nullable Path> local) {}
 
     public ReferenceFileSystem() {
+        this(selectWorkingDirectory());
+    }
+
+    private ReferenceFileSystem(AtomicReference<@Nullable Path> workingDirectory) {
         super(new RawLocalFileSystem() {
+            @Override
+            public Path getWorkingDirectory() {
+                return workingDirectory.get() instanceof Path directory ? directory : super.getWorkingDirectory();
+            }
+
+            @Override
+            public void setWorkingDirectory(Path directory) {
+                workingDirectory.set(makeQualified(directory));
+            }
+
             @Override
             public long getDefaultBlockSize(Path path) {
                 return BLOCK_BYTES;
@@ -44,12 +65,38 @@ public final class ReferenceFileSystem extends LocalFileSystem {
         setVerifyChecksum(false);
     }
 
+    private static AtomicReference<@Nullable Path> selectWorkingDirectory() {
+        if (!(WORKING_DIRECTORIES.get() instanceof WorkingDirectories directories) || isCreatedBy("newInstanceLocal")) {
+            return new AtomicReference<>();
+        }
+        if (isCreatedBy("getLocal")) {
+            return directories.local();
+        }
+        return isCreatedBy("newInstance") ? new AtomicReference<>(directories.initial()) : directories.cluster();
+    }
+
+    /** Whether one of these methods of {@link FileSystem} is on the stack. */
+    private static boolean isCreatedBy(String... methodNames) {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(FileSystem.class.getName())
+                        && List.of(methodNames).contains(frame.getMethodName())));
+    }
+
     /** Stands for the JVM of a driver or a task, on this thread and those that it starts. Closing it is that JVM's exit. */
     public static Closeable startProcessScope() {
+        return startProcessScope(null);
+    }
+
+    /** As {@link #startProcessScope()}. Relative paths start in {@code workingDirectory}, except on the local disk. */
+    static Closeable startProcessScope(@Nullable Path workingDirectory) {
+        WorkingDirectories outerDirectories = WORKING_DIRECTORIES.get();
+        WORKING_DIRECTORIES.set(new WorkingDirectories(
+                workingDirectory, new AtomicReference<>(workingDirectory), new AtomicReference<>()));
         OpenFiles outer = OPEN_FILES.get();
         OpenFiles files = new OpenFiles();
         OPEN_FILES.set(files);
         return () -> {
+            WORKING_DIRECTORIES.set(outerDirectories);
             OPEN_FILES.set(outer);
             files.close();
         };

@@ -28,6 +28,7 @@ final class ReferenceJob {
     private final JobConf configuration;
     private final File directory;
     private final Counters counters;
+    private boolean isInStageProcess;
 
     /** {@code directory} holds the submitted files and takes the spills; {@code counters} receives the totals. */
     ReferenceJob(JobID jobId, JobConf configuration, File directory, Counters counters) {
@@ -61,6 +62,7 @@ final class ReferenceJob {
 
     /** Runs one stage in this JVM, which {@link StageProcess} has started. Map outputs pass through the job's directory. */
     void runStage(TaskType stage, List<URL> classPath) throws Exception {
+        isInStageProcess = true;
         List<SubmittedSplit> splits;
         try (TaskScope scope = openScope(classPath, TaskType.JOB_SETUP, 0)) {
             splits = SubmittedSplit.readInInputOrder(jobId, scope.getJobConf(), directory);
@@ -92,8 +94,17 @@ final class ReferenceJob {
         if (!Charset.forName(charset).equals(Charset.defaultCharset())) {
             stages.replaceAll((stage, options) -> options.withDefaultProperty("file.encoding", charset));
         }
-        if (stages.values().stream()
-                .allMatch(options -> options.findUnsharedOption(_ -> true).isEmpty())) {
+        if (configuration.getNumReduceTasks() == 0) {
+            stages.remove(TaskType.REDUCE);
+        }
+        boolean hasOptions = stages.entrySet().stream()
+                .anyMatch(stage -> stage.getValue()
+                                .findUnsharedOption(_ -> true, _ -> true)
+                                .isPresent()
+                        || !LaunchScript.listAssignments(configuration, stage.getKey())
+                                .isEmpty());
+        if (!hasOptions
+                && (SavedMapOutputs.find(configuration).isPresent() || !LocalFileWrites.isPossible(configuration))) {
             runTasks(classPath, SubmittedSplit.readInInputOrder(jobId, jobScope.getJobConf(), directory));
             return;
         }
@@ -147,7 +158,10 @@ final class ReferenceJob {
         }
     }
 
-    private TaskScope openScope(List<URL> classPath, TaskType type, int taskIndex) {
+    private TaskScope openScope(List<URL> classPath, TaskType type, int taskIndex) throws IOException {
+        if (isInStageProcess) {
+            StageProcess.resetDirectory(directory);
+        }
         return new TaskScope(
                 configuration,
                 new TaskClassLoader(classPath, configuration),

@@ -1,5 +1,6 @@
 package dev.cordon.reference;
 
+import com.google.common.io.MoreFiles;
 import dev.cordon.jvm.JvmOptions;
 import dev.cordon.jvm.TaskIsolation;
 import java.io.DataInputStream;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.Counters;
 import org.apache.hadoop.mapreduce.JobID;
@@ -24,7 +26,10 @@ import org.apache.hadoop.util.StringUtils;
 /** Runs a job's map tasks or its reduce tasks in a JVM with the job's options. Files in the job's directory connect the two. */
 public final class StageProcess {
     private static final String CONFIGURATION_FILE = "stage.xml";
+    private static final String CREDENTIALS_FILE = "stage.credentials";
     private static final String RESULT_FILE = "stage.result";
+    private static final String WORKING_DIRECTORY = "task";
+    private static final String TEMPORARY_DIRECTORY = ".tmp";
 
     private StageProcess() {}
 
@@ -37,8 +42,25 @@ public final class StageProcess {
         }
         List<String> arguments = new ArrayList<>(List.of(stage.name(), jobId.toString(), directory.getPath()));
         classPath.forEach(url -> arguments.add(url.toString()));
-        Process process = options.createProcess(
-                        Math.max(Runtime.getRuntime().maxMemory(), options.heapBytes()), StageProcess.class, arguments)
+        try (DataOutputStream output =
+                new DataOutputStream(new FileOutputStream(new File(directory, CREDENTIALS_FILE)))) {
+            configuration.getCredentials().write(output);
+        }
+        Path workingDirectory = Files.createDirectories(directory.toPath().resolve(WORKING_DIRECTORY));
+        JvmOptions expanded = options.expandVariables(workingDirectory);
+        ProcessBuilder builder = new JvmOptions(expanded.properties(), options.flags(), Map.of(), 0)
+                .withDefaultProperty(
+                        "java.io.tmpdir",
+                        workingDirectory.resolve(TEMPORARY_DIRECTORY).toString())
+                .createProcess(
+                        Math.max(Runtime.getRuntime().maxMemory(), options.heapBytes()), StageProcess.class, arguments);
+        if (LaunchScript.listAssignments(configuration, stage).stream()
+                .anyMatch(assignment -> assignment.startsWith("LANG=") || assignment.startsWith("LC_"))) {
+            builder.environment().remove("LC_ALL");
+        }
+        builder.command().addAll(0, LaunchScript.createCommandPrefix(configuration, stage));
+        resetDirectory(directory);
+        Process process = builder.directory(workingDirectory.toFile())
                 .redirectErrorStream(true)
                 .start();
         Path result = directory.toPath().resolve(RESULT_FILE);
@@ -59,6 +81,16 @@ public final class StageProcess {
         return counters;
     }
 
+    /** Leaves only the side files in the working and temporary directories of the job whose files are in {@code directory}. */
+    static void resetDirectory(File directory) throws IOException {
+        Path workingDirectory = directory.toPath().resolve(WORKING_DIRECTORY);
+        MoreFiles.deleteDirectoryContents(workingDirectory);
+        Files.createDirectory(workingDirectory.resolve(TEMPORARY_DIRECTORY));
+        for (Path link : MoreFiles.listFiles(directory.toPath().resolve(JobFiles.LINK_DIRECTORY))) {
+            Files.createSymbolicLink(workingDirectory.resolve(link.getFileName()), Files.readSymbolicLink(link));
+        }
+    }
+
     /** Arguments: STAGE JOB_ID DIRECTORY CLASS_PATH_URL... The result file holds the counters, or after a failure its stack trace. */
     public static void main(String[] arguments) throws IOException {
         File directory = new File(arguments[2]);
@@ -71,6 +103,10 @@ public final class StageProcess {
             }
             JobConf configuration =
                     new JobConf(new org.apache.hadoop.fs.Path(new File(directory, CONFIGURATION_FILE).toURI()));
+            try (DataInputStream input =
+                    new DataInputStream(Files.newInputStream(directory.toPath().resolve(CREDENTIALS_FILE)))) {
+                configuration.getCredentials().readFields(input);
+            }
             Counters counters = new Counters();
             new ReferenceJob(JobID.forName(arguments[1]), configuration, directory, counters)
                     .runStage(TaskType.valueOf(arguments[0]), classPath);

@@ -35,7 +35,7 @@ final class TaskScope extends StatusReporter implements Reporter, Closeable {
     private final ClassLoader previousLoader = Thread.currentThread().getContextClassLoader();
     private final org.apache.hadoop.mapred.Counters taskCounters = new org.apache.hadoop.mapred.Counters();
     private final TaskIsolation.Scope processState = TaskIsolation.isolateTask();
-    private final Closeable openFiles = ReferenceFileSystem.startProcessScope();
+    private final Closeable openFiles;
     private final URLClassLoader classLoader;
     private final BundledFileSystems fileSystems;
     private final CommittedFiles committedFiles;
@@ -51,6 +51,10 @@ final class TaskScope extends StatusReporter implements Reporter, Closeable {
             URLClassLoader classLoader,
             TaskAttemptID attemptId,
             CommittedFiles committedFiles) {
+        openFiles = ReferenceFileSystem.startProcessScope(
+                jobConfiguration.get(MRJobConfig.WORKING_DIR) instanceof String name && name.startsWith("file:")
+                        ? new Path(name)
+                        : null);
         this.classLoader = classLoader;
         this.committedFiles = committedFiles;
         configuration = new JobConf(jobConfiguration);

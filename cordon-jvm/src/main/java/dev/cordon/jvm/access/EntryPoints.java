@@ -51,6 +51,7 @@ final class EntryPoints {
         addStreamPoints(points);
         addChannelPoints(points);
         addNetworkPoints(points);
+        points.addAll(ExitPoints.listAll());
         points.addAll(InputPoints.listAll());
         points.addAll(StaticsPoints.listAll());
         points.add(HaltListener.POINT);
@@ -180,6 +181,7 @@ final class EntryPoints {
         addPoints(points, "sun/nio/ch/DatagramChannelImpl", CONNECT, 2, "send(Ljava/nio/ByteBuffer;");
 
         // These reuse the connection of an earlier request, or connect on another thread or in native code.
+        addPoints(points, "org/apache/hadoop/ipc/Client", CONNECT, 1, "getConnection(");
         points.add(atEntry("sun/net/www/protocol/http/HttpURLConnection", "plainConnect(", (reporter, operands) -> {
             URL url = ((URLConnection) operands[0]).getURL();
             reporter.reportAccess(CONNECT, url.getProtocol() + "://" + url.getHost());

@@ -8,13 +8,20 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import javax.tools.ToolProvider;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -173,6 +180,28 @@ public class AccessAgentTest {
                 .isInstanceOf(InvocationTargetException.class)
                 .hasRootCauseMessage("refused");
         assertThat(directory.resolve("a")).exists();
+    }
+
+    @Test
+    void reportsACallOnTheConnectionOfAnotherHadoopClient() throws Exception {
+        Configuration configuration = new Configuration();
+        configuration.setInt("ipc.client.rpc-timeout.ms", 5000);
+        try (ExecutorService threads = Executors.newSingleThreadExecutor();
+                ServerSocket nameNode = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                FileSystem files =
+                        FileSystem.get(URI.create("hdfs://127.0.0.1:" + nameNode.getLocalPort()), configuration)) {
+            var unused = threads.submit(() -> files.exists(new org.apache.hadoop.fs.Path("/a")));
+            try (Socket _ = nameNode.accept()) {
+                String statement = "var p = new org.apache.hadoop.fs.Path(\"" + files.getUri() + "/a\");"
+                        + " p.getFileSystem(new org.apache.hadoop.conf.Configuration()).delete(p, true)";
+                assertThatThrownBy(() -> runUserCode(statement, access -> {
+                            if (access.kind() == Access.Kind.CONNECT) {
+                                throw new IllegalStateException("refused");
+                            }
+                        }))
+                        .hasRootCauseMessage("refused");
+            }
+        }
     }
 
     public static final class Engine {

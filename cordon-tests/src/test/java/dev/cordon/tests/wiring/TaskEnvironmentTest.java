@@ -13,6 +13,7 @@ import dev.cordon.tests.wiring.jobs.FileSystemJobs;
 import dev.cordon.tests.wiring.jobs.LocalCacheJob;
 import dev.cordon.tests.wiring.jobs.SideResourceJob;
 import dev.cordon.tests.wiring.jobs.StagingJobs;
+import dev.cordon.tests.wiring.jobs.TaskProcessJob;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
@@ -289,6 +290,42 @@ class TaskEnvironmentTest {
                 .containsOnlyKeys("_SUCCESS", "part-r-00000", "part-r-00001")
                 .containsEntry("part-r-00000", "5\trows\n")
                 .containsEntry("part-r-00001", "5\trows\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "working-directory, /marker true false",
+        "job-directory, created",
+        "variables, north true venv/bin",
+        "spool, 1 lines"
+    })
+    void taskHasTheProcessOfHadoop(String kind, String expectedLine) throws IOException {
+        Path jobJar = TestJars.writeJar(directory.resolve("process-" + kind + ".jar"), TaskProcessJob.class);
+        String driver = TaskProcessJob.class.getName();
+        Path referenceOutput = directory.resolve("process-" + kind);
+
+        cordon.run("jar", jobJar, driver, kind, "/input", "/process-" + kind, input.resolve("a.txt"))
+                .assertSuccess();
+        cordon.run("jar", "--reference", jobJar, driver, kind, input, referenceOutput, input.resolve("a.txt"))
+                .assertSuccess();
+
+        assertThat(List.of(cordon.downloadTree("/process-" + kind), TestCluster.readTree(referenceOutput)))
+                .allSatisfy(files -> assertThat(String.join("", files.values()).lines())
+                        .containsExactly(expectedLine, expectedLine));
+    }
+
+    @Test
+    void endOfATaskRunsItsShutdownHooksInEveryRun() throws IOException {
+        Path jobJar = TestJars.writeJar(directory.resolve("hooks.jar"), TaskProcessJob.class);
+        for (String run : List.of("1", "2")) {
+            Path log = directory.resolve("hooks.log");
+            Files.deleteIfExists(log);
+
+            cordon.run("jar", jobJar, TaskProcessJob.class.getName(), "hooks", "/input", "/hooks-" + run, log)
+                    .assertSuccess();
+
+            assertThat(Files.readAllLines(log)).containsExactlyInAnyOrder("jvm", "jvm", "hadoop", "hadoop");
+        }
     }
 
     @Test

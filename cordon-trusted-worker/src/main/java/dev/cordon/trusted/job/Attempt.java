@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cordon.jvm.FileSystemScope;
 import dev.cordon.jvm.OpenFiles;
 import dev.cordon.jvm.ProcessStateGuard;
+import dev.cordon.jvm.TaskExit;
 import dev.cordon.jvm.TaskLocal;
 import dev.cordon.protocol.JobPlans;
 import dev.cordon.protocol.MapStrategy;
@@ -31,6 +32,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,7 @@ public final class Attempt {
     private final PendingFiles pendingFiles = new PendingFiles();
     private final LastLookup lastLookup = new LastLookup();
     private volatile OpenFiles openFiles = new OpenFiles();
+    private volatile AtomicReference<@Nullable Path> workingDirectory = new AtomicReference<>();
     private volatile boolean runsNestedTask;
     private volatile boolean readsOriginal;
     /** The catalog cannot tell the renames of the committer or of finished nested tasks from those of the failing one. */
@@ -83,7 +86,10 @@ public final class Attempt {
         execution.setAccessObserver(accesses);
         execution.setCaughtFailureListener(this::inspectCaughtFailure);
         execution.setSideResources(this::findSideResource);
-        execution.setCommonPoolListener(CURRENT::shareWithPool);
+        execution.setCommonPoolListener(() -> {
+            CURRENT.shareWithPool();
+            TaskExit.shareWithPool();
+        });
     }
 
     /** The attempt whose job code runs on this thread, or started it. */
@@ -160,7 +166,7 @@ public final class Attempt {
             execution.recordProgress();
             waitsForSideFiles = false;
             return execution.call(() -> {
-                T result = body.call();
+                T result = mapsBlock() ? body.call() : callUntilExit(body);
                 openFiles.close();
                 keepOutput();
                 return result;
@@ -182,19 +188,34 @@ public final class Attempt {
      */
     public <T> T callNestedTask(@Nullable ExclusiveProcess process, Callable<T> body) throws Exception {
         OpenFiles committerFiles = openFiles;
+        AtomicReference<@Nullable Path> committerDirectory = workingDirectory;
         openFiles = new OpenFiles();
+        workingDirectory = new AtomicReference<>();
         runsNestedTask = true;
         followsRenames = pendingFiles.hasMovedFiles();
         try (Closeable _ = process == null ? () -> {} : process.suspendState();
                 Closeable _ = FileSystemScope.separateEntries()) {
-            T result = body.call();
+            T result = callUntilExit(body);
             openFiles.close();
             followsRenames = pendingFiles.hasMovedFiles();
             return result;
         } finally {
             runsNestedTask = false;
             openFiles = committerFiles;
+            workingDirectory = committerDirectory;
         }
+    }
+
+    private <T> T callUntilExit(Callable<T> body) throws Exception {
+        // The hooks run after the task's inputs and effects were recorded.
+        try (TaskExit _ = TaskExit.open(() -> preventReuse("adds a shutdown hook"), JobExecution::isCurrentCancelled)) {
+            return body.call();
+        }
+    }
+
+    /** The working directory of the task's cached file system, which is null until job code sets it. */
+    AtomicReference<@Nullable Path> getWorkingDirectory() {
+        return workingDirectory;
     }
 
     /** A fault of this worker's disk is the job's own only if it recurs on other workers. */

@@ -33,6 +33,7 @@ import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
@@ -93,7 +94,7 @@ public final class JobResources {
             configuration.setCredentials(credentials);
         }
         configuration.setJar("file:" + jars.getJobJar().toAbsolutePath());
-        configuration.set("hadoop.tmp.dir", directory.toString());
+        configuration.set("hadoop.tmp.dir", Files.createDirectories(directory).toString());
         configuration.set(MRConfig.LOCAL_DIR, directory.toString());
         configuration.set(MRJobConfig.JOB_LOCAL_DIR, directory.toString());
         // An attempt's directory is private until the job commits, so its files may take their final names at once.

@@ -31,11 +31,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathIOException;
@@ -69,6 +71,9 @@ public final class TaskFileSystem extends ClusterFileSystem {
     private FaultBarrier barrier;
     private OutputOverlay overlay;
     private OpenFiles openFiles;
+    /** Null until job code sets it. The instances that stand for Hadoop's cached one share it. */
+    private AtomicReference<@Nullable Path> workingDirectory = new AtomicReference<>();
+
     private boolean replacesOutput;
     private @Nullable AttemptOutput output;
 
@@ -89,12 +94,34 @@ public final class TaskFileSystem extends ClusterFileSystem {
         overlay = new OutputOverlay(this, cluster, barrier, output);
         openFiles = attempt.getOpenFiles();
         replacesOutput = attempt.getResources().getSpec().getReplaceOutput();
-        setWorkingDirectory(attempt.getResources().getWorkingDirectory());
+        if (!isNewInstance()) {
+            workingDirectory = attempt.getWorkingDirectory();
+        }
+        super.setWorkingDirectory(attempt.getResources().getWorkingDirectory());
+    }
+
+    /** Whether {@code FileSystem.newInstance} or a {@code FileContext} creates this instance, which Hadoop would not cache. */
+    private static boolean isNewInstance() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.dropWhile(frame -> frame.getClassName().equals(TaskFileSystem.class.getName()))
+                        .takeWhile(frame -> frame.getClassName().startsWith(FileSystem.class.getName()))
+                        .noneMatch(frame -> frame.getClassName().equals(FileSystem.class.getName())
+                                && frame.getMethodName().equals("get")));
+    }
+
+    @Override
+    public Path getWorkingDirectory() {
+        return Objects.requireNonNullElseGet(workingDirectory.get(), super::getWorkingDirectory);
+    }
+
+    @Override
+    public void setWorkingDirectory(Path directory) {
+        workingDirectory.set(makeQualified(directory));
     }
 
     @Override
     public Path getHomeDirectory() {
-        return getWorkingDirectory();
+        return super.getWorkingDirectory();
     }
 
     @Override

@@ -38,9 +38,11 @@ public final class JobHosting {
                 .build();
         Predicate<String> mayReadProperty = name -> readsProperties(code)
                 || spec.getSettingsMap().values().stream().anyMatch(value -> value.contains("${" + name + "}"));
+        Predicate<String> usesInstallationOption = name -> namesOption(code, spec, name);
         Optional<String> option = JvmOptions.forMapTasks(configuration)
-                .findUnsharedOption(mayReadProperty)
-                .or(() -> JvmOptions.forReduceTasks(configuration).findUnsharedOption(mayReadProperty));
+                .findUnsharedOption(mayReadProperty, usesInstallationOption)
+                .or(() -> JvmOptions.forReduceTasks(configuration)
+                        .findUnsharedOption(mayReadProperty, usesInstallationOption));
         Optional<PlacementReason> reason = option.flatMap(name -> Reasons.create(
                         "the job runs in a process of its own, because it sets " + name + " for its tasks",
                         "remove the option, or make the time zone, locale or charset the cluster's"))
@@ -64,6 +66,23 @@ public final class JobHosting {
         return code.getHierarchy().listClassesWith("intern").stream()
                 .flatMap(node -> node.methods.stream())
                 .anyMatch(StringPool::testsStringPool);
+    }
+
+    /** Whether a setting or a class names the property or variable, or a class searches it for a native library. */
+    private static boolean namesOption(JobCode code, JobSpec spec, String name) {
+        Pattern reference = Pattern.compile("\\$\\{(env\\.)?" + Pattern.quote(name) + "\\W");
+        return spec.getSettingsMap().values().stream()
+                        .anyMatch(value ->
+                                value.equals(name) || reference.matcher(value).find())
+                || hasConstant(code, name)
+                || (name.matches("(?i).*library.path") && hasConstant(code, "loadLibrary"));
+    }
+
+    private static boolean hasConstant(JobCode code, String text) {
+        return code.listClassNamesWith(text).stream()
+                .filter(name -> !HadoopClassPath.isProvidedLibrary(name))
+                .anyMatch(name -> ConstantPool.listStrings(Objects.requireNonNull(code.findClassFile(name)))
+                        .contains(text));
     }
 
     private static boolean readsProperties(JobCode code) {

@@ -182,7 +182,8 @@ final class JobProcess {
             // The engine's buffers take a quarter of the heap, and the job's own objects get what it asked for.
             long heapBytes = Math.max(DEFAULT_HEAP_BYTES, options.heapBytes() / 3 * 4) >> 20 << 20;
             Path temporaryDirectory = Files.createDirectories(directory.resolve(JobProcessMain.TEMPORARY_DIRECTORY));
-            Process started = options.withDefaultProperty(
+            Process started = options.expandVariables(directory)
+                    .withDefaultProperty(
                             "java.io.tmpdir",
                             temporaryDirectory.toAbsolutePath().toString())
                     .createProcess(
