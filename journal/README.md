@@ -83,6 +83,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [Running Hive, Pig, Crunch and Streaming](frameworks-run-inside.md)
 - [The file system follows HDFS](file-system-follows-hdfs.md)
 - [Effects outside the cluster are detected in the JDK](outside-effects.md)
+- [A new leader adopts the tasks of jobs' own processes](task-adoption.md)
 - [A resume interprets no effect](resume-rule.md)
 - [Submitting a night's drivers](driver-submission.md)
 - [A process for each driver that is not proven safe to share](driver-processes.md)

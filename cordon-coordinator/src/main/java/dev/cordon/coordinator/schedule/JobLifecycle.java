@@ -193,10 +193,11 @@ final class JobLifecycle {
     }
 
     void adoptStore(WorkerSession session, ScheduledJob job) {
-        StoreState store = job.phase == ScheduledJob.Phase.RUNNING ? session.reportedStores.remove(job.id) : null;
-        if (store == null) {
+        StoreState store = job.phase == ScheduledJob.Phase.RUNNING ? session.reportedStores.get(job.id) : null;
+        if (store == null || TaskAdoption.describesProcess(store)) {
             return;
         }
+        session.reportedStores.remove(job.id);
         if (store.getRejectedHeldPartial()) {
             job.merging.rejectHeldPartials();
         }

@@ -20,6 +20,7 @@ import dev.cordon.coordinator.schedule.state.VerificationSampler;
 import dev.cordon.coordinator.schedule.state.WorkerSession;
 import dev.cordon.protocol.Fallback;
 import dev.cordon.protocol.ProtocolVersion;
+import dev.cordon.protocol.TaskIds;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.ClusterLoad;
 import dev.cordon.protocol.job.DrainStatus;
@@ -29,6 +30,7 @@ import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.task.Heartbeat;
 import dev.cordon.protocol.task.Isolation;
+import dev.cordon.protocol.task.StoreState;
 import dev.cordon.protocol.task.WorkerCommand;
 import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.protocol.task.WorkerHello;
@@ -99,6 +101,7 @@ public final class Scheduler implements UntrustedPool.Listener {
     private final WorkerDrains drains = new WorkerDrains(jobs, sessions);
     private final VerificationSampler sampler;
     private final WritePermits permits;
+    private final TaskAdoption adoption;
     private final WorkerDeaths deaths;
     private final SpillAdmission spills;
     private final UntrustedDispatcher untrusted;
@@ -143,7 +146,8 @@ public final class Scheduler implements UntrustedPool.Listener {
         trusted = new TrustedDispatcher(jobs, sessions, untrusted, reuse, sampler, newId);
         speculator = new Speculator(sessions, newId);
         lifecycle = new JobLifecycle(sessions, jobs, untrusted, reuse, sampler, catalog, pool, environment);
-        permits = new WritePermits(lifecycle, catalog, environment);
+        permits = new WritePermits(sessions, lifecycle, catalog, environment);
+        adoption = new TaskAdoption(sessions.values(), workerCount, nowNanos, this::onWorkerEvent);
         deaths = new WorkerDeaths(lifecycle);
         spills = new SpillAdmission(jobs, sessions.values(), lifecycle);
         outcomes = new TaskOutcomes(
@@ -323,13 +327,11 @@ public final class Scheduler implements UntrustedPool.Listener {
             return;
         }
         session.lastEventNanos = environment.getNanos();
-        long taskId = switch (event.getEventCase()) {
-            case PLAN_FINISHED -> event.getPlanFinished().getTaskId();
-            case MAP_FINISHED -> event.getMapFinished().getTaskId();
-            case REDUCE_FINISHED -> event.getReduceFinished().getTaskId();
-            default -> 0;
-        };
+        long taskId = event.hasRequestWriteTaskId() ? event.getRequestWriteTaskId() : TaskIds.getAnsweredTaskId(event);
         Task task = session.tasks.get(taskId);
+        if (task == null && taskId != 0) {
+            TaskAdoption.deferEvent(session, taskId, event);
+        }
         if (task != null && task.findOnlyJob() instanceof ScheduledJob job) {
             JobSchedulingException.runForJob(job, () -> applyEvent(session, event, task));
         } else {
@@ -344,7 +346,7 @@ public final class Scheduler implements UntrustedPool.Listener {
         }
     }
 
-    /** {@code task} is the one that {@code event} answers. */
+    /** {@code task} is the one that has sent {@code event}. */
     private void applyEvent(WorkerSession session, WorkerEvent event, @Nullable Task task) {
         switch (event.getEventCase()) {
             case HEARTBEAT -> {
@@ -355,6 +357,9 @@ public final class Scheduler implements UntrustedPool.Listener {
                 // The worker's heartbeats may wait behind a burst of large plans.
                 session.connection.send(HEARTBEAT);
                 outcomes.onPlanFinished(session, event.getPlanFinished());
+                if (task instanceof Task.Plan plan) {
+                    adoption.adoptTasks(plan.job());
+                }
                 needsDecision = true;
             }
             case MAP_FINISHED -> {
@@ -542,7 +547,7 @@ public final class Scheduler implements UntrustedPool.Listener {
         // A worker that has not returned yet may hold a job's plan, a store, or word of the job's restart.
         boolean isRecovering = hasInheritedJobs && nowNanos < recoveryEndNanos && sessions.size() < workerCount;
         if (!isRecovering) {
-            trusted.dispatchPlans(nowNanos);
+            trusted.dispatchPlans(nowNanos, job -> adoption.awaitsWorkers(job, nowNanos));
         }
         if (needsDecision) {
             needsDecision = false;
@@ -592,6 +597,11 @@ public final class Scheduler implements UntrustedPool.Listener {
         for (ScheduledJob job : jobs.getAll()) {
             lifecycle.adoptStore(session, job);
             job.ledger.keepInterruptedInside(session.workerId);
+        }
+        for (StoreState store : hello.getStoresList()) {
+            if (TaskAdoption.describesProcess(store) && jobs.find(store.getJobId()) instanceof ScheduledJob job) {
+                JobSchedulingException.runForJob(job, () -> adoption.adoptTasks(job));
+            }
         }
         reuse.onSessionOpened(session);
         session.connection.send(HEARTBEAT);

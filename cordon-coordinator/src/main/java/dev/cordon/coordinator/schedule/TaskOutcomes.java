@@ -553,7 +553,10 @@ final class TaskOutcomes {
             lifecycle.fallBack(job, Fallback.WHOLE_SPLITS, failure.getMessage());
         } else if (kind == FailureKind.FAILURE_KIND_CONFLICTING_WRITES) {
             lifecycle.restartAsOneTask(job, failure.getMessage());
-        } else if (exceedsMemory || isPermanent || kind == FailureKind.FAILURE_KIND_JOB) {
+        } else if (exceedsMemory
+                || isPermanent
+                || (kind == FailureKind.FAILURE_KIND_JOB
+                        && job.failures.recordCodeFailure(task.getKey()) >= failure.getMaxAttemptCount())) {
             job.report.setFailedTaskId(failure.getFailedTaskId());
             lifecycle.fail(job, JobState.JOB_STATE_FAILED, failure.getMessage());
         } else if (kind == FailureKind.FAILURE_KIND_COMBINER_REJECTED && Fallback.ORDERED_VALUES.isLegalFor(job.plan)) {

@@ -12,17 +12,24 @@ import dev.cordon.protocol.task.MapFinished;
 import dev.cordon.protocol.task.ReduceFinished;
 import dev.cordon.protocol.task.SliceOutcome;
 import dev.cordon.protocol.task.WorkerCommand;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Lets one attempt of each task write outside the cluster, and fails a job that would need a second one. */
 final class WritePermits {
+    private final Map<String, WorkerSession> sessions;
     private final JobLifecycle lifecycle;
     private final JobCatalog catalog;
     private final Scheduler.Environment environment;
 
-    WritePermits(JobLifecycle lifecycle, JobCatalog catalog, Scheduler.Environment environment) {
+    WritePermits(
+            Map<String, WorkerSession> sessions,
+            JobLifecycle lifecycle,
+            JobCatalog catalog,
+            Scheduler.Environment environment) {
+        this.sessions = sessions;
         this.lifecycle = lifecycle;
         this.catalog = catalog;
         this.environment = environment;
@@ -36,7 +43,8 @@ final class WritePermits {
         }
         switch (task) {
             case Task.Reduce reduce
-            when !reduce.attempts().isWriting() -> {
+            when !reduce.attempts().isWriting()
+                    || isRecorded(reduce.job(), reduce.unit().partition(), taskId) -> {
                 if (tryRecordStart(session, taskId, reduce.job(), reduce.unit().partition())) {
                     reduce.attempts().recordWrite();
                     reduce.job().reduces.addWritingUnit(reduce.unit());
@@ -52,12 +60,25 @@ final class WritePermits {
         }
     }
 
+    /** An adopted task asks again if the answer was lost with its session. */
+    private static boolean isRecorded(ScheduledJob job, int key, long taskId) {
+        return job.writes.getAll().get(key) instanceof ExternalWrite write
+                && !write.getFinished()
+                && write.getAttemptNumber() == taskId;
+    }
+
     /** {@code saved} is the final report if the catalog has ended the job meanwhile. */
     private static boolean mayProceed(WorkerSession session, long taskId, ScheduledJob job, JobReport saved) {
         return saved.getState() == JobState.JOB_STATE_RUNNING
                 && job.phase == ScheduledJob.Phase.RUNNING
                 && session.tasks.get(taskId) instanceof Task task
                 && !task.isObsolete();
+    }
+
+    private boolean isAdopted(WorkerSession earlier, long taskId) {
+        return sessions.get(earlier.workerId) instanceof WorkerSession current
+                && current != earlier
+                && current.tasks.containsKey(taskId);
     }
 
     private static void cancelTask(WorkerSession session, long taskId) {
@@ -124,8 +145,9 @@ final class WritePermits {
     }
 
     private boolean tryRecordStart(WorkerSession session, long taskId, ScheduledJob job, int key) {
-        Optional<Integer> repeatedKey =
-                job.writes.getAll().containsKey(key) ? Optional.of(key) : job.writes.findRepeatedPartition(job.reduces);
+        Optional<Integer> repeatedKey = job.writes.getAll().containsKey(key) && !isRecorded(job, key, taskId)
+                ? Optional.of(key)
+                : job.writes.findRepeatedPartition(job.reduces);
         if (repeatedKey.isPresent()) {
             failRepeatedTask(job, repeatedKey.get());
             return false;
@@ -149,7 +171,8 @@ final class WritePermits {
                         (report, error) -> {
                             boolean isPermitted = error == null && mayProceed(session, taskId, job, report);
                             WorkerCommand.Builder answer = WorkerCommand.newBuilder();
-                            if (!isPermitted) {
+                            // A later session may have adopted the task, and may still permit it.
+                            if (!isPermitted && !isAdopted(session, taskId)) {
                                 job.writes.getAll().remove(key);
                             }
                             session.connection.send(

@@ -163,9 +163,86 @@ class RepeatedTaskTest {
     void jobFailsRatherThanRepeatItsOwnStatements() throws Exception {
         runSql("drop table if exists lines; create table lines (line varchar)");
 
-        runJob("statements", url, Fault.KILL_LEADER).assertFailure(1, "has written outside the cluster");
+        runJob("statements", url, Fault.KILL_WORKER).assertFailure(1, "has written outside the cluster");
 
         assertThat(listRows()).isNotEmpty().doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"KILL_LEADER", "PAUSE_LEADER"})
+    void newLeaderAdoptsAReducerThatRunsItsOwnStatements(Fault fault) throws Exception {
+        runSql("drop table if exists lines; create table lines (line varchar)");
+
+        runJob("statements", url, fault).assertSuccess();
+
+        assertThat(listRows()).containsExactlyInAnyOrderElementsOf(LINES);
+    }
+
+    @Test
+    void newLeaderAdoptsAReducerThatHasWrittenALocalFile() throws Exception {
+        Path spool = Files.createTempDirectory(directory, "spool");
+
+        runJob("random-name", spool.toString(), Fault.KILL_LEADER).assertSuccess();
+
+        assertHoldsEachLineOnce(spool);
+    }
+
+    @Test
+    void newLeaderRepeatsNoStreamingProgram() throws Exception {
+        Path sent = directory.resolve("streaming-sent");
+        Path gate = directory.resolve("streaming-gate");
+        // The task of the last line waits, and the others finish.
+        String script = "tee -a '%s' | tee rows\nwhile grep -q %s rows && [ ! -e '%s' ]; do sleep 0.1; done\n"
+                .formatted(sent, LINES.getLast(), gate);
+        TestCluster.RunningCommand client = startStreamingJob("adopted", script);
+        waitUntil(() -> Files.exists(sent) && Files.readAllLines(sent).size() >= LINES.size());
+        String leaderId = cordon.getCluster().getStatus().leaderId();
+
+        cordon.getCluster().killNode(leaderId);
+        waitUntil(() -> hasOtherLeader(leaderId));
+        Files.createFile(gate);
+        CommandResult result = client.result().join();
+        cordon.getCluster().start();
+
+        result.assertSuccess();
+        assertThat(Files.readAllLines(sent)).containsExactlyInAnyOrderElementsOf(LINES);
+        assertStreamedEachLineOnce("adopted");
+    }
+
+    @Test
+    void killedStreamingProgramRunsAgain() throws Exception {
+        Path marker = directory.resolve("program-killed");
+
+        startStreamingJob("killed", "cat\nmkdir '" + marker + "' && kill -9 $$\nexit 0\n")
+                .result()
+                .join()
+                .assertSuccess();
+
+        assertThat(marker).exists();
+        assertStreamedEachLineOnce("killed");
+    }
+
+    private static TestCluster.RunningCommand startStreamingJob(String name, String script) throws IOException {
+        return cordon.startCommand(
+                "jar",
+                Path.of("target/published-jobs/hadoop-streaming.jar").toAbsolutePath(),
+                "org.apache.hadoop.streaming.HadoopStreaming",
+                "-input",
+                "/input",
+                "-output",
+                "/streamed-" + name,
+                "-mapper",
+                "sh " + Files.writeString(directory.resolve(name + ".sh"), script),
+                "-reducer",
+                "cat");
+    }
+
+    private static void assertStreamedEachLineOnce(String name) throws IOException {
+        assertThat(cordon.run("fs", "-cat", "/streamed-" + name + "/part-*")
+                        .output()
+                        .lines()
+                        .map(String::strip))
+                .containsExactlyElementsOf(LINES);
     }
 
     @Test
@@ -188,26 +265,14 @@ class RepeatedTaskTest {
     @Test
     void streamingTaskRunsAgain() throws Exception {
         Path marker = directory.resolve("streaming-killed");
-        Path script = Files.writeString(directory.resolve("map.sh"), "mkdir '" + marker + "' && kill -9 $PPID\ncat\n");
-        Path jar = Path.of("target/published-jobs/hadoop-streaming.jar").toAbsolutePath();
 
-        cordon.run(
-                        "jar",
-                        jar,
-                        "org.apache.hadoop.streaming.HadoopStreaming",
-                        "-input",
-                        "/input",
-                        "-output",
-                        "/streamed",
-                        "-mapper",
-                        "sh " + script,
-                        "-reducer",
-                        "cat")
+        startStreamingJob("repeated", "mkdir '" + marker + "' && kill -9 $PPID\ncat\n")
+                .result()
+                .join()
                 .assertSuccess();
 
         assertThat(marker).exists();
-        assertThat(cordon.run("fs", "-cat", "/streamed/part-*").output().lines().map(String::strip))
-                .containsExactlyElementsOf(LINES);
+        assertStreamedEachLineOnce("repeated");
     }
 
     @Test
@@ -255,7 +320,7 @@ class RepeatedTaskTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"fixed-name, KILL_WORKER", "random-name, KILL_LEADER", "script, KILL_WORKER"})
+    @CsvSource({"fixed-name, KILL_WORKER", "random-name, KILL_WORKER", "script, KILL_WORKER"})
     void jobFailsRatherThanRepeatATaskThatHasWrittenALocalFile(String kind, Fault fault) throws Exception {
         Path spool = Files.createDirectory(
                 Files.createTempDirectory(directory, "parent").resolve("spool-" + kind));

@@ -145,6 +145,14 @@ public final class Attempt {
                 : error;
     }
 
+    /** A task that has written outside the cluster cannot run again. */
+    private TaskException addAttemptLimit(TaskException error) {
+        return holdsWritePermit()
+                ? error
+                : StreamingFailures.addAttemptLimit(
+                        error, resources.getJob().configuration(), kind.equals(Task.Kind.MAP.name()));
+    }
+
     /** Nested tasks are repeated together, so their changes of the cluster count as the enclosing task's. */
     void setTaskId(String taskId) {
         if (!runsNestedTask) {
@@ -174,7 +182,7 @@ public final class Attempt {
         } catch (Throwable e) {
             keepOutput();
             TaskException reason = abortReason.get();
-            throw reason != null ? reason : addFailedTask(classifyFailure(e));
+            throw reason != null ? reason : addAttemptLimit(addFailedTask(classifyFailure(e)));
         } finally {
             accesses.deleteTemporaryFiles();
             CURRENT.set(null);

@@ -54,11 +54,14 @@ public final class WorkerJobs {
         }
     }
 
-    /** After all tasks are cancelled: releases the jobs that have no intact store, and describes the other stores. */
-    public List<StoreState> listIntactStores() throws InterruptedException {
+    /** After all tasks are cancelled: releases the jobs that have neither an intact store nor a process, and describes the other stores. */
+    public List<StoreState> listIntactStores(LongPredicate hasProcess) throws InterruptedException {
         definedInSession.clear();
         List<StoreState> states = new ArrayList<>();
         for (Map.Entry<Long, WorkerJob> entry : jobs.entrySet()) {
+            if (hasProcess.test(entry.getKey())) {
+                continue;
+            }
             entry.getValue().dropSessionStores();
             Store store = entry.getValue().findMainStore();
             StoreState.Builder state = store == null ? null : store.describeIfIntact();

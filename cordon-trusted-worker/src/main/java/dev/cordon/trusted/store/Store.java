@@ -132,10 +132,9 @@ public final class Store {
     public TaskException abortSlice(TaskException error) {
         discard();
         return switch (error.getFailure().getKind()) {
-            case FAILURE_KIND_JOB, FAILURE_KIND_COMBINER_REJECTED, FAILURE_KIND_NEEDS_SPLITS -> error;
-            case FAILURE_KIND_OUT_OF_MEMORY, FAILURE_KIND_NEEDS_PROCESS ->
-                new TaskException(
-                        error.getFailure().toBuilder().addLostStores(reference).build());
+            case FAILURE_KIND_JOB -> error.getFailure().getMaxAttemptCount() > 1 ? addLostStore(error) : error;
+            case FAILURE_KIND_COMBINER_REJECTED, FAILURE_KIND_NEEDS_SPLITS -> error;
+            case FAILURE_KIND_OUT_OF_MEMORY, FAILURE_KIND_NEEDS_PROCESS -> addLostStore(error);
             default ->
                 new TaskException(
                         TaskException.forLostStores(error.getFailure().getMessage(), List.of(reference))
@@ -145,6 +144,11 @@ public final class Store {
                                 .setExhaustsSpillDisk(error.getFailure().getExhaustsSpillDisk())
                                 .build());
         };
+    }
+
+    private TaskException addLostStore(TaskException error) {
+        return new TaskException(
+                error.getFailure().toBuilder().addLostStores(reference).build());
     }
 
     /** Writes what {@code query} selects, and returns a summary that describes exactly what was written. */

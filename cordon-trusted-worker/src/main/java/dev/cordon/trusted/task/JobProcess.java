@@ -1,6 +1,7 @@
 package dev.cordon.trusted.task;
 
 import dev.cordon.jvm.JvmOptions;
+import dev.cordon.protocol.TaskIds;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.task.FailureKind;
 import dev.cordon.protocol.task.FetchMapOutputRequest;
@@ -10,6 +11,7 @@ import dev.cordon.protocol.task.JobSlice;
 import dev.cordon.protocol.task.MapOutputChunk;
 import dev.cordon.protocol.task.MapOutputSummary;
 import dev.cordon.protocol.task.StoreReference;
+import dev.cordon.protocol.task.StoreState;
 import dev.cordon.protocol.task.TaskFailure;
 import dev.cordon.protocol.task.WorkerCommand;
 import dev.cordon.protocol.task.WorkerEvent;
@@ -66,6 +68,7 @@ final class JobProcess {
     private final Consumer<WorkerEvent> reply;
     private final BlockingQueue<WorkerCommand> unsent = new LinkedBlockingQueue<>();
     private final Map<Long, WorkerCommand> unanswered = new LinkedHashMap<>();
+    private final RetainedTasks retained = new RetainedTasks();
     private final Set<StoreReference> stores = new HashSet<>();
     /** The tasks that hold a write permit, and that the JVM has not answered. */
     private final Set<Long> writingTaskIds = new HashSet<>();
@@ -107,6 +110,7 @@ final class JobProcess {
                 } else if (command.hasPermitWriteTaskId() && unanswered.containsKey(command.getPermitWriteTaskId())) {
                     writingTaskIds.add(command.getPermitWriteTaskId());
                 }
+                retained.recordCommand(command);
                 unsent.add(command);
                 return;
             }
@@ -127,6 +131,17 @@ final class JobProcess {
                 }
             }
             throw new EOFException("The map output has no summary");
+        }
+    }
+
+    /** Adds the tasks that the next leader may adopt to {@code state}, and cancels the others. */
+    synchronized void retainTasks(StoreState.Builder state) {
+        if (!ended) {
+            unanswered.keySet().stream()
+                    .filter(taskId -> !retained.containsTask(taskId))
+                    .forEach(taskId -> unsent.add(
+                            WorkerCommand.newBuilder().setCancelTaskId(taskId).build()));
+            retained.describeTasks(state);
         }
     }
 
@@ -235,6 +250,7 @@ final class JobProcess {
 
     private void handleEvent(WorkerEvent event) {
         deadlineNanos = System.nanoTime() + SILENCE_TIMEOUT.toNanos();
+        retained.recordEvent(event);
         if (event.hasRequestWriteTaskId() || event.hasExternalReadJobId()) {
             reply.accept(event);
             return;
@@ -243,9 +259,7 @@ final class JobProcess {
             stalledJobIdsByTask = event.getHeartbeat().getStalledJobIdsByTaskMap();
             return;
         }
-        long taskId = event.hasMapFinished()
-                ? event.getMapFinished().getTaskId()
-                : event.getReduceFinished().getTaskId();
+        long taskId = TaskIds.getAnsweredTaskId(event);
         synchronized (this) {
             unanswered.remove(taskId);
             writingTaskIds.remove(taskId);

@@ -2,10 +2,12 @@ package dev.cordon.trusted.task;
 
 import dev.cordon.jvm.HadoopClassPath;
 import dev.cordon.jvm.JvmOptions;
+import dev.cordon.protocol.JobPlans;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.task.FetchMapOutputRequest;
 import dev.cordon.protocol.task.Isolation;
 import dev.cordon.protocol.task.MapOutputSummary;
+import dev.cordon.protocol.task.StoreState;
 import dev.cordon.protocol.task.WorkerCommand;
 import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.runtime.hadoop.JobConfigurations;
@@ -17,7 +19,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -29,6 +33,8 @@ final class JobProcesses implements MapOutputEndpoint.OtherProcesses {
     private final NodeConfig config;
     private final Path scratch;
     private final Map<Long, IsolatedJob> jobsById = new ConcurrentHashMap<>();
+    /** The sender of the latest session. */
+    private volatile CompletableFuture<Consumer<WorkerEvent>> sender = new CompletableFuture<>();
 
     JobProcesses(NodeConfig config, Path scratch) {
         this.config = config;
@@ -36,7 +42,7 @@ final class JobProcesses implements MapOutputEndpoint.OtherProcesses {
     }
 
     /** Returns whether the command is a task that a job's process will answer. Other commands reach the processes too. */
-    synchronized boolean forwardCommand(WorkerCommand command, WorkerJobs jobs, Consumer<WorkerEvent> reply) {
+    synchronized boolean forwardCommand(WorkerCommand command, WorkerJobs jobs) {
         if (command.hasCancelTaskId() || command.hasDropStore() || command.hasPermitWriteTaskId()) {
             listProcesses().forEach(process -> process.sendCommand(command));
         }
@@ -52,9 +58,31 @@ final class JobProcesses implements MapOutputEndpoint.OtherProcesses {
             return false;
         }
         jobsById.computeIfAbsent(jobId, _ -> new IsolatedJob(job))
-                .getProcess(command.hasMap(), reply)
+                .getProcess(command.hasMap())
                 .sendCommand(command);
         return true;
+    }
+
+    boolean containsJob(long jobId) {
+        return jobsById.containsKey(jobId);
+    }
+
+    /** Describes the jobs for a new session's hello. Each event is in the result, or goes to {@code nextSender}, or both. */
+    synchronized List<StoreState> retainJobs(CompletableFuture<Consumer<WorkerEvent>> nextSender) {
+        sender = nextSender;
+        return jobsById.values().stream()
+                .map(isolated -> {
+                    StoreState.Builder state = StoreState.newBuilder()
+                            .setJobId(isolated.job.getJobId())
+                            .setPlan(JobPlans.summarize(isolated.job.getPlan()));
+                    isolated.processes.values().forEach(process -> process.retainTasks(state));
+                    return state.build();
+                })
+                .toList();
+    }
+
+    private void sendEvent(WorkerEvent event) {
+        var unused = sender.thenAccept(session -> session.accept(event));
     }
 
     /** Ends the processes of the jobs that {@code jobs} no longer holds under the same plan. */
@@ -108,12 +136,13 @@ final class JobProcesses implements MapOutputEndpoint.OtherProcesses {
             reduceOptions = job.getSpec().getReduceCount() == 0 ? mapOptions : JvmOptions.forReduceTasks(configuration);
         }
 
-        JobProcess getProcess(boolean isMap, Consumer<WorkerEvent> reply) {
+        JobProcess getProcess(boolean isMap) {
             return processes.compute(
                     isMap ? mapOptions : reduceOptions,
                     (options, existing) -> existing != null && !existing.hasEnded()
                             ? existing
-                            : new JobProcess(config, scratch, job.getDefinition(), options, reply));
+                            : new JobProcess(
+                                    config, scratch, job.getDefinition(), options, JobProcesses.this::sendEvent));
         }
     }
 }

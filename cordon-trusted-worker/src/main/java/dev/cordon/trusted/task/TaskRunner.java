@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -44,6 +45,9 @@ public final class TaskRunner implements AutoCloseable {
     /** How long a worker with a thread that cannot be stopped must hold no job before it restarts. */
     private static final Duration IDLE_RESTART_DELAY = Duration.ofMinutes(1);
 
+    /** How long jobs' own processes go on without a leader, which may have given their tasks to others or ended the jobs. */
+    private static final Duration RETENTION_TIMEOUT = Duration.ofMinutes(1);
+
     private final TaskServices services;
     private final JobPlanner planner;
     private final JobHost host;
@@ -57,6 +61,7 @@ public final class TaskRunner implements AutoCloseable {
     private final long incarnation = ThreadLocalRandom.current().nextLong();
     private BooleanSupplier isDiskStalled = () -> false;
     private long lastNeededNanos = System.nanoTime();
+    private volatile long lastCommandNanos = System.nanoTime();
 
     TaskRunner(Transport transport, ClusterFiles files, Function<VerdictStore, JobPlanner> planners)
             throws IOException {
@@ -146,19 +151,23 @@ public final class TaskRunner implements AutoCloseable {
 
     private void runSession() throws InterruptedException {
         host.queue.cancelAll();
-        processes.stopAll();
-        WorkerHello hello = mismatches
+        if (System.nanoTime() - lastCommandNanos > RETENTION_TIMEOUT.toNanos()) {
+            processes.stopAll();
+        }
+        WorkerHello.Builder hello = mismatches
                 .createHello()
                 .setProtocolVersion(ProtocolVersion.CURRENT)
                 .setIncarnation(incarnation)
                 .setHeapBytes(Runtime.getRuntime().maxMemory())
                 .setHeapShortageCount(HeapGuard.getShortageCount())
                 .setThreadCount(services.transport().getConfig().threadCount())
-                .addAllStores(host.jobs.listIntactStores())
-                .addAllPlannedJobIds(plansByJobId.keySet())
-                .build();
+                .addAllStores(host.jobs.listIntactStores(processes::containsJob))
+                .addAllPlannedJobIds(plansByJobId.keySet());
         Channel channel = services.transport().getCoordinator().getLeaderChannel();
-        try (LeaderSession session = new LeaderSession(channel, hello, this::handleCommand)) {
+        CompletableFuture<Consumer<WorkerEvent>> processSender = new CompletableFuture<>();
+        hello.addAllStores(processes.retainJobs(processSender));
+        try (LeaderSession session = new LeaderSession(channel, hello.build(), this::handleCommand)) {
+            processSender.complete(session::send);
             session.runUntilEnded(this::monitorTasks);
             if (session.wasAccepted()) {
                 LOG.info("The session with the coordinator leader ended");
@@ -168,6 +177,7 @@ public final class TaskRunner implements AutoCloseable {
     }
 
     private void handleCommand(LeaderSession session, WorkerCommand command) {
+        lastCommandNanos = System.nanoTime();
         Consumer<WorkerEvent> sender = event -> {
             mismatches.recordAnswer(command.getMap(), event.getMapFinished());
             session.send(event);
@@ -182,7 +192,7 @@ public final class TaskRunner implements AutoCloseable {
             host.queue.submit(
                     new Planning(services, command.getPlan(), planner, plansByJobId, analysisTimeouts, verdicts),
                     sender);
-        } else if (!processes.forwardCommand(command, host.jobs, sender)) {
+        } else if (!processes.forwardCommand(command, host.jobs)) {
             host.handleCommand(command, sender);
             processes.stopReleasedJobs(host.jobs);
         }

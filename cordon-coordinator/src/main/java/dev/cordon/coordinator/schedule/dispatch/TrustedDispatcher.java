@@ -88,13 +88,14 @@ public final class TrustedDispatcher {
                 .findFirst();
     }
 
-    public void dispatchPlans(long nowNanos) {
+    public void dispatchPlans(long nowNanos, Predicate<ScheduledJob> isDeferred) {
         HeapAdmission.admitJobs(jobs.getAll(), sessions.values());
         for (ScheduledJob job : jobs.getAll()) {
             if (job.phase == ScheduledJob.Phase.UNPLANNED
                     && job.isAdmitted
                     && !job.isBackingOff(nowNanos)
-                    && !sessions.isEmpty()) {
+                    && !sessions.isEmpty()
+                    && !isDeferred.test(job)) {
                 List<WorkerSession> preferred = sessions.values().stream()
                         .filter(session -> !job.avoidedWorkerIds.contains(session.workerId))
                         .toList();

@@ -34,6 +34,7 @@ public final class JobFailures {
     private final Map<String, WorkerRecord> recordsByWorker = new HashMap<>();
     private final Map<TaskKey, TaskRecord> recordsByTask = new HashMap<>();
     private final Multiset<TaskKey> tasksOfDeadWorkers = HashMultiset.create();
+    private final Multiset<TaskKey> tasksWithCodeFailures = HashMultiset.create();
     private boolean hasRecordedFailure;
 
     /** Returns whether the worker is now avoided. A lost store counts even after a success, whose work it has undone. */
@@ -68,6 +69,11 @@ public final class JobFailures {
     public int recordWorkerDeath(TaskKey task) {
         hasRecordedFailure = true;
         return tasksOfDeadWorkers.add(task, 1) + 1;
+    }
+
+    /** Returns how often the task's own code has failed. */
+    public int recordCodeFailure(TaskKey task) {
+        return tasksWithCodeFailures.add(task, 1) + 1;
     }
 
     public void recordSuccess(TaskKey task, String workerId) {

@@ -126,6 +126,12 @@ public final class ReduceLedger {
         return pending.remove();
     }
 
+    /** Returns null unless the whole {@code partition} is pending. */
+    public @Nullable Unit tryTakePartition(int partition) {
+        Unit unit = new Unit(partition, 0, null, epoch);
+        return pending.remove(unit) ? unit : null;
+    }
+
     public void requeue(Unit unit) {
         writingUnitsByPartition.remove(unit.partition());
         pending.add(new Unit(unit.partition(), unit.rangeIndex(), unit.range(), epoch));
