@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Properties;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,24 @@ public final class SqlStatements {
                             + " current_schema database date date_add date_format date_part date_trunc dateadd datediff day extract getdate month"
                             + " now to_char to_date to_number to_timestamp unnest version year"));
 
+    /** The drivers whose writing methods {@link ProcessStateGuard} lists. */
+    private static final Pattern KNOWN_DRIVER_URL =
+            Pattern.compile("(?s)jdbc:(postgresql|mysql|mariadb|sqlserver|oracle|db2|vertica|redshift|h2):.*");
+
+    /** An option such as H2's INIT or MySQL's createDatabaseIfNotExist. */
+    private static final Pattern WRITING_OPTION = Pattern.compile("(?i)(init|create|sessionVariables)\\w*\\s*=");
+
     private SqlStatements() {}
+
+    /** Whether a connection to {@code url} writes only through the calls that this class inspects. */
+    public static boolean opensWithoutWrite(String url, @Nullable Properties options) {
+        return KNOWN_DRIVER_URL.matcher(url).matches()
+                && !WRITING_OPTION.matcher(url).find()
+                && (options == null
+                        || options.stringPropertyNames().stream()
+                                .noneMatch(name ->
+                                        WRITING_OPTION.matcher(name + "=").find()));
+    }
 
     /** Whether {@code text} only reads, or configures its session. */
     public static boolean isQuery(String text) {

@@ -9,8 +9,13 @@ import java.util.regex.Pattern;
  *
  * @param target an absolute, normalized path if {@link Kind#hasPath}; otherwise an address, or a program's name
  * @param callers the stack, innermost frame first, down to the engine's call of the user's or Hadoop's code
+ * @param isQuery for {@link Kind#CONNECT}: whether the operation's own arguments show that it changes nothing
  */
-public record Access(Kind kind, String target, List<StackWalker.StackFrame> callers) {
+public record Access(Kind kind, String target, List<StackWalker.StackFrame> callers, boolean isQuery) {
+    public Access(Kind kind, String target, List<StackWalker.StackFrame> callers) {
+        this(kind, target, callers, false);
+    }
+
     /** What the operation does to its target. */
     public enum Kind {
         /** Tests whether a path exists, or reads its attributes. */
@@ -41,6 +46,13 @@ public record Access(Kind kind, String target, List<StackWalker.StackFrame> call
     /** Whether {@code method} matches {@code CLASS.METHOD} of one of the callers. */
     public boolean hasCaller(Pattern method) {
         return callers.stream()
+                .anyMatch(frame -> method.matcher(Callers.describeMethod(frame)).matches());
+    }
+
+    /** As {@link #hasCaller}, without the innermost frame of user code and its callers. */
+    public boolean hasLibraryCaller(Pattern method) {
+        return callers.stream()
+                .takeWhile(frame -> !Callers.isUserFrame(frame))
                 .anyMatch(frame -> method.matcher(Callers.describeMethod(frame)).matches());
     }
 

@@ -46,6 +46,13 @@ record AccessReporter(AccessObserver observer, boolean requiresUserFrame) {
         observer.beforeAccess(new Access(kind, name, callers));
     }
 
+    void reportConnection(String target, boolean isQuery) {
+        List<StackWalker.StackFrame> callers = listCallers(false);
+        if (!callers.isEmpty()) {
+            observer.beforeAccess(new Access(Access.Kind.CONNECT, target, callers, isQuery));
+        }
+    }
+
     private List<StackWalker.StackFrame> listCallers(boolean startsProcess) {
         List<StackWalker.StackFrame> callers = Callers.listUserCallers(startsProcess);
         return requiresUserFrame && callers.stream().noneMatch(Callers::isUserFrame) ? List.of() : callers;

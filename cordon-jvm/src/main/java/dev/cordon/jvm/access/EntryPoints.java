@@ -11,16 +11,18 @@ import static dev.cordon.jvm.access.Access.Kind.WRITE_FILE;
 import static dev.cordon.jvm.access.EntryPoint.atEntry;
 import static dev.cordon.jvm.access.EntryPoint.atExit;
 
+import dev.cordon.jvm.SqlStatements;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URL;
-import java.net.URLConnection;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
 import java.util.Set;
 
 /** The methods through which every public API of the JDK on Linux reaches a file, a socket or a subprocess. */
@@ -37,6 +39,9 @@ final class EntryPoints {
     private static final int WRITING_FLAGS = 3;
     /** RandomAccessFile.O_RDONLY. */
     private static final int READ_ONLY_MODE = 1;
+
+    /** HTTP defines these as read-only, and the JDK's clients repeat them by themselves. */
+    private static final Set<String> SAFE_METHODS = Set.of("GET", "HEAD");
 
     static final List<EntryPoint> ALL = listAll();
 
@@ -183,21 +188,28 @@ final class EntryPoints {
         // These reuse the connection of an earlier request, or connect on another thread or in native code.
         addPoints(points, "org/apache/hadoop/ipc/Client", CONNECT, 1, "getConnection(");
         points.add(atEntry("sun/net/www/protocol/http/HttpURLConnection", "plainConnect(", (reporter, operands) -> {
-            URL url = ((URLConnection) operands[0]).getURL();
-            reporter.reportAccess(CONNECT, url.getProtocol() + "://" + url.getHost());
+            HttpURLConnection request = (HttpURLConnection) operands[0];
+            URL url = request.getURL();
+            // An output stream turns a GET into a POST.
+            reporter.reportConnection(
+                    url.getProtocol() + "://" + url.getHost(),
+                    SAFE_METHODS.contains(request.getRequestMethod()) && !request.getDoOutput());
         }));
         points.add(atEntry(
                 "jdk/internal/net/http/HttpClientImpl",
                 "sendAsync(Ljava/net/http/HttpRequest;Ljava/net/http/HttpResponse$BodyHandler;Ljava/net/http/HttpResponse$PushPromiseHandler;Ljava/util/concurrent/Executor;",
                 (reporter, operands) -> {
-                    URI uri = ((HttpRequest) operands[1]).uri();
-                    reporter.reportAccess(CONNECT, uri.getScheme() + "://" + uri.getHost());
+                    HttpRequest request = (HttpRequest) operands[1];
+                    URI uri = request.uri();
+                    reporter.reportConnection(
+                            uri.getScheme() + "://" + uri.getHost(), SAFE_METHODS.contains(request.method()));
                 }));
         points.add(atEntry(
                 "java/sql/DriverManager",
                 "getConnection(Ljava/lang/String;Ljava/util/Properties;Ljava/lang/Class;",
-                (reporter, operands) -> reporter.reportAccess(
-                        CONNECT, String.valueOf(operands[0]).replaceFirst("(?s)^(\\w*:?\\w*).*", "$1"))));
+                (reporter, operands) -> reporter.reportConnection(
+                        String.valueOf(operands[0]).replaceFirst("(?s)^(\\w*:?\\w*).*", "$1"),
+                        SqlStatements.opensWithoutWrite(String.valueOf(operands[0]), (Properties) operands[1]))));
     }
 
     private static void addPoints(

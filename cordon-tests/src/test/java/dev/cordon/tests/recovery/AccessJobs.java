@@ -4,11 +4,20 @@ import com.github.luben.zstd.Zstd;
 import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.logging.FileHandler;
 import org.apache.commons.io.FileUtils;
 import org.apache.hadoop.conf.Configuration;
@@ -68,6 +77,57 @@ public final class AccessJobs {
                 default -> {}
             }
             context.write(new Text("done"), NullWritable.get());
+        }
+    }
+
+    /** Sends one request to the setting {@code address}. The job's name selects the client and the request. */
+    public static class RequestingMapper extends Mapper<LongWritable, Text, Text, NullWritable> {
+        @Override
+        public void run(Context context) throws IOException, InterruptedException {
+            String[] words = context.getJobName().split("-");
+            String address = context.getConfiguration().get("address");
+            switch (words[1]) {
+                case "url" -> {
+                    HttpURLConnection request =
+                            (HttpURLConnection) URI.create(address).toURL().openConnection();
+                    request.setDoOutput(words[2].equals("POST"));
+                    request.connect();
+                    if (request.getDoOutput()) {
+                        request.getOutputStream().close();
+                    }
+                    request.getInputStream().close();
+                }
+                case "client" -> {
+                    try (HttpClient client = HttpClient.newHttpClient()) {
+                        client.send(
+                                HttpRequest.newBuilder(URI.create(address))
+                                        .method(words[2], HttpRequest.BodyPublishers.noBody())
+                                        .build(),
+                                HttpResponse.BodyHandlers.discarding());
+                    }
+                }
+                case "hdfs" -> {
+                    Path path = new Path(address.replace("http", "hdfs"), "/file");
+                    FileSystem files = path.getFileSystem(context.getConfiguration());
+                    try {
+                        System.out.println(words[2].equals("exists") ? files.exists(path) : files.delete(path, true));
+                    } catch (IOException e) {
+                        System.out.println("The test's server speaks no Hadoop RPC");
+                    }
+                }
+                default ->
+                    runStatement(
+                            address + (words[2].equals("init") ? ";INIT=drop table if exists absent" : ""), words[2]);
+            }
+        }
+
+        private static void runStatement(String url, String kind) throws IOException {
+            try (Connection connection = DriverManager.getConnection(url, "test", "test");
+                    Statement statement = connection.createStatement()) {
+                statement.execute(kind.equals("drop") ? "drop table if exists absent" : "select 1");
+            } catch (SQLException e) {
+                throw new IOException(e);
+            }
         }
     }
 
@@ -161,7 +221,7 @@ public final class AccessJobs {
         }
         Job job = Job.getInstance(configuration, arguments[0]);
         job.setJarByClass(AccessJobs.class);
-        job.setMapperClass(AccessingMapper.class);
+        job.setMapperClass(arguments[0].startsWith("request") ? RequestingMapper.class : AccessingMapper.class);
         if (arguments[0].matches("fail|exit|.*time-out|wait")) {
             job.setMapperClass(ConsumingMapper.class);
             job.setOutputFormatClass(

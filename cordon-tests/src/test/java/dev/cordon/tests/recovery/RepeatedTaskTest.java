@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.github.luben.zstd.Zstd;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.sun.net.httpserver.HttpServer;
 import dev.cordon.client.JobClient;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobState;
@@ -15,6 +16,7 @@ import dev.cordon.tests.TestCluster;
 import dev.cordon.tests.TestJars;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -376,6 +378,47 @@ class RepeatedTaskTest {
                                         node.toPath().resolve("tmp").toFile().list()))
                                 .flatMap(Stream::of))
                         .noneMatch(name -> name.startsWith("access")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "url-GET, false",
+        "url-POST, true",
+        "client-GET, false",
+        "client-DELETE, true",
+        "sql-select, false",
+        "sql-drop, true",
+        "sql-init, true",
+        "hdfs-exists, false",
+        "hdfs-delete, true"
+    })
+    void onlyARequestThatMayWriteTakesThePermit(String kind, boolean takesPermit) throws Exception {
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    exchange.sendResponseHeaders(200, -1);
+                    exchange.close();
+                });
+        server.start();
+        String address = kind.startsWith("sql")
+                ? url
+                : "http://127.0.0.1:" + server.getAddress().getPort();
+        try {
+            cordon.run(
+                            "jar",
+                            "gated.jar",
+                            AccessJobs.class.getName(),
+                            "-Daddress=" + address,
+                            "-Dipc.client.rpc-timeout.ms=500",
+                            "request-" + kind,
+                            "/request-" + kind,
+                            "unused")
+                    .assertSuccess();
+        } finally {
+            server.stop(0);
+        }
+
+        assertThat(getReport().getHadWritePermit()).isEqualTo(takesPermit);
+        assertThat(getReport().getReadExternally()).isTrue();
     }
 
     @ParameterizedTest

@@ -23,7 +23,7 @@ import org.apache.hadoop.fs.FileUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rule for what an attempt's code accesses. A change outside its own directories, a connection or a subprocess takes the write
+ * The rule for what an attempt's code accesses. A change outside its own directories, a connection that may write or a subprocess takes the write
  * permit, and a read there is recorded. On Hadoop a task has its own working and temporary directories, so a change of this
  * process's needs one that runs one task at a time, unless no other task can choose the same name.
  */
@@ -50,8 +50,6 @@ final class TaskAccesses implements AccessObserver {
 
     private static final Pattern DATABASE_OUTPUT =
             Pattern.compile("org\\.apache\\.hadoop\\.mapred(uce)?\\.lib\\.db\\.DBOutputFormat\\W.*");
-
-    private static final Pattern DRIVER_MANAGER = Pattern.compile("java\\.sql\\.DriverManager\\.getConnection");
 
     /** A Streaming program is a filter by contract, which Hadoop runs again too. */
     private static final Pattern STREAMING = Pattern.compile("org\\.apache\\.hadoop\\.streaming\\..*");
@@ -180,7 +178,10 @@ final class TaskAccesses implements AccessObserver {
     private void beforeConnection(Access access) {
         if (!isDriverAccess(access, DATABASE_OUTPUT)) {
             attempt.beforeExternalRead();
-            if (!isDriverAccess(access, DATABASE_INPUT)) {
+            if (ReadOnlyConnections.isReadOnly(access)) {
+                // The client keeps threads and idle sockets.
+                execution.beforeOperation(access.describeCall(), Effect.OUTLIVES_TASK);
+            } else if (!isDriverAccess(access, DATABASE_INPUT)) {
                 attempt.beforeExternalWrite(access.describeCall());
             }
         }
@@ -188,7 +189,8 @@ final class TaskAccesses implements AccessObserver {
 
     /** Whether a JDBC driver makes {@code access} for {@code format}, which also calls the job's rows and subclasses. */
     private static boolean isDriverAccess(Access access, Pattern format) {
-        return access.hasCaller(format) && (access.hasCaller(DRIVER_MANAGER) || JdbcDrivers.isCaller());
+        return access.hasCaller(format)
+                && (access.hasCaller(ReadOnlyConnections.DRIVER_MANAGER) || JdbcDrivers.isCaller());
     }
 
     private void requireOwnDirectory(Access access) {
