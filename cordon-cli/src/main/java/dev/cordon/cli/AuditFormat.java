@@ -88,6 +88,7 @@ enum AuditFormat {
                         ? ""
                         : Instant.ofEpochMilli(prunedUntilMillis).toString());
         fields.put("block_ids", record.getSanitizedIdsList());
+        fields.put("target_uri", record.getTargetUri());
         return fields;
     }
 
@@ -98,6 +99,7 @@ enum AuditFormat {
             case ACCESS_KIND_INGEST, ACCESS_KIND_RELABEL ->
                 "%s: policy %.12s, %d columns may leave"
                         .formatted(paths, record.getPolicyHash(), record.getColumnsCount());
+            case ACCESS_KIND_EXPORT -> paths + " to " + record.getTargetUri();
             case ACCESS_KIND_PRUNE -> "audit records before " + Instant.ofEpochMilli(record.getPrunedUntilMillis());
             default -> paths;
         };

@@ -27,6 +27,7 @@ public final class GatewayMain {
     }
 
     public static Gateway startGateway(Transport transport) throws IOException {
+        transport.replicateRevocations();
         return new Gateway(
                 transport, (workerId, upload) -> readBlock(transport, workerId, upload), MIN_SPREAD_BYTES_PER_SECOND);
     }

@@ -12,6 +12,7 @@ import java.io.Closeable;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
@@ -29,7 +31,10 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.fs.StreamCapabilities;
+import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One export's hidden directory beside its target, on a trusted worker. A file is written below {@code incomplete/} and
@@ -38,6 +43,7 @@ import org.apache.hadoop.util.functional.CallableRaisingIOE;
  */
 final class ExportDirectory implements Closeable {
     private static final Set<String> ATOMIC_RENAME_SCHEMES = Set.of("file", "hdfs", "webhdfs", "swebhdfs");
+    private static final Logger LOG = LoggerFactory.getLogger(ExportDirectory.class);
     private static final int BUFFER_BYTES = 1 << 20;
 
     private final ExternalFileSystems configured;
@@ -137,6 +143,26 @@ final class ExportDirectory implements Closeable {
         }
         checkLengths(target, listLengths(target));
         fileSystem.delete(directory, true);
+        deleteEarlierDirectories();
+    }
+
+    /** An interrupted export of other content to this target can no longer be committed. */
+    private void deleteEarlierDirectories() throws IOException {
+        Pattern name = Pattern.compile(Pattern.quote("_" + target.getName() + ".") + "[0-9a-f]{32}");
+        FileStatus[] siblings;
+        try {
+            siblings = fileSystem.listStatus(
+                    target.getParent(), path -> name.matcher(path.getName()).matches());
+        } catch (AccessControlException | AccessDeniedException e) {
+            LOG.warn("Cannot search {} for interrupted exports: {}", target.getParent(), e.getMessage());
+            return;
+        }
+        for (FileStatus sibling : siblings) {
+            if (!fileSystem.delete(sibling.getPath(), true) && fileSystem.exists(sibling.getPath())) {
+                throw new IOException(target + " is complete, but the interrupted export " + sibling.getPath()
+                        + " cannot be deleted");
+            }
+        }
     }
 
     private void moveRemainingFiles(Map<String, Long> stagedLengths) throws IOException {

@@ -107,7 +107,7 @@ public final class ExternalFileClient {
     /** Copies one state of the files at or below {@code path} into the new directory {@code uri}, and returns them. */
     public List<FileEntry> exportFiles(String path, String uri, Progress progress) throws IOException {
         try (var _ = storage.catalog().openLease()) {
-            List<PathStatus> statuses = storage.catalog().listStatus(path, true, true);
+            List<PathStatus> statuses = storage.catalog().listExportedTree(path, uri);
             List<FileEntry> files = statuses.stream()
                     .filter(status -> !status.getDirectory())
                     .map(PathStatus::getEntry)

@@ -126,6 +126,23 @@ class ExportDirectoryTest {
         commitAndCheck(openExport(scheme));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"file", "objects"})
+    void commitDeletesOnlyTheInterruptedExportsToItsTarget(String scheme) throws IOException {
+        String digest = "a".repeat(32);
+        List<String> keptNames = List.of("_other." + digest, "_out.v2." + digest, "_out.2027");
+        for (String name : keptNames) {
+            Files.createDirectory(directory.resolve(name));
+        }
+        Path interrupted = directory.resolve("_out." + digest);
+        Files.writeString(Files.createDirectories(interrupted.resolve("files")).resolve("part-0"), "old");
+
+        commitAndCheck(copyFiles(scheme));
+
+        assertThat(interrupted).doesNotExist();
+        assertThat(keptNames).allMatch(name -> Files.exists(directory.resolve(name)));
+    }
+
     private void commitAndCheck(ExportDirectory export) throws IOException {
         try (export) {
             export.commit();

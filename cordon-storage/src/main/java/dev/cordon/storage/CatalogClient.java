@@ -216,6 +216,14 @@ public final class CatalogClient {
                 .build());
     }
 
+    /** The tree at {@code path} with its blocks. The access log records an export to {@code targetUri}. */
+    public List<PathStatus> listExportedTree(String path, String targetUri) throws IOException {
+        return listStatus(createListRequest(path, true)
+                .setIncludeBlocks(true)
+                .setExportUri(targetUri)
+                .build());
+    }
+
     /** As {@link #listStatus} without blocks. Outside a job view, a directory's own status precedes its entries. */
     public List<PathStatus> listWithDirectory(String path, boolean recursive) throws IOException {
         return listStatus(createListRequest(path, recursive)

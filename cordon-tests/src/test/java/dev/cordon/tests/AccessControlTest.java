@@ -21,11 +21,17 @@ import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.TlsChannelCredentials;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -85,13 +91,72 @@ class AccessControlTest {
         assertThat(cordon.run("--cluster=olga", "audit", "--access", "--path", FILE, "--format", "csv")
                         .assertSuccess()
                         .output())
-                .containsPattern("Z,ingest,admin,/data/visits.csv,0,0,[0-9a-f]{64},ward,,[0-9a-f]{32}\r")
-                .containsPattern("Z,relabel,admin,/data/visits.csv,0,0,[0-9a-f]{64},ward\\|day,,[0-9a-f]{32}\r")
+                .containsPattern("Z,ingest,admin,/data/visits.csv,0,0,[0-9a-f]{64},ward,,[0-9a-f]{32},\r")
+                .containsPattern("Z,relabel,admin,/data/visits.csv,0,0,[0-9a-f]{64},ward\\|day,,[0-9a-f]{32},\r")
                 .containsPattern("Z,job,alice,/data/visits.csv,0,[1-9]")
                 .containsPattern("Z,read,bob,/data/visits.csv,[1-9]")
                 .doesNotContain(SECRET, "/out", "trusted-");
         assertThat(cordon.run("--cluster=olga", "audit").assertSuccess().output())
                 .contains(FILE + ": 1 rows from row 0, 1 columns, ingested by admin");
+    }
+
+    @Test
+    void everyExportHasARecordWithItsTarget() throws IOException {
+        Path exports = Files.createDirectory(directory.resolve("exports"));
+        for (String workerId : List.of("trusted-1", "trusted-2")) {
+            Path external =
+                    Files.createDirectories(cluster.getNodeDirectory(workerId).resolve("external"));
+            Files.writeString(external.resolve("write-roots.txt"), "file://" + exports);
+        }
+        cordon.run("fs", "-put", "policy.yaml", "/exported").assertSuccess();
+        for (String name : List.of("first", "second")) {
+            cordon.run("export", "/exported", "file://" + exports.resolve(name)).assertSuccess();
+        }
+        cordon.run("export", "/exported", "s3a://key:password@bucket/third").assertFailure(1, "");
+
+        assertThat(readAudit("--access", "--path=/exported").lines())
+                .filteredOn(line -> line.contains("\"kind\":\"export\""))
+                .satisfiesExactly(
+                        line -> assertThat(line).contains(exports + "/first"),
+                        line -> assertThat(line).contains(exports + "/second"),
+                        line -> assertThat(line).contains("s3a://key@bucket/third"));
+    }
+
+    @Test
+    void purgeLeavesNoCopyOfALibraryOrOfAPathThatATaskComposed() throws IOException {
+        Files.writeString(directory.resolve("cohort.txt"), "RowCanary\n");
+        try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(directory.resolve("cohort.jar")))) {
+            zip.putNextEntry(new ZipEntry("LibraryCanary"));
+        }
+        cordon.run("fs", "-mkdir", "/cohort").assertSuccess();
+        cordon.run("fs", "-put", "cohort.txt", "cohort.jar", "/cohort").assertSuccess();
+        Path jar = TestJars.writeJar(directory.resolve("lookup.jar"), LookupJob.class);
+        cordon.run("--cluster=alice", "jar", jar, LookupJob.class.getName(), "/cohort/cohort.txt", "/cohort/cohort.jar")
+                .assertSuccess();
+        assertThat(List.of("/opt-out/RowCanary", "/locks/RowCanary", "LibraryCanary"))
+                .allSatisfy(canary -> assertThat(findNodeFiles(canary)).isNotEmpty());
+
+        cordon.run("purge", "/cohort").assertSuccess();
+        cordon.run("purge", "--status").assertSuccess();
+
+        assertThat(findNodeFiles("Canary")).isEmpty();
+    }
+
+    /** Searches every byte of every node. */
+    private static List<Path> findNodeFiles(String text) throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (Path file : MoreFiles.fileTraverser()
+                .breadthFirst(cluster.getNodeDirectory("trusted-1").getParent())) {
+            try {
+                if (Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)
+                        && Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
+                    files.add(file);
+                }
+            } catch (NoSuchFileException e) {
+                // The node has deleted it since the listing.
+            }
+        }
+        return files;
     }
 
     @Test

@@ -8,6 +8,7 @@ import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import dev.cordon.jvm.ClassFileSizes;
 import dev.cordon.storage.CatalogClient;
+import dev.cordon.storage.JarPaths;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -21,7 +22,6 @@ import org.apache.hadoop.fs.Path;
 
 /** Stores jars and side files in the cluster under the SHA-256 of their content, so each is uploaded once. */
 final class ContentUploader {
-    private static final String JARS_DIRECTORY = "/.cordon/jars/";
     private static final String FILES_DIRECTORY = "/.cordon/files/";
 
     /** The catalog deletes an upload after a week, so an older one is written again. */
@@ -50,14 +50,20 @@ final class ContentUploader {
         String key = jar + ":" + Files.size(jar) + ":" + Files.getLastModifiedTime(jar);
         String path = pathsByLocalJar.get(key);
         ByteSource content = MoreFiles.asByteSource(jar);
-        path = upload(path == null ? computeJarPath(content) : path, content);
+        path = upload(path == null ? computeJarPath(content, "") : path, content);
         classBytesByJarPath.computeIfAbsent(path, _ -> ClassFileSizes.estimateHeapBytes(jar));
         pathsByLocalJar.put(key, path);
         return path;
     }
 
-    String uploadJar(ByteSource content) throws IOException {
-        String path = upload(computeJarPath(content), content);
+    /** @param sourcePath as in {@link JarPaths#getJarPath} */
+    String uploadJar(ByteSource content, String sourcePath) throws IOException {
+        String path = computeJarPath(content, sourcePath);
+        if (!sourcePath.isEmpty()) {
+            // A purge of the source may have erased the copy since.
+            confirmedPaths.invalidate(path);
+        }
+        upload(path, content);
         classBytesByJarPath.computeIfAbsent(path, _ -> ClassFileSizes.estimateHeapBytes(content::openStream));
         return path;
     }
@@ -70,7 +76,11 @@ final class ContentUploader {
     }
 
     static String computeJarPath(ByteSource content) throws IOException {
-        return JARS_DIRECTORY + content.hash(Hashing.sha256()) + ".jar";
+        return computeJarPath(content, "");
+    }
+
+    private static String computeJarPath(ByteSource content, String sourcePath) throws IOException {
+        return JarPaths.getJarPath(content.hash(Hashing.sha256()), sourcePath);
     }
 
     /** The returned path ends with {@code suffix}, an absolute path by which a task may select the file. */

@@ -269,13 +269,12 @@ final class StagedJob {
                     .map(jar -> jar.normalize().equals(driverJar.getPath()) ? driverJar.getCopy() : jar);
             localJar.ifPresent(
                     jar -> session.getExternalAccesses().recordFileRead(jar.toString(), PathDepth.PATH_DEPTH_STATUS));
-            jarPaths.add(
-                    localJar.isPresent() ? uploader.uploadLocalJar(localJar.get()) : uploader.uploadJar(read(path)));
+            jarPaths.add(localJar.isPresent() ? uploader.uploadLocalJar(localJar.get()) : uploadJar(path, read(path)));
         }
         for (String entry : job.getStringCollection(MRJobConfig.CLASSPATH_FILES)) {
             ByteSource content = read(new Path(entry));
             if (ClassPathEntries.isJar(new Path(entry), content)) {
-                jarPaths.add(uploader.uploadJar(content));
+                jarPaths.add(uploadJar(new Path(entry), content));
             }
         }
         // A task's class path wildcard also matches the directory of an archive. The first entry with a name has its
@@ -286,9 +285,10 @@ final class StagedJob {
                 job.getStringCollection(MRJobConfig.CACHE_ARCHIVES))) {
             URI uri = URI.create(entry);
             if (linkNames.add(SideResources.getLinkName(uri)) && SideResources.isJar(uri)) {
-                ByteSource content = read(new Path(uri.getScheme(), uri.getAuthority(), uri.getPath()));
+                Path path = new Path(uri.getScheme(), uri.getAuthority(), uri.getPath());
+                ByteSource content = read(path);
                 if (ClassPathEntries.hasEntry(content)) {
-                    jarPaths.add(uploader.uploadJar(content));
+                    jarPaths.add(uploadJar(path, content));
                 }
             }
         }
@@ -296,10 +296,18 @@ final class StagedJob {
             if (!archive.matches("(?i).*\\.(jar|zip)")) {
                 throw new IOException("The class path archive " + archive + " must be a jar or zip file");
             }
-            jarPaths.add(uploader.uploadJar(read(new Path(archive))));
+            jarPaths.add(uploadJar(new Path(archive), read(new Path(archive))));
         }
         jarPaths.add(uploader.uploadLocalJar(driverJar.getCopy()));
         return jarPaths;
+    }
+
+    private String uploadJar(Path source, ByteSource content) throws IOException {
+        boolean isClientFile =
+                isLocal(source) || StagingArea.contains(source.toUri().getPath());
+        return session.getCluster()
+                .getUploader()
+                .uploadJar(content, isClientFile ? "" : getClusterPath(session, source));
     }
 
     private void recordLocalFiles() {

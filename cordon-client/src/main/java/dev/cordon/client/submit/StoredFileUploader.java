@@ -19,7 +19,7 @@ public final class StoredFileUploader {
     }
 
     public StoredFile uploadJar(ByteSource content) throws IOException {
-        return describeUpload(uploader.uploadJar(content), content);
+        return describeUpload(uploader.uploadJar(content, ""), content);
     }
 
     /** What {@link #uploadJar} returns, without the upload. */

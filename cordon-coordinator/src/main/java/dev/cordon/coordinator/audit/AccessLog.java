@@ -128,6 +128,12 @@ public final class AccessLog extends RecordLog<AccessRecord> {
                 .build()));
     }
 
+    public void recordExport(Identity caller, String path, String targetUri) {
+        writeRecords(List.of(createRecord(caller, AccessKind.ACCESS_KIND_EXPORT, List.of(path))
+                .setTargetUri(targetUri.replaceFirst("^([^/]*//[^/:@]*):[^/]*@", "$1@"))
+                .build()));
+    }
+
     public void recordBackup(Identity caller) {
         recordAction(caller, AccessKind.ACCESS_KIND_BACKUP, "/");
     }

@@ -32,6 +32,7 @@ import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.run.Run;
+import dev.cordon.storage.JarPaths;
 import dev.cordon.storage.Lease;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -57,9 +58,10 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog {
     private static final int MAXIMUM_SETTING_BYTES = 1 << 20;
 
+    static final String RUNS_DIRECTORY = "/.cordon/runs";
+
     /** Uploaded jars and side files, and the markers of runs. A client renews a jar or side file that is a day old. */
-    private static final List<String> EXPIRING_DIRECTORIES =
-            List.of("/.cordon/jars", "/.cordon/files", "/.cordon/runs");
+    static final List<String> EXPIRING_DIRECTORIES = List.of(JarPaths.DIRECTORY, "/.cordon/files", RUNS_DIRECTORY);
 
     private static final long EXPIRY_MILLIS = Duration.ofDays(7).toMillis();
 
@@ -77,7 +79,7 @@ public final class Catalog {
     private final RequestHistory requests = new RequestHistory();
     private final LeaseTable leases = new LeaseTable();
     private final RunningJobs running = jobs.getRunningJobs();
-    private final PurgeLedger purges = new PurgeLedger(namespace, blockIndex, jobs, runs, parts);
+    private final PurgeLedger purges = new PurgeLedger(namespace, blockIndex, jobs, runs, parts, requests);
 
     private String catalogId = "";
     private volatile long catalogMillis;

@@ -105,6 +105,11 @@ final class Namespace {
         return formatVersion >= 8;
     }
 
+    /** Whether a purge covers the copies of jars, and the paths in the records of jobs and requests. */
+    boolean erasesCopies() {
+        return formatVersion >= 8;
+    }
+
     long getWallMillis() {
         return wallMillis;
     }

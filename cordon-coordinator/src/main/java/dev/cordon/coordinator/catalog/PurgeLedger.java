@@ -7,8 +7,11 @@ import dev.cordon.protocol.catalog.PurgeState;
 import dev.cordon.protocol.cataloglog.SnapshotHeader;
 import dev.cordon.protocol.cataloglog.StoredJob;
 import dev.cordon.storage.BlobNames;
+import dev.cordon.storage.JarPaths;
 import dev.cordon.storage.Lease;
 import io.grpc.Status;
+import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -20,11 +23,19 @@ final class PurgeLedger {
     private final RunningJobs running;
     private final RunTable runs;
     private final RecordParts parts;
+    private final RequestHistory requests;
     private long purgeCount;
     private long sealedPurgeCount;
     private long lastPurgedJobId;
 
-    PurgeLedger(Namespace namespace, BlockIndex blockIndex, JobTable jobs, RunTable runs, RecordParts parts) {
+    PurgeLedger(
+            Namespace namespace,
+            BlockIndex blockIndex,
+            JobTable jobs,
+            RunTable runs,
+            RecordParts parts,
+            RequestHistory requests) {
+        this.requests = requests;
         this.namespace = namespace;
         this.blockIndex = blockIndex;
         this.jobs = jobs;
@@ -45,6 +56,9 @@ final class PurgeLedger {
             clearPurgedPaths(path);
         }
         ChangeResult.Builder result = namespace.purgePath(path, timeMillis);
+        if (namespace.erasesCopies()) {
+            eraseJarCopies(readPaths, result, timeMillis);
+        }
         redactReports(readPaths, result);
         if (readPaths.size() > 1 && !namespace.hasLegacyRules()) {
             recordPurgedPath(path, readPaths);
@@ -60,6 +74,9 @@ final class PurgeLedger {
         if (!result.build().equals(ChangeResult.getDefaultInstance())) {
             lastPurgedJobId = jobs.getLastJobId();
             runs.redactFailures(!namespace.hasLegacyRules());
+            if (namespace.erasesCopies()) {
+                requests.redactRejections();
+            }
         }
         return result;
     }
@@ -81,6 +98,19 @@ final class PurgeLedger {
                         jobId);
             }
         });
+    }
+
+    /** No copy is pinned, since a job that runs with one has its source as a side file, and the purge was refused. */
+    private void eraseJarCopies(Set<String> readPaths, ChangeResult.Builder result, long timeMillis) {
+        NavigableSet<String> paths = new TreeSet<>(readPaths);
+        List<FileVersion> copies = namespace.listVersions(JarPaths.DIRECTORY).stream()
+                .filter(file -> !file.isPinned()
+                        && JarPaths.findSourcePath(file.getPath())
+                                .filter(source -> CatalogPaths.isOverlappingAny(source, paths))
+                                .isPresent())
+                .toList();
+        copies.forEach(copy -> namespace.removeSubtree(copy.getPath(), Set.of(), timeMillis));
+        namespace.eraseVersions(copies, result);
     }
 
     /** The writer tags of the jobs that ended at or after {@code cutoffMillis}. A tag that a running job shares is left out. */

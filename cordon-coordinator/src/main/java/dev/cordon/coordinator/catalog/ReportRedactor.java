@@ -92,7 +92,9 @@ final class ReportRedactor {
     }
 
     StoredJob redactIfTainted(StoredJob endedJob) {
-        StoredJob job = fenceRecoveryDirectory(endedJob);
+        PathRedactor paths = new PathRedactor(purgedPaths);
+        StoredJob job =
+                fenceRecoveryDirectory(namespace.erasesCopies() ? paths.removeCreatedPaths(endedJob) : endedJob);
         JobReport report = job.getReport();
         if (!isTainted(job)) {
             return job;
@@ -108,11 +110,27 @@ final class ReportRedactor {
         if (namespace.hasHdfsRules() && report.getState() != JobState.JOB_STATE_SUCCEEDED) {
             taintRecoveryCopies(job);
         }
+        if (namespace.erasesCopies()) {
+            job = paths.redactPathStates(job);
+            listRunRecords(job);
+        }
         JobReport.Builder redacted = report.toBuilder().clearCounters();
         if (!report.getFailure().isEmpty()) {
             redacted.setFailure("Erased by a purge of the job's input");
         }
         return job.toBuilder().setReport(redacted).setRedacted(true).build();
+    }
+
+    /** A batch copies its jobs' paths to its records. They keep a resume from repeating effects, so the user decides. */
+    private void listRunRecords(StoredJob job) {
+        String runId = job.getReport().getRunId();
+        String directory = Catalog.RUNS_DIRECTORY + "/" + runId;
+        if (!runId.isEmpty()
+                && PathRedactor.hasErasedPaths(job)
+                && !taintedPaths.contains(directory)
+                && namespace.hasDescendants(directory)) {
+            addDerivedOutputs(job, List.of(directory), List.of());
+        }
     }
 
     /** The count makes this a purge with a receipt, also while the directory is empty. */

@@ -71,6 +71,17 @@ public final class RequestHistory {
         }
     }
 
+    /** A rejection quotes its request's path, which a task may have composed from purged values. */
+    void redactRejections() {
+        requests.replaceAll(
+                (_, request) -> request.getResult().getStatusDescription().isEmpty()
+                        ? request
+                        : request.toBuilder()
+                                .setResult(request.getResult().toBuilder()
+                                        .setStatusDescription("a purge has erased the reason"))
+                                .build());
+    }
+
     /** Oldest first. */
     public List<String> listUnauditedIds() {
         return List.copyOf(unauditedIds);

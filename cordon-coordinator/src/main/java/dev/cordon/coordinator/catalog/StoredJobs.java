@@ -9,6 +9,7 @@ import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.JobState;
 import dev.cordon.protocol.pool.LinkBytes;
+import dev.cordon.storage.JarPaths;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.Collection;
@@ -94,6 +95,16 @@ final class StoredJobs {
     }
 
     static List<String> listSideFilePaths(JobSpec spec) {
+        List<String> cachePaths = listCachePaths(spec);
+        return Stream.concat(
+                        cachePaths.stream(),
+                        spec.getJarPathsList().stream()
+                                .flatMap(jarPath -> JarPaths.findSourcePath(jarPath).stream())
+                                .filter(path -> !cachePaths.contains(path)))
+                .toList();
+    }
+
+    private static List<String> listCachePaths(JobSpec spec) {
         return Stream.of("mapreduce.job.cache.files", "mapreduce.job.cache.archives")
                 .flatMap(name -> Splitter.on(',')
                         .trimResults()

@@ -89,6 +89,7 @@ public final class CoordinatorMain {
                 .addLinkLog(linkLog);
         AuditCopyEndpoint.createServices(linkLog, accessLog).forEach(context::addService);
         context.addService(accessLog.createService());
+        context.addService(transport.replicateRevocations());
         StorageManager.register(context, catalog, accessLog, () -> Instant.ofEpochMilli(clock.getCatalogMillis()));
         PoolThread pool = CatalogAdapter.register(context);
         SchedulerThread scheduler = new SchedulerThread(

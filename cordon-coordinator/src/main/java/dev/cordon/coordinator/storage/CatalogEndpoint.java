@@ -11,7 +11,7 @@ import dev.cordon.coordinator.audit.AccessLog;
 import dev.cordon.coordinator.audit.ChangeAuditor;
 import dev.cordon.coordinator.catalog.Catalog;
 import dev.cordon.coordinator.catalog.CatalogFormat;
-import dev.cordon.coordinator.catalog.CatalogPaths;
+import dev.cordon.coordinator.catalog.ChangeRights;
 import dev.cordon.coordinator.raft.ReplicatedCatalog;
 import dev.cordon.protocol.TableReferences;
 import dev.cordon.protocol.catalog.BackUpRequest;
@@ -48,7 +48,6 @@ import dev.cordon.protocol.catalog.WorkerStatuses;
 import dev.cordon.protocol.cataloglog.JobRead;
 import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.files.Block;
-import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.run.Runs;
 import dev.cordon.protocol.transport.GuardedService;
@@ -124,7 +123,11 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
                     .setPath(request.getPath())
                     .setDepth(request.getRecursive() ? PathDepth.PATH_DEPTH_TREE : PathDepth.PATH_DEPTH_LISTING)
                     .build();
-            return discloseStatuses(readAfterRecording(read, state -> state.listStatus(request)));
+            List<PathStatus> statuses = readAfterRecording(read, state -> state.listStatus(request));
+            if (!request.getExportUri().isEmpty()) {
+                accessLog.recordExport(Identity.getCaller(), request.getPath(), request.getExportUri());
+            }
+            return discloseStatuses(statuses);
         });
     }
 
@@ -206,13 +209,8 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
                     .setRequiresOwnership(caller.role() != Role.ADMINISTRATOR)
                     .setAuditedRole(ChangeAuditor.getAuditedRole(caller, request))
                     .build();
-            if (caller.role() == Role.ANALYST && !isAllowedForAnalyst(change)) {
-                throw Status.PERMISSION_DENIED
-                        .withDescription(
-                                "Role analyst may not ingest, hold, release or purge files, or change settings")
-                        .asRuntimeException();
-            }
-            if ((change.hasPublish() || change.hasDeclareIngest()) && !isAllowedForAnalyst(change)) {
+            ChangeRights.validateChange(caller.role(), change);
+            if ((change.hasPublish() || change.hasDeclareIngest()) && !ChangeRights.isAllowedForAnalyst(change)) {
                 validateWorkerCatalogs();
             }
             ChangeResult result =
@@ -248,33 +246,6 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
         } catch (IllegalArgumentException e) {
             throw Status.INVALID_ARGUMENT.withDescription(e.getMessage()).asRuntimeException();
         }
-    }
-
-    /** An analyst writes only raw files, which never leave the trusted pool. */
-    private static boolean isAllowedForAnalyst(Change change) {
-        return switch (change.getChangeCase()) {
-            case PUBLISH ->
-                !change.getPublish().getStages()
-                        && change.getPublish().getWitnessedSegmentsCount() == 0
-                        && areRawFiles(change.getPublish().getFilesList());
-            case DECLARE_INGEST -> areRawFiles(change.getDeclareIngest().getFilesList());
-            case MAKE_DIRECTORY, SET_MODIFIED_TIME, SET_ATTRIBUTES, DELETE, RENAME, START_RUN, UPDATE_RUN -> true;
-            case SET_HELD,
-                    PURGE,
-                    ACKNOWLEDGE_PURGE,
-                    COMMIT_DICTIONARY_MERGE,
-                    CHANGE_DICTIONARY,
-                    WITHDRAW_BLOCKS,
-                    PUT_SETTING,
-                    CHANGE_NOT_SET -> false;
-        };
-    }
-
-    private static boolean areRawFiles(List<FileEntry> files) {
-        return files.stream()
-                .noneMatch(file -> file.hasTable()
-                        || !file.getContentHash().isEmpty()
-                        || CatalogPaths.isOverlappingDictionary(file.getPath()));
     }
 
     @Override

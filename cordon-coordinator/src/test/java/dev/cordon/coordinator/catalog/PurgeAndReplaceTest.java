@@ -26,6 +26,7 @@ import dev.cordon.protocol.run.DriverState;
 import dev.cordon.protocol.run.DriverStatus;
 import dev.cordon.protocol.run.Run;
 import dev.cordon.storage.BlobNames;
+import dev.cordon.storage.JarPaths;
 import dev.cordon.storage.RecoveryPaths;
 import io.grpc.Status;
 import java.nio.charset.StandardCharsets;
@@ -305,6 +306,61 @@ class PurgeAndReplaceTest {
                 .setJobRead(
                         JobRead.newBuilder().setJobId(jobId).setPath(readPath).setDepth(depth)));
         return jobId;
+    }
+
+    @Test
+    void purgeErasesThePathsThatTasksComposed() {
+        writeFiles("/visits", "/consents/MRN1");
+        long jobId = driver.submitJob(
+                        driver.createJob("/out", "/visits").setRunId("night").setClientId("client"))
+                .getJobReport()
+                .getId();
+        writeFiles("/.cordon/runs/night/call");
+        for (String path : List.of("/consents/MRN1", "/opt-out/MRN2")) {
+            driver.apply(LogRecord.newBuilder()
+                    .setJobRead(JobRead.newBuilder().setJobId(jobId).setPath(path)));
+        }
+        TaskAttempt attempt =
+                TaskAttempt.newBuilder().setTaskId("reduce").setNumber(1).build();
+        driver.applyChange(driver.createChange()
+                .setJobId(jobId)
+                .setAttempt(attempt)
+                .setDelete(Delete.newBuilder().setPath("/locks/MRN3")));
+        driver.applyChange(driver.createChange()
+                .setJobId(jobId)
+                .setAttempt(attempt)
+                .setPublish(Publish.newBuilder().addFiles(driver.createFile("/letters/MRN4", ""))));
+        driver.endJob(jobId, JobState.JOB_STATE_SUCCEEDED, driver.createFile("part", ""));
+        assertThat(driver.catalog.createSnapshot().toString()).contains("MRN1", "MRN2", "MRN3", "MRN4");
+
+        assertThat(List.of(purgePath("/visits"), purgePath("/consents"), purgePath("/consents")))
+                .allSatisfy(result -> assertThat(result.getDerivedOutputsList())
+                        .extracting(DerivedOutput::getOutputPath)
+                        .containsExactly("/out", "/letters", "/.cordon/runs/night"));
+        purgePath("/letters");
+
+        assertThat(driver.catalog.createSnapshot().toString()).doesNotContain("MRN");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/lib/cohort.zip, /lib/cohort.zip", "/lib/cohort.zip, /lib", "/lib, /lib/cohort.zip"})
+    void purgeErasesTheCopyOfAClassPathEntry(String sourcePath, String purgedPath) {
+        String copyPath = JarPaths.getJarPath(Hashing.sha256().hashInt(1), sourcePath);
+        String otherPath = JarPaths.getJarPath(Hashing.sha256().hashInt(1), "/library");
+        writeFiles("/visits", "/lib/cohort.zip", copyPath, otherPath);
+        String blobId = driver.getFile(copyPath, 0).getBlocks(0).getBlobId();
+        long jobId = driver.submitJob(driver.createJob("/out", "/visits").addJarPaths(copyPath))
+                .getJobReport()
+                .getId();
+        assertThat(driver.purgePath(purgedPath).getStatusDescription()).contains("running job");
+        driver.endJob(jobId, JobState.JOB_STATE_SUCCEEDED, driver.createFile("part", ""));
+
+        assertThat(purgePath(purgedPath).getDerivedOutputsList())
+                .extracting(DerivedOutput::getOutputPath)
+                .containsExactly("/out");
+
+        assertThat(driver.catalog.isOrphan(blobId)).isTrue();
+        assertThat(driver.listFilePaths()).contains(otherPath).doesNotContain(copyPath);
     }
 
     @Test

@@ -51,6 +51,9 @@ public record NodeConfig(
     /** Optional: serial numbers of revoked certificates, in hex, one on each line. */
     public static final String REVOCATION_FILE = "revoked.txt";
 
+    /** In the same format, and written by a trusted node: every revocation that it has ever known of. */
+    public static final String KNOWN_REVOCATIONS_FILE = "revoked-known.txt";
+
     /** Optional, beside a trusted worker's certificate: a serialized {@code Delegation}, whose user the holder acts as. */
     public static final String DELEGATION_FILE = "delegation";
 

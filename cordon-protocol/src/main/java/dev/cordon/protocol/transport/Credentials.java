@@ -103,6 +103,10 @@ public final class Credentials {
         return revocations.contains(peer.serialNumber());
     }
 
+    RevocationList getRevocations() {
+        return revocations;
+    }
+
     private final class RoleTrustManager extends X509ExtendedTrustManager {
         private final Set<Role> roles;
 

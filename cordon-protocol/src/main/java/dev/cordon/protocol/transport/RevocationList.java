@@ -10,11 +10,13 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
- * The serial numbers that a file has listed since this process started. A copy to the host makes the file absent,
+ * The serial numbers that a file has listed since this process started, and those that were added. A copy to the host makes the file absent,
  * partial or unreadable for a moment, which must neither readmit a certificate nor fail a call.
  */
 final class RevocationList {
@@ -47,6 +49,31 @@ final class RevocationList {
         return serialNumbers.contains(serialNumber);
     }
 
+    synchronized void addSerialNumbers(Collection<BigInteger> numbers) {
+        serialNumbers.addAll(numbers);
+    }
+
+    /** The numbers that are known so far, also while the file is unreadable. */
+    synchronized Set<BigInteger> listSerialNumbers() {
+        try {
+            readChanges();
+        } catch (IOException e) {
+            // The callers of contains get this failure.
+        }
+        return Set.copyOf(serialNumbers);
+    }
+
+    static List<BigInteger> readSerialNumbers(Path file) throws IOException {
+        try {
+            return Files.readAllLines(file).stream()
+                    .filter(line -> !line.isBlank())
+                    .map(line -> new BigInteger(line.strip(), 16))
+                    .toList();
+        } catch (NumberFormatException e) {
+            throw new IOException(file + " has a line that is no hexadecimal serial number", e);
+        }
+    }
+
     private void readChanges() throws IOException {
         try {
             // Each call reads these, and most clusters have no list, so its absence must not cost an exception.
@@ -55,16 +82,12 @@ final class RevocationList {
             if (attributes != null
                     && (attributes.size() != size
                             || !attributes.lastModifiedTime().equals(modifiedTime))) {
-                Files.readAllLines(file).stream()
-                        .filter(line -> !line.isBlank())
-                        .forEach(line -> serialNumbers.add(new BigInteger(line.strip(), 16)));
+                serialNumbers.addAll(readSerialNumbers(file));
                 size = attributes.size();
                 modifiedTime = attributes.lastModifiedTime();
             }
         } catch (NoSuchFileException e) {
             // A copy to the host has just removed the file.
-        } catch (NumberFormatException e) {
-            throw new IOException(file + " has a line that is no hexadecimal serial number", e);
         }
     }
 }

@@ -90,6 +90,7 @@ public final class Transport implements AutoCloseable {
     private final CoordinatorCaller coordinator;
     private final Incarnation incarnation;
     private Function<MethodDescriptor<?, ?>, Status> availabilityCheck = _ -> Status.OK;
+    private volatile @Nullable RevocationReplicator revocationReplicator;
 
     public Transport(NodeConfig config) throws IOException {
         this.config = config;
@@ -122,6 +123,17 @@ public final class Transport implements AutoCloseable {
 
     public CoordinatorCaller getCoordinator() {
         return coordinator;
+    }
+
+    /**
+     * Keeps a trusted node's revocations complete until this transport is closed. Call once, before its server starts.
+     * Returns the service with which a coordinator passes them on.
+     */
+    public GuardedService replicateRevocations() {
+        RevocationReplicator replicator = new RevocationReplicator(this);
+        revocationReplicator = replicator;
+        replicator.start();
+        return GuardedService.allow(replicator, Role.COORDINATOR, Role.TRUSTED_WORKER, Role.GATEWAY);
     }
 
     /**
@@ -239,6 +251,9 @@ public final class Transport implements AutoCloseable {
     /** Cancels all calls, and returns when the servers' ports are free. */
     @Override
     public void close() {
+        if (revocationReplicator instanceof RevocationReplicator replicator) {
+            replicator.close();
+        }
         servers.forEach(Server::shutdownNow);
         channels.values().forEach(channel -> channel.delegate.shutdownNow());
         try {

@@ -7,6 +7,7 @@ import dev.cordon.ingest.label.dictionary.Dictionary;
 import dev.cordon.ingest.label.dictionary.DictionaryIndex;
 import dev.cordon.ingest.label.dictionary.DictionarySegment;
 import dev.cordon.ingest.label.dictionary.DictionaryState;
+import dev.cordon.ingest.label.dictionary.ForwardingIndex;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.storage.DictionaryPaths;
 import dev.cordon.storage.StorageClient;
@@ -50,7 +51,12 @@ public final class WorkerDictionary {
     /** Read without the lock, which a load holds for long. */
     private volatile @Nullable Snapshot snapshot;
 
-    private record Snapshot(DictionaryState state, String indexHash, boolean needsUpgrade, long listingStartNanos) {}
+    private record Snapshot(
+            DictionaryState state,
+            ForwardingIndex index,
+            String indexHash,
+            boolean needsUpgrade,
+            long listingStartNanos) {}
 
     public WorkerDictionary(WorkerContext context) throws IOException {
         storage = context.getStorage();
@@ -129,11 +135,16 @@ public final class WorkerDictionary {
                     startEpoch();
                 }
                 isEpochPublished = true;
+                ForwardingIndex forwarding = new ForwardingIndex(
+                        index,
+                        released -> getSnapshot(known -> !known.index().equals(released))
+                                .index());
                 Snapshot loaded = new Snapshot(
                         new DictionaryState(
-                                allowedWords.isEmpty() ? index : new AllowedWords(index, allowedWords),
+                                allowedWords.isEmpty() ? forwarding : new AllowedWords(forwarding, allowedWords),
                                 epoch,
                                 List.copyOf(changedKeys)),
+                        forwarding,
                         DictionaryPaths.computeIndexHash(paths),
                         DictionaryPaths.needsUpgrade(paths),
                         startNanos);
@@ -216,10 +227,12 @@ public final class WorkerDictionary {
     private synchronized void dropOutdatedIndex(List<String> paths) throws IOException {
         if (!Set.copyOf(paths).containsAll(partlyIndexedPaths)) {
             snapshot = null;
+            DictionaryIndex outdated = index;
             index = new DictionaryIndex(directory);
             startEpoch();
             indexedPaths.clear();
             partlyIndexedPaths.clear();
+            outdated.releaseFiles();
         }
     }
 }

@@ -31,8 +31,15 @@ public final class WorkingDirectory {
     private static final Duration LINK_TIMEOUT = Duration.ofSeconds(20);
 
     /** What a worker, or its operator, may create in its directory while it runs. */
-    private static final Set<String> RESERVED_NAMES =
-            Set.of("cache", "dictionary", "external", "job-logs", "ready", "revoked.txt");
+    private static final Set<String> RESERVED_NAMES = Set.of(
+            "cache",
+            "dictionary",
+            "external",
+            "job-logs",
+            "ready",
+            "revoked.txt",
+            "revoked-known.txt",
+            "revoked-known.txt.tmp");
 
     private final Path directory;
     private final boolean isNodeDirectory;

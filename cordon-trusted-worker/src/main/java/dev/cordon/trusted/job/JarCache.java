@@ -49,6 +49,7 @@ public final class JarCache {
     private final SequencedMap<ClassPath, Entry> entries = new LinkedHashMap<>();
 
     private volatile Consumer<JobCode> evictionListener = _ -> {};
+    private long purgeCount;
 
     private record ClassPath(List<String> jarPaths, boolean prefersJobClasses, boolean hasUploads) {}
 
@@ -98,7 +99,10 @@ public final class JarCache {
     }
 
     private synchronized void releaseEntry(Entry released) {
-        released.userCount--;
+        if (--released.userCount == 0 && released.precedesPurge) {
+            entries.remove(released.key);
+            released.evict();
+        }
         evictIdleEntries(MAX_IDLE_ENTRIES);
     }
 
@@ -109,6 +113,15 @@ public final class JarCache {
         for (Entry entry : idle.subList(0, Math.max(0, idle.size() - keptCount))) {
             entries.remove(entry.key);
             entry.evict();
+        }
+    }
+
+    /** Any jar may be the copy of a purged file. One that is in use, as by an ended job's last task, goes with its last user. */
+    public synchronized void eraseForPurge(long currentPurgeCount) {
+        if (purgeCount != currentPurgeCount) {
+            purgeCount = currentPurgeCount;
+            entries.values().forEach(entry -> entry.precedesPurge = true);
+            evictIdleEntries(0);
         }
     }
 
@@ -163,6 +176,7 @@ public final class JarCache {
         private volatile @Nullable Path localDirectory;
         private volatile long classBytes;
         private int userCount;
+        private boolean precedesPurge;
 
         private Entry(ClassPath key) {
             this.key = key;

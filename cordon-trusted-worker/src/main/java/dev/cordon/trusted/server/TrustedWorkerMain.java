@@ -43,6 +43,7 @@ public final class TrustedWorkerMain {
 
     /** Starts a worker in this process. Closing the context also closes {@code transport}. */
     public static WorkerContext startWorker(Transport transport) throws IOException {
+        transport.replicateRevocations();
         WorkerContext context = new WorkerContext(transport);
         CordonFileSystem.install(context.getStorage(), AccessListener.NONE);
         BlobService.register(context);

@@ -97,6 +97,7 @@ public final class TaskRunner implements AutoCloseable {
         host.jobs.releaseJobs(isPurged);
         processes.stopReleasedJobs(host.jobs);
         services.logs().deleteLogs(isPurged);
+        services.jars().eraseForPurge(state.getPurgeCount());
         services.cache().eraseResults(state);
         verdicts.eraseForPurge(state);
     }
@@ -107,6 +108,7 @@ public final class TaskRunner implements AutoCloseable {
         host.jobs.releaseAll();
         processes.stopReleasedJobs(host.jobs);
         services.logs().deleteLogs(_ -> true);
+        services.jars().evictIdleEntries(0);
         services.cache().eraseHistory();
         verdicts.eraseAll();
     }

@@ -24,7 +24,7 @@ public final class DictionaryIndex implements Dictionary {
     }
 
     /**
-     * Returns the index that holds the old and new entries.
+     * Returns the index that holds the old and new entries. The file of a table that they outgrow is released.
      *
      * @param rangeCount the entries are one of this many consecutive ranges of a sorted list. The tables are sized for
      *     all of them, since one range would otherwise collide in a small part of the slots.
@@ -41,9 +41,30 @@ public final class DictionaryIndex implements Dictionary {
             shortCount += increment;
             longCount += 1 - increment;
         }
-        return new DictionaryIndex(
-                shortEntries.addEntries(Arrays.copyOf(shortOnes, shortCount), rangeCount),
-                longEntries.addEntries(Arrays.copyOf(longOnes, longCount), rangeCount));
+        FilteredEntryTable shortTable = shortEntries.addEntries(Arrays.copyOf(shortOnes, shortCount), rangeCount);
+        FilteredEntryTable longTable;
+        try {
+            longTable = longEntries.addEntries(Arrays.copyOf(longOnes, longCount), rangeCount);
+        } catch (IOException | RuntimeException | Error e) {
+            releaseIfReplaced(shortTable, shortEntries);
+            throw e;
+        }
+        DictionaryIndex extended = new DictionaryIndex(shortTable, longTable);
+        releaseIfReplaced(shortEntries, shortTable);
+        releaseIfReplaced(longEntries, longTable);
+        return extended;
+    }
+
+    private static void releaseIfReplaced(FilteredEntryTable table, FilteredEntryTable keptTable) {
+        if (!table.equals(keptTable)) {
+            table.releaseFile();
+        }
+    }
+
+    /** As {@link FilteredEntryTable#releaseFile}. */
+    public void releaseFiles() {
+        shortEntries.releaseFile();
+        longEntries.releaseFile();
     }
 
     @Override

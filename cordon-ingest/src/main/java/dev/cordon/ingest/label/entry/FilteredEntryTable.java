@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set of {@link Entries}, one for each key: an open-addressing table behind a Bloom filter on the heap. A large table is in a
@@ -30,6 +31,7 @@ public final class FilteredEntryTable {
     public final int filterShift;
 
     private final Path directory;
+    private final @Nullable Arena arena;
     private final MemorySegment slots;
     private final int slotBits;
     private final long slotMask;
@@ -39,6 +41,7 @@ public final class FilteredEntryTable {
         this(directory, MIN_SLOT_BITS);
     }
 
+    @SuppressWarnings("MustBeClosedChecker") // releaseFile closes the arena.
     private FilteredEntryTable(Path directory, int slotBits) throws IOException {
         this.directory = directory;
         this.slotBits = slotBits;
@@ -46,19 +49,25 @@ public final class FilteredEntryTable {
         filter = new long[(int) Math.min(MAX_FILTER_WORDS, (1L << slotBits) / SLOTS_PER_FILTER_WORD)];
         filterShift = Long.SIZE - Integer.numberOfTrailingZeros(filter.length);
         long slotBytes = (long) Long.BYTES << slotBits;
-        slots = slotBytes <= MAX_HEAP_SLOT_BYTES
-                ? MemorySegment.ofArray(new long[1 << slotBits])
-                : mapSlots(directory, slotBytes);
+        arena = slotBytes <= MAX_HEAP_SLOT_BYTES ? null : Arena.ofShared();
+        slots = arena == null ? MemorySegment.ofArray(new long[1 << slotBits]) : mapSlots(directory, slotBytes, arena);
+    }
+
+    /** Frees the file, if there is one. A lookup that needs it then throws {@link IllegalStateException}, also a concurrent one. */
+    public void releaseFile() {
+        if (arena != null && arena.scope().isAlive()) {
+            arena.close();
+        }
     }
 
     /** Writes every byte first, since on a full disk a store into a sparse mapping ends the process. */
-    static MemorySegment mapSlots(Path directory, long slotBytes) throws IOException {
+    static MemorySegment mapSlots(Path directory, long slotBytes, Arena arena) throws IOException {
         try (FileChannel channel = openTemporaryFile(directory)) {
             byte[] zeros = new byte[1 << 20];
             while (channel.size() < slotBytes) {
                 channel.write(ByteBuffer.wrap(zeros));
             }
-            return channel.map(FileChannel.MapMode.READ_WRITE, 0, slotBytes, Arena.ofAuto());
+            return channel.map(FileChannel.MapMode.READ_WRITE, 0, slotBytes, arena);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.cordon.ingest.label.entry;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +61,7 @@ public final class IndexMemory {
             throw new IOException("The indexes in " + directory + " hold " + mappedBytes + " bytes, and " + byteCount
                     + " more would exceed their share of the disk, " + maxBytes + " bytes");
         }
-        MemorySegment file = FilteredEntryTable.mapSlots(directory, byteCount);
+        MemorySegment file = FilteredEntryTable.mapSlots(directory, byteCount, Arena.ofAuto());
         mappedBytes += byteCount;
         fileBytes = Math.min(MAX_FILE_BYTES, 2 * fileBytes);
         return file;
