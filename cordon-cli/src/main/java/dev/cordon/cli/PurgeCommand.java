@@ -64,12 +64,21 @@ final class PurgeCommand implements Callable<Integer> {
                 hasDerivedOutputs = result.getDerivedOutputsCount() > 0;
             }
             boolean isDictionaryErased = true;
-            try {
+            ArrayNode sharingPaths = json.putArray("dictionary_kept_by");
+            try (ProgressBar bar = new ProgressBar();
+                    Ingester ingester = new Ingester(transport, null, IngestOptions.createProgress(bar))) {
+                // A file that cannot be rescanned must not keep the other purged values.
+                Ingester.erasePurgedEntries(transport);
+                for (String path : ingester.erasePurgedBases()) {
+                    sharingPaths.add(path);
+                    lines.add("Kept in the dictionary: the values of a purged version, which old versions of " + path
+                            + " may share. A purge of that path erases them.");
+                }
                 Ingester.erasePurgedEntries(transport);
             } catch (IOException e) {
                 isDictionaryErased = false;
-                lines.add("The merged dictionary still holds hashes of purged values (" + e.getMessage()
-                        + "). 'cordon purge --status' or the next ingest erases them.");
+                lines.add("The dictionary still holds hashes of purged values (" + e.getMessage()
+                        + "). 'cordon purge --status' erases them.");
             }
             json.put("dictionary_erased", isDictionaryErased);
             PurgeReceipt receipt = PurgeReceipt.collectConfirmations(transport);

@@ -6,6 +6,8 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.cordon.ingest.label.LabelSummary;
 import dev.cordon.ingest.policy.Policy;
+import dev.cordon.protocol.catalog.BaseDependents;
+import dev.cordon.protocol.catalog.ChangeDictionary;
 import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.ExistingFileRule;
 import dev.cordon.protocol.catalog.Publish;
@@ -311,6 +313,28 @@ public final class Ingester implements AutoCloseable {
                     release,
                     statePaths);
         });
+    }
+
+    /**
+     * Stores all entries of the files that have a purged content as a base, and erases that content's segments. Returns the
+     * paths whose old versions still keep such segments.
+     */
+    public List<String> erasePurgedBases() throws IOException {
+        BaseDependents dependents = catalog.listBaseDependents();
+        if (dependents.getCurrentPathsCount() > 0) {
+            upgradeDictionary();
+            List<FileEntry> files = catalog.findFiles(dependents.getCurrentPathsList(), true).values().stream()
+                    .filter(FileEntry::hasTable)
+                    .toList();
+            rebuildSegments(files);
+            catalog.changeDictionary(ChangeDictionary.newBuilder()
+                    .addAllCompleteVersions(Lists.transform(files, FileEntry::getVersion)));
+            dependents = catalog.listBaseDependents();
+            if (dependents.getCurrentPathsCount() > 0) {
+                throw new IOException(dependents.getCurrentPaths(0) + " was replaced during its rescan");
+            }
+        }
+        return dependents.getRetiredPathsList();
     }
 
     /** Completes earlier purges: has a worker subtract their segments from the merged dictionary, if it counts any. */

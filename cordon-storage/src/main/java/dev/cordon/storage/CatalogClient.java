@@ -7,6 +7,7 @@ import dev.cordon.protocol.DeflatedMessages;
 import dev.cordon.protocol.TableReferences;
 import dev.cordon.protocol.catalog.AcknowledgePurge;
 import dev.cordon.protocol.catalog.BackUpRequest;
+import dev.cordon.protocol.catalog.BaseDependents;
 import dev.cordon.protocol.catalog.CatalogServiceGrpc;
 import dev.cordon.protocol.catalog.CatalogServiceGrpc.CatalogServiceBlockingStub;
 import dev.cordon.protocol.catalog.Change;
@@ -26,6 +27,7 @@ import dev.cordon.protocol.catalog.GetJobInputsRequest;
 import dev.cordon.protocol.catalog.GetPurgeStateRequest;
 import dev.cordon.protocol.catalog.GetSettingRequest;
 import dev.cordon.protocol.catalog.GetStatusRequest;
+import dev.cordon.protocol.catalog.ListBaseDependentsRequest;
 import dev.cordon.protocol.catalog.ListRunsRequest;
 import dev.cordon.protocol.catalog.ListSanitizedIdsRequest;
 import dev.cordon.protocol.catalog.ListStatusRequest;
@@ -390,6 +392,10 @@ public final class CatalogClient {
 
     public PurgeState getPurgeState() throws IOException {
         return call(stub -> stub.getPurgeState(GetPurgeStateRequest.getDefaultInstance()));
+    }
+
+    public BaseDependents listBaseDependents() throws IOException {
+        return call(stub -> stub.listBaseDependents(ListBaseDependentsRequest.getDefaultInstance()));
     }
 
     /** Lets a purge of the files' paths find the ingest's blobs and dictionary segments before they are published. */

@@ -9,6 +9,7 @@ import dev.cordon.coordinator.SanitizedBlockListener;
 import dev.cordon.coordinator.SanitizedBlockListener.SanitizedBlock;
 import dev.cordon.coordinator.block.BlockId;
 import dev.cordon.protocol.TableReferences;
+import dev.cordon.protocol.catalog.BaseDependents;
 import dev.cordon.protocol.catalog.Change;
 import dev.cordon.protocol.catalog.ChangeResult;
 import dev.cordon.protocol.catalog.ClusterSetting;
@@ -539,6 +540,10 @@ public final class Catalog {
 
     public PurgeState getPurgeState() {
         return purges.getState();
+    }
+
+    public BaseDependents listBaseDependents() {
+        return new PurgedBases(namespace).listDependents();
     }
 
     public long getSealedPurgeCount() {

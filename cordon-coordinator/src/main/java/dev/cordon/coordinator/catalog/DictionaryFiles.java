@@ -191,6 +191,7 @@ record DictionaryFiles(Namespace namespace) {
         if (request.getRetainsFiles()) {
             retainFiles(timeMillis);
         }
+        new PurgedBases(namespace).detachVersions(request.getCompleteVersionsList(), timeMillis);
         allowedPaths.forEach(path -> replaceMarker(path, path, timeMillis, user));
         revokedPaths.forEach(path -> eraseSubtree(path, timeMillis));
         approvedPaths.forEach(path -> replaceMarker(CatalogPaths.getParent(path), path, timeMillis, user));

@@ -158,6 +158,15 @@ final class FileVersion implements PathNode {
                 .build();
     }
 
+    void removeDictionaryBases(Set<String> hashes) {
+        metadata = metadata.toBuilder()
+                .clearDictionaryBases()
+                .addAllDictionaryBases(metadata.getDictionaryBasesList().stream()
+                        .filter(hash -> !hashes.contains(hash))
+                        .toList())
+                .build();
+    }
+
     void markPolicyUnconfirmed() {
         // A lost change may have released it.
         metadata = metadata.toBuilder()

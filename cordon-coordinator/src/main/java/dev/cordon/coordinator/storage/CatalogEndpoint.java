@@ -16,6 +16,7 @@ import dev.cordon.coordinator.raft.ReplicatedCatalog;
 import dev.cordon.protocol.TableReferences;
 import dev.cordon.protocol.catalog.BackUpRequest;
 import dev.cordon.protocol.catalog.BackupChunk;
+import dev.cordon.protocol.catalog.BaseDependents;
 import dev.cordon.protocol.catalog.CatalogServiceGrpc;
 import dev.cordon.protocol.catalog.Change;
 import dev.cordon.protocol.catalog.ChangeResult;
@@ -29,6 +30,7 @@ import dev.cordon.protocol.catalog.GetJobInputsRequest;
 import dev.cordon.protocol.catalog.GetPurgeStateRequest;
 import dev.cordon.protocol.catalog.GetSettingRequest;
 import dev.cordon.protocol.catalog.GetStatusRequest;
+import dev.cordon.protocol.catalog.ListBaseDependentsRequest;
 import dev.cordon.protocol.catalog.ListRunsRequest;
 import dev.cordon.protocol.catalog.ListSanitizedIdsRequest;
 import dev.cordon.protocol.catalog.ListStatusRequest;
@@ -95,6 +97,7 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
                         Role.COORDINATOR)
                 .withMethodRoles(CatalogServiceGrpc.getListSanitizedIdsMethod(), Role.ADMINISTRATOR, Role.AUDITOR)
                 .withMethodRoles(CatalogServiceGrpc.getGetJobManifestMethod(), Role.TRUSTED_WORKER)
+                .withMethodRoles(CatalogServiceGrpc.getListBaseDependentsMethod(), Role.ADMINISTRATOR)
                 .withMethodRoles(CatalogServiceGrpc.getBackUpMethod(), Role.ADMINISTRATOR);
     }
 
@@ -338,6 +341,11 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
                         batch -> SanitizedIdBatch.newBuilder()
                                 .addAllSanitizedIds(batch)
                                 .build()));
+    }
+
+    @Override
+    public void listBaseDependents(ListBaseDependentsRequest request, StreamObserver<BaseDependents> response) {
+        sendResponse(response, () -> catalog.read(Catalog::listBaseDependents).join());
     }
 
     @Override

@@ -567,6 +567,31 @@ class DictionaryChangeTest {
     }
 
     @Test
+    void purgeOfABaseErasesOnlyTheValuesThatNoOtherVersionHolds() throws IOException {
+        ingest("/based/file", NAMES, "name,ward\nOswin Erased,a\nMarisol Kept,b\n");
+        ingest("/based/file", NAMES, "name,ward\nMarisol Kept,b\n");
+        relabel("/based/file", null);
+        ingest("/based/other", NAMES, "name,ward\nTobiah Erased,a\nYara Shared,b\n");
+        ingest("/based/other", NAMES, "name,ward\nYara Shared,b\n");
+        cluster.catalog.renamePath("/based", "/rebased", false);
+        ingest("/rebased/other", NAMES, "name,ward\nZeno Later,b\n");
+        cluster.catalog.purgePath("/based");
+
+        try (Ingester ingester = createIngester("", () -> {})) {
+            assertThat(ingester.erasePurgedBases()).containsExactly("/rebased/other");
+        }
+        Ingester.erasePurgedEntries(cluster.transport);
+
+        assertThat(isInDictionary("Oswin Erased")).isFalse();
+        assertThat(isInDictionary("Marisol Kept")).isTrue();
+        assertThat(isInDictionary("Yara Shared")).isTrue();
+        cluster.catalog.purgePath("/rebased");
+        Ingester.erasePurgedEntries(cluster.transport);
+        assertThat(isInDictionary("Tobiah Erased")).isFalse();
+        assertThat(isInDictionary("Marisol Kept")).isFalse();
+    }
+
+    @Test
     void purgeErasesTheBlobsOfAnInterruptedStream() throws Exception {
         String blobId;
         try (BlobOutputStream output = cluster.storage.createDeclaredBlobStream("/interrupted/file")) {
