@@ -24,3 +24,8 @@ Guava stays shared: it has no defaults to configure. Snappy loads a native libra
 - A declared mapper gets a copy unless its jar names Jackson's trees or `readValue`, whose rewritten calls need the engine's classes. Such mappers share those with each other and with proven ones.
 - The JDK cannot be loaded twice, and objects of Hadoop pass between a job and the engine. A change of their state that the guards miss still reaches other jobs; `method-handle-changes-other-job` shows it.
   Only a process for each unproven job would close that, and a worker runs at most eight. A guard on method handles was not tried; reflection on a private map would still evade it.
+
+## Cost
+
+A worker loads and compiles a library once more for each jar and concurrent task, and runs its initializers for each task. The reference loads it for each task.
+The warehouse's `informatics_latest_a1c`, which reads JSON with Jackson inside, took 7.8 CPU-seconds on cold workers against 5.5 on bbf7751b, in [one run each](own-reader-decides.md#cost) that includes other changes.
