@@ -7,6 +7,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 
 - [Matching rules, malformed records and later labels](matching-rules.md)
 - [Labels without a parser for each notation](labels-without-parsers.md)
+- [Matching numbers, dates and names by value](matching-by-value.md)
 - [Withheld shares under the third matching rules](labeled-shares.md)
 - [Second headers, domains and null markers](column-domains.md)
 - [The dictionary's size](dictionary-scale.md)
