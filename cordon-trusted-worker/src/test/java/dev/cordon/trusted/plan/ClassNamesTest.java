@@ -88,7 +88,7 @@ class ClassNamesTest {
                     @Override
                     protected void map(LongWritable offset, Text line, Context context) {
                         Runnable lambda = () -> {};
-                        context.getCounter("report", org.apache.commons.lang3.ClassUtils.getPackageName(lambda, "")).increment(1);
+                        context.getCounter("report", org.apache.commons.lang3.ClassUtils.getPackageName(lambda, "").toUpperCase()).increment(1);
                     }
                 }
                 """);
@@ -97,7 +97,7 @@ class ClassNamesTest {
                 .declareLibraries()
                 .plan();
 
-        assertThat(job.mapOutside(plan, 0)).isEqualTo(new SourceJob.Outcome(0, Map.of("org.example.ward", ROW_COUNT)));
+        assertThat(job.mapOutside(plan, 0)).isEqualTo(new SourceJob.Outcome(0, Map.of("ORG.EXAMPLE.WARD", ROW_COUNT)));
     }
 
     @Test
