@@ -44,3 +44,6 @@ own defects. It separates any two groups whose reported voters give each a major
 
 On bbf7751b, with only the partition hook added, seeds 1, 2 and 4 of the first four found a member with outdated voters, within 4, 4 and 7 rounds. The first version of
 the test looked for the two groups too early to exploit that. Once it waited for equal logs, seed 2 showed two leaders that both acknowledged writes, so that is the default seed.
+
+A tester's history checker then ran three times for 270 s, with five, three and five deployed coordinators and 39 faults in all. It found no violation, and no incarnation began.
+The machine was overloaded, so each run completed only 22 to 28 jobs, and some clients made no progress for one to three minutes.
