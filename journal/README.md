@@ -130,6 +130,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [The warehouse night](warehouse-night.md)
 - [First contact with new jobs](first-contact.md)
 - [The wide night on 7 + 90 and 70 + 900 machines](full-size-run.md)
+- [Where the time goes on 70 + 422 machines](full-size-table.md)
 - [The figures of the first release](first-release-figures.md)
 - [Measurements against the third release](third-release-figures.md), with the figures of the second
 - [Cost of the fixes](cost-of-fixes.md)

@@ -7,3 +7,4 @@
 - **Test:** `HeaderEvidenceTest.refusesRenamedHeaderAfterEmptyExportOrPlaceholders`, seen to fail without the fix.
 - **Cost:** A valid file is refused if its first record has a word in every column of numbers, and no value that the next 20 repeat. `DomainTest` had such a file, which now needs `single_header`.
 - **Not covered:** An earlier export of words alone, whose records are the same bytes as a header.
+- **A regression of the fix:** It refused a small public lookup table whose first record had only words, which `SetupInputsTest` showed. The rule for a first record now applies only if the columns differ in class.

@@ -321,6 +321,12 @@ class HeaderEvidenceTest {
         }
     }
 
+    @Test
+    void acceptsFirstRecordOfWordsIfAllColumnsHaveOneClass() throws IOException {
+        assertThat(sanitize("{format: csv, default: public}", "ward,title\nER,Emergency\nBURN,Burns\nM12345,x\n"))
+                .hasSize(3);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 2, 5, 40})
     void refusesRenamedHeaderAfterEmptyExportOrPlaceholders(int placeholderCount) throws IOException {

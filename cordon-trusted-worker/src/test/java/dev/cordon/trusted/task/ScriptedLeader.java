@@ -8,9 +8,11 @@ import dev.cordon.protocol.transport.Identity;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 
 /** A coordinator whose commands a test sends one by one. */
 final class ScriptedLeader extends TaskServiceGrpc.TaskServiceImplBase {
@@ -19,7 +21,12 @@ final class ScriptedLeader extends TaskServiceGrpc.TaskServiceImplBase {
     /** Waits for the worker's next session. */
     Session acceptSession(String workerId) throws InterruptedException {
         Session session = getQueue(workerId).take();
-        session.hello = session.events.take().getHello();
+        WorkerEvent event;
+        while ((event = session.events.poll(100, TimeUnit.MILLISECONDS)) == null) {
+            // A session may end before its hello, and the worker then opens another.
+            session = Objects.requireNonNullElse(getQueue(workerId).poll(), session);
+        }
+        session.hello = event.getHello();
         return session;
     }
 

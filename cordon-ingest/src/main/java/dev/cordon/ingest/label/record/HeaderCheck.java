@@ -140,7 +140,7 @@ public final class HeaderCheck {
      */
     private boolean isOutsideDomains(RecordParser line, boolean hasName, boolean mayBeFragment) {
         // After an empty export, only the later records can show that the line is none of them.
-        boolean isFirstRecord = getDomains(line, false).isEmpty();
+        boolean isFirstRecord = getDomains(line, false).isEmpty() && dependsOnColumnOrder();
         RecordDomains sample = getDomains(line, hasName || isFirstRecord);
         if (!hasName && !sample.hasClosedDomain() && !hasStructuredField(line)) {
             return false;
@@ -181,6 +181,13 @@ public final class HeaderCheck {
                 (isOutside && records.context() != null && !endsFile(line, later)) || hasMovedFields(later, sample);
         };
         return isHeader && !isTitle(line);
+    }
+
+    /** Whether records with their fields in another order could let a withheld one leave. */
+    private boolean dependsOnColumnOrder() {
+        return IntStream.range(1, schema.getColumnCount())
+                .anyMatch(index -> schema.getColumn(index).columnClass()
+                        != schema.getColumn(0).columnClass());
     }
 
     private static boolean hasMovedFields(Iterable<RecordParser> later, RecordDomains sample) {
