@@ -12,7 +12,7 @@ process-wide state than any list.
 | Option | Outcome |
 |---|---|
 | Patch each hole | Rejected: a list of what is unsafe fails open. |
-| A process for every driver | Built. It is the same code without the proof. |
+| A process for every driver | Built, and measured below. It is the same code without the proof. |
 | A process, unless a proof shows that the driver uses only what is safe to share | Kept. |
 | Start shared, and move to a process at the first unsafe call | Rejected: by then the driver may have had an effect, and cannot be called again. |
 | A thin process, whose file system and job calls all go to the command | Rejected: Hadoop's submitter runs the job's input format, and the session tells its calls from the driver's by their stack. |
@@ -44,3 +44,22 @@ Deleted: `ProcessStateLock`, `DriverThreads`, the lock checks in each method, `O
 | Warehouse, revenue and pharmacy jars | 4 of 25; the others use Avro, Parquet, ORC or Joda in `main` | 1 |
 
 The 44 proofs of the wide night took 0.3 s in a cold JVM.
+
+## Measurements
+
+The wide night's 180 drivers on 100 rows, with AOT caches. The client, two small clusters and other tests shared 4 cores, at a load average of 180 to 410
+on the 32-core machine, so only CPU time and memory compare well. The releases alternated. Times are from the start of `bin/cordon` to the coordinator's
+submission timestamp. The last of the 182 jobs are second stages, which wait for the cluster. An argument with a URI gave every driver a process.
+
+| Design | 171st submission | Last submission | CPU time of the command and its processes | Peak PSS |
+|---|---|---|---|---|
+| bbf7751b: one JVM | 21.6, 16.2, 11.9 s | 63.5, 42.5, 29.4 s | 23.5, 20.6, 20.3 s | 399, 392, 427 MB |
+| A process unless proven | 24.9, 12.0, 14.5 s | 73.6, 29.5, 19.2 s | 21.7, 20.6, 20.5 s | 399, 416, 439 MB |
+| A process for every driver, one run | 789 s | 823 s | 777 s | 1,268 MB in 9 processes |
+
+A process costs 4.2 s of CPU time on that loaded machine, and 110 to 210 MB. The last row's jobs ended as fast as its drivers started. On a real night all 180 would wait
+at once, in about 27 GB, and their jobs would not arrive together. The warehouse night, most of whose drivers now get a process, was not timed.
+
+Hundreds of unproven drivers that wait for each other need that memory, and wait for it with a message. Only proven ones fit any client.
+
+The new tests were run only with the fixes. The testers saw their scripts fail without them.

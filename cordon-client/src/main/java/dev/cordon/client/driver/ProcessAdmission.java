@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
  */
 final class ProcessAdmission {
     /** The private memory of a process whose driver waits for a job. */
-    static final long PROCESS_BYTES = 128L << 20;
+    static final long PROCESS_BYTES = 192L << 20;
 
     private static final long MAX_RESERVED_BYTES = 2L << 30;
     private static final long MEMORY_POLL_MILLIS = 500;

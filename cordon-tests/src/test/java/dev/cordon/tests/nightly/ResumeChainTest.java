@@ -123,7 +123,9 @@ class ResumeChainTest extends ResumeFixture {
             List<String> states = listStates(runId);
 
             // A statement that reads rows is refused although it has succeeded, and a plain load is skipped.
-            assertThat(listRefusedNames(cordon.run("batch", "--resume", runId, "--skip=late0", manifest)))
+            CommandResult first = cordon.run("batch", "--resume", runId, "--skip=late0", manifest);
+            assertThat(listRefusedNames(first))
+                    .as(first.errors())
                     .containsExactlyInAnyOrder("unchanged1", "corrected0", "reloaded0", "inserted0", "late1");
             assertThat(listStates(runId)).isEqualTo(states);
             assertThat(countRows(urlFormat.formatted("corrected"), "staging")).isEqualTo(1);
