@@ -34,6 +34,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [An unknown call is a filter](unknown-calls.md)
 - [Labeled names, filters and bound objects](aliases-and-conditions.md)
 - [Column names that are words of labeled text](listed-column-names.md)
+- [Removing the code check's unproven exemptions](unproven-exemptions.md)
 - [Lookup tables leave as sanitized text](lookup-tables.md)
 - [Fields that were added toward the untrusted pool after bfbe6e28](new-bytes-toward-the-pool.md)
 

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.TypeInsnNode;
@@ -44,8 +45,41 @@ record ColumnSelection(InputFlow.Schema schema) {
         return element;
     }
 
+    /** Returns {@code derived}, the result of a library call, with the markers of the columns that the call selects. */
+    static Set<Origin> markColumns(
+            Operation operation, Handle method, List<Set<Origin>> flattened, Set<Origin> first, Set<Origin> derived) {
+        String owner = method.getOwner();
+        String name = method.getName();
+        List<Set<Origin>> arguments = flattened.subList(1, flattened.size());
+        Set<Origin> result = derived;
+        if ((first.contains(Marker.MULTI_COLUMN) && shiftsElements(operation, owner, name, arguments))
+                || (result.contains(Marker.MULTI_COLUMN) && omitsEmptyFields(owner, name))) {
+            result.add(Marker.ROW_SELECTED);
+        }
+        if (CallKind.selectsElement(name, arguments.size())) {
+            // An element may be a container itself.
+            result = applySelector(
+                    operation, markElement(result), arguments.isEmpty() ? Set.of() : arguments.getFirst());
+            result.add(Marker.ELEMENT);
+        } else if (Patterns.matches(name, "next(Token|Element)?|group") && !operation.isInLoop()) {
+            // The earlier calls on a cursor decide its position, and a row may make more of them.
+            if (result.contains(Marker.MULTI_COLUMN)
+                    && (!name.equals("group")
+                            || Origins.selectDependences(arguments).contains(Marker.ROW_DEPENDENT))) {
+                result.add(Marker.ROW_SELECTED);
+            }
+            result.remove(Marker.MULTI_COLUMN);
+            result.add(Marker.ELEMENT);
+        } else if (name.equals("next") && result.contains(Marker.MULTI_COLUMN)) {
+            result.add(Marker.ITERATED);
+        } else if (CallKind.collectsElements(owner, name, flattened.size())) {
+            result = new HashSet<>(markElement(result));
+        }
+        return result;
+    }
+
     /** Whether the row decides at which index the result of a call has an element of its first operand. */
-    static boolean shiftsElements(Operation operation, String owner, String name, List<Set<Origin>> arguments) {
+    private static boolean shiftsElements(Operation operation, String owner, String name, List<Set<Origin>> arguments) {
         if (Patterns.matches(name, "copyOfRange|subList|skip")) {
             return !arguments.isEmpty()
                     && (arguments.getFirst().contains(Marker.ROW_DEPENDENT)
@@ -55,6 +89,16 @@ record ColumnSelection(InputFlow.Schema schema) {
                         && Patterns.matches(name, "filter|sorted|distinct|dropWhile|flatMap"))
                 || (owner.endsWith("/ArrayUtils") && Patterns.matches(name, "remove.*|insert|addFirst"))
                 || (owner.endsWith("Set") && Patterns.matches(name, "toArray|stream"));
+    }
+
+    /** Whether a call splits a text and drops its empty pieces, so that an empty field shifts the later ones. */
+    private static boolean omitsEmptyFields(String owner, String name) {
+        return owner.endsWith("/StringUtils")
+                && Patterns.matches(name, "split(ByWholeSeparator)?|get(Trimmed)?String(s|Collection)");
+    }
+
+    static boolean parsesNumber(Handle method) {
+        return HarmlessCalls.isNumber(method.getOwner()) && method.getDesc().startsWith("(Ljava/lang/String;");
     }
 
     /** Whether a call may put another column at an index of its first operand. */

@@ -156,6 +156,12 @@ final class HarmlessCalls {
         return owner.matches(join("java/(lang/String.*|util/regex/.*)", CSV_FORMAT));
     }
 
+    /** Whether the call puts its operands side by side in one text. */
+    static boolean concatenates(String owner, String name) {
+        return (Patterns.matches(owner, BUILDER) && Patterns.matches(name, "<init>|append|insert|add"))
+                || (Patterns.matches(owner, STRING) && Patterns.matches(name, "concat|format|formatted|join"));
+    }
+
     static boolean isNumber(String owner) {
         return owner.matches(NUMBER);
     }

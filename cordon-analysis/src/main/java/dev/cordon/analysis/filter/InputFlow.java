@@ -68,6 +68,11 @@ public final class InputFlow implements Opcodes {
         /** Whether splitting a line at {@code regex} gives its fields. */
         boolean isDelimiter(String regex);
 
+        /** Whether the job has reducers, so that the emitted keys are compared with each other. */
+        default boolean shufflesKeys() {
+            return true;
+        }
+
         /** Whether the mapper's key may hold the record. */
         default boolean mayHaveRecordInKey() {
             return false;
@@ -96,6 +101,7 @@ public final class InputFlow implements Opcodes {
      * @param isNumeric whether they are compared as numbers
      * @param isOrdering whether only their order is tested
      * @param isSensitive whether the part may come from a column that is known to be sensitive
+     * @param isParsed whether the part may be a number that is parsed from such a column
      * @param isProbed whether a run has shown the field that this operand meets here
      */
     public record Operand(
@@ -105,6 +111,7 @@ public final class InputFlow implements Opcodes {
             boolean isNumeric,
             boolean isOrdering,
             boolean isSensitive,
+            boolean isParsed,
             boolean isProbed)
             implements Serializable {}
 
@@ -272,6 +279,7 @@ public final class InputFlow implements Opcodes {
         }
         if (opcode >= IASTORE && opcode <= SASTORE) {
             graph.addIndexes(values.getFirst(), values.get(1));
+            outputs.addElements(values.getFirst(), operation, List.of(values.getLast()));
         }
         if ((opcode >= IALOAD && opcode <= SALOAD) || (opcode >= IASTORE && opcode <= SASTORE)) {
             // An array that a field indexes is a set of numbers.
@@ -371,6 +379,7 @@ public final class InputFlow implements Opcodes {
             collector.addOperands(operation, parts.stream().map(graph::flatten).toList(), CallKind.UNKNOWN, false);
             return Set.of(Marker.COMPUTED);
         }
+        outputs.addConcatenation(operation, parts);
         return removeObjects(derive(parts.stream().map(graph::flatten).toList()));
     }
 
@@ -487,7 +496,18 @@ public final class InputFlow implements Opcodes {
         boolean mapsElements = Patterns.matches(name, "(flatM|m)ap(To\\w+)?")
                 && values.getLast().stream().anyMatch(Origins::isLambda);
         Set<Origin> first = mapsElements ? selectInput(flattened.getFirst()) : flattened.getFirst();
+        if (HarmlessCalls.concatenates(owner, name)) {
+            outputs.addConcatenation(operation, values);
+        }
         boolean collectsElements = CallKind.collectsElements(owner, name, values.size());
+        if (collectsElements && kind == CallKind.COMBINATION) {
+            outputs.addElements(Set.of(new Allocation(operation.instruction())), operation, flattened);
+        }
+        if (name.equals("<init>")
+                && ColumnSelection.parsesNumber(method)
+                && flattened.get(1).contains(Marker.SENSITIVE)) {
+            graph.addContent(values.getFirst(), Set.of(Marker.PARSED));
+        }
         List<Set<Origin>> sources = new ArrayList<>(List.of(first, returned));
         List<Set<Origin>> arguments = flattened.subList(1, flattened.size());
         switch (kind) {
@@ -573,27 +593,7 @@ public final class InputFlow implements Opcodes {
                                         origin -> !Origins.isLambda(origin) || CallKind.returnsFunction(method))));
             }
         }
-        Set<Origin> result = derive(sources);
-        if (first.contains(Marker.MULTI_COLUMN) && ColumnSelection.shiftsElements(operation, owner, name, arguments)) {
-            result.add(Marker.ROW_SELECTED);
-        }
-        if (CallKind.selectsElement(name, arguments.size())) {
-            // An element may be a container itself.
-            result = ColumnSelection.applySelector(
-                    operation, markElement(result), arguments.isEmpty() ? Set.of() : arguments.getFirst());
-            result.add(Marker.ELEMENT);
-        } else if (Patterns.matches(name, "next(Token)?|group") && !operation.isInLoop()) {
-            if (result.contains(Marker.MULTI_COLUMN)
-                    && selectDependences(arguments).contains(Marker.ROW_DEPENDENT)) {
-                result.add(Marker.ROW_SELECTED);
-            }
-            result.remove(Marker.MULTI_COLUMN);
-            result.add(Marker.ELEMENT);
-        } else if (name.equals("next") && result.contains(Marker.MULTI_COLUMN)) {
-            result.add(Marker.ITERATED);
-        } else if (collectsElements) {
-            result = new HashSet<>(markElement(result));
-        }
+        Set<Origin> result = ColumnSelection.markColumns(operation, method, flattened, first, derive(sources));
         if (kind == CallKind.LOOKUP && !arguments.isEmpty()) {
             result = new HashSet<>(Origins.addSelector(result, arguments.getFirst()));
         }
@@ -601,6 +601,9 @@ public final class InputFlow implements Opcodes {
             // These keep a line a line, and an index an index.
             result = new HashSet<>(flattened.getFirst());
             result.addAll(returned);
+        }
+        if (result.contains(Marker.SENSITIVE) && ColumnSelection.parsesNumber(method)) {
+            result.add(Marker.PARSED);
         }
         if (!returnsObject(method)) {
             return removeObjects(result);

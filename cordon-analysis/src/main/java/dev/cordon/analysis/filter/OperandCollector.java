@@ -99,6 +99,7 @@ final class OperandCollector {
                                     isNumeric,
                                     kind == CallKind.ORDERING,
                                     isSensitive,
+                                    others.stream().anyMatch(value -> value.contains(Marker.PARSED)),
                                     isShown));
                 }
             }

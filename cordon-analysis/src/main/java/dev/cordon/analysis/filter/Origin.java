@@ -15,6 +15,8 @@ public sealed interface Origin extends Serializable {
         UNRESOLVED,
         /** Beside {@link #UNRESOLVED}: the part may be a column that is known to be sensitive. */
         SENSITIVE,
+        /** Beside {@link #SENSITIVE}: the value is derived from the number that the column spells, and not from a character. */
+        PARSED,
         /** Beside a part of the record: it has passed an instruction that the probe did not run. */
         UNPROBED,
         /** Beside {@link #UNRESOLVED}: no selector that is equal in all rows has narrowed the part to one column. */
@@ -43,8 +45,8 @@ public sealed interface Origin extends Serializable {
     /** The value of a setting. {@code name} is null if the code computes it. */
     record Setting(@Nullable String name, boolean isNumber) implements Origin {}
 
-    /** The names of the settings that start with {@code prefix}. {@code hasDefault} if a read gives a value for any name. */
-    record SettingNames(String prefix, boolean hasDefault) implements Origin {}
+    /** The names of the settings that start with {@code prefix}. */
+    record SettingNames(String prefix) implements Origin {}
 
     /** An object that {@code instruction} creates or returns. */
     record Allocation(AbstractInsnNode instruction) implements Origin {}

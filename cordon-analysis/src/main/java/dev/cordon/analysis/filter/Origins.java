@@ -74,7 +74,7 @@ final class Origins {
             if (readsFamily) {
                 String prefix = name == null || method.getName().equals("getValByRegex") ? "" : name;
                 result.add(new Origin.Setting(prefix + "\u0001", false));
-                result.add(new Origin.SettingNames(prefix, false));
+                result.add(new Origin.SettingNames(prefix));
             } else {
                 result.add(new Origin.Setting(name, isNumber));
             }

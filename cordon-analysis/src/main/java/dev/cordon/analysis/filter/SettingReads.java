@@ -22,11 +22,10 @@ record SettingReads(OriginGraph graph, OperandCollector collector) {
         result.addAll(Origins.listSettings(method, names));
         // Such a read tests whether the field is among the names of a family of settings.
         if (!selectInput(names).isEmpty()) {
-            boolean hasDefault = values.size() > 2 && !method.getName().equals("getBoolean");
             Set<Origin> families = new HashSet<>();
             for (Origin origin : names) {
                 if (unwrap(origin) instanceof Constant(String recipe)) {
-                    families.add(new Origin.SettingNames(recipe.replaceAll("(?s)\u0001.*", ""), hasDefault));
+                    families.add(new Origin.SettingNames(recipe.replaceAll("(?s)\u0001.*", "")));
                 }
             }
             collector.addOperands(operation, List.of(selectInput(names), families), CallKind.LOOKUP, false);

@@ -3,7 +3,6 @@ package dev.cordon.ingest.label;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.cordon.ingest.label.dictionary.EntrySet;
-import dev.cordon.ingest.label.dictionary.ListedColumns;
 import dev.cordon.ingest.label.dictionary.ValueMatcher;
 import dev.cordon.ingest.label.entry.Entries;
 import dev.cordon.ingest.label.record.ColumnShapes;
@@ -87,7 +86,6 @@ final class BatchValues {
             addEnclosedRecord(labels.record);
             addEnvelopedRecords(labels.record);
         }
-        ListedColumns.listEntries(schema, entryConsumer);
         propertyNames.listEntries(entryConsumer);
         frequentWords.listEntries(records, entryConsumer);
     }

@@ -95,7 +95,7 @@ public final class AnalyzingPlanner implements JobPlanner {
         List<MapperInputs> ownMapper = List.of(new MapperInputs(wiring, inputs));
         boolean hasDelegates = wiring.usesMultipleInputs();
         List<String> mapperNames = listMapperNames(configuration);
-        ApprovedCode approved = ApprovedCode.match(code, files.listApprovals(), mapperNames);
+        ApprovedCode approved = matchApprovals(code, configuration);
         JobCode provenCode = approved.isUsedBy(mapperNames) ? code.markApproved() : code;
         CodeCheck codeCheck = new CodeCheck(provenance, () -> dictionaries.loadDictionary(receivedNanos), approved);
         if (MapperChain.isUsedBy(wiring)) {
@@ -151,6 +151,12 @@ public final class AnalyzingPlanner implements JobPlanner {
         return planProven(request, request.spec(), code, refusal.isEmpty() ? mappers : List.of(), ownMapper, refusal);
     }
 
+    private ApprovedCode matchApprovals(JobCode code, JobConf configuration) throws IOException {
+        List<String> stageNames = new ArrayList<>(listMapperNames(configuration));
+        stageNames.add(new JobWiring(configuration).getReducer());
+        return ApprovedCode.match(code, files.listApprovals(), stageNames);
+    }
+
     private static List<String> listMapperNames(JobConf configuration) {
         JobWiring wiring = new JobWiring(configuration);
         return Stream.of(List.of(wiring.getMapper()), wiring.listLineMappers(), MapperChain.listStageNames(wiring))
@@ -165,7 +171,7 @@ public final class AnalyzingPlanner implements JobPlanner {
             return plan;
         }
         List<String> mapperNames = listMapperNames(configuration);
-        ApprovedCode approved = ApprovedCode.match(code, files.listApprovals(), mapperNames);
+        ApprovedCode approved = matchApprovals(code, configuration);
         Set<String> unapproved = new TreeSet<>(plan.getExplanation().getUnapprovedCodeList());
         unapproved.addAll(approved.listUnapprovedPackages(mapperNames));
         return plan.toBuilder()
@@ -564,7 +570,6 @@ public final class AnalyzingPlanner implements JobPlanner {
                     !delegates.isEmpty(),
                     mapperCode,
                     getAnalyses(mapperCode).analyzer().getHierarchy(),
-                    analyzer.getHierarchy(),
                     codeCheck,
                     probe,
                     files,

@@ -9,6 +9,8 @@ import com.google.common.io.ByteStreams;
 import dev.cordon.analysis.Artifacts;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.zip.ZipException;
 import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hash its SHA-256
  * @param entryHashes for a jar, the SHA-256 of each version of each entry, by the entry's name
+ * @param organizations for a jar, the {@linkplain ApprovedCode#getOrganization organizations} of its classes
  */
-public record Approval(String hash, SetMultimap<String, HashCode> entryHashes) {
+public record Approval(String hash, SetMultimap<String, HashCode> entryHashes, Set<String> organizations) {
     public static Approval read(InputStream content) throws IOException {
         HashingInputStream input = new HashingInputStream(Hashing.sha256(), content);
         ImmutableSetMultimap.Builder<String, HashCode> entries = ImmutableSetMultimap.builder();
@@ -33,7 +36,14 @@ public record Approval(String hash, SetMultimap<String, HashCode> entryHashes) {
             // A model may only start like a zip file. It is still approved as a whole.
         }
         ByteStreams.exhaust(input);
-        return new Approval(input.hash().toString(), entries.build());
+        SetMultimap<String, HashCode> entryHashes = entries.build();
+        return new Approval(
+                input.hash().toString(),
+                entryHashes,
+                entryHashes.keySet().stream()
+                        .filter(name -> name.endsWith(Artifacts.CLASS_SUFFIX) && !name.equals("module-info.class"))
+                        .map(ApprovedCode::getOrganization)
+                        .collect(Collectors.toUnmodifiableSet()));
     }
 
     /** The name must match too, since it leaves with the content. */

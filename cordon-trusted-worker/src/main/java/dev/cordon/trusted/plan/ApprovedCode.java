@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -63,11 +64,18 @@ final class ApprovedCode {
         }
     }
 
-    /** A jar that holds one of the mappers is the job's own code, which no approval exempts. */
-    static ApprovedCode match(JobCode code, List<Approval> approvals, List<String> mapperNames) {
+    /**
+     * Ignores the approvals of the job's own code: each jar that holds a class of the organization of one of {@code stageNames}, the
+     * mappers and the reducer. Only names count, so another build of the job or another job of its team is such a jar too.
+     */
+    static ApprovedCode match(JobCode code, List<Approval> approvals, List<String> stageNames) {
+        Set<String> organizations = stageNames.stream()
+                .map(name -> name.replace('.', '/'))
+                .filter(name -> code.findClassFile(name) != null && !name.startsWith("org/apache/hadoop/"))
+                .map(ApprovedCode::getOrganization)
+                .collect(Collectors.toSet());
         List<Approval> thirdParty = approvals.stream()
-                .filter(approval ->
-                        mapperNames.stream().noneMatch(name -> containsClass(approval, code, name.replace('.', '/'))))
+                .filter(approval -> Collections.disjoint(approval.organizations(), organizations))
                 .toList();
         return MATCHES.get(Map.entry(code, thirdParty), _ -> new ApprovedCode(code, thirdParty));
     }
@@ -169,13 +177,13 @@ final class ApprovedCode {
         Set<String> seen =
                 mapperNames.stream().map(name -> name.replace('.', '/')).collect(Collectors.toSet());
         Set<String> organizations =
-                seen.stream().map(name -> getPackage(name, ORGANIZATION_DEPTH)).collect(Collectors.toSet());
+                seen.stream().map(ApprovedCode::getOrganization).collect(Collectors.toSet());
         Set<String> libraries = new TreeSet<>();
         for (Deque<String> pending = new ArrayDeque<>(seen); !pending.isEmpty(); ) {
             byte[] classFile = code.findClassFile(pending.remove());
             for (String name : classFile == null ? List.<String>of() : ConstantPool.listStrings(classFile)) {
                 if (code.findClassFile(name) != null && seen.add(name) && LibraryCode.isDeclarable(name)) {
-                    boolean isOwn = organizations.contains(getPackage(name, ORGANIZATION_DEPTH)) && !isApproved(name);
+                    boolean isOwn = organizations.contains(getOrganization(name)) && !isApproved(name);
                     (isOwn ? pending : libraries).add(name);
                 }
             }
@@ -186,6 +194,11 @@ final class ApprovedCode {
     static String describePackage(String className) {
         return "the jar of the package "
                 + getPackage(className, NAMED_PACKAGE_DEPTH + (className.startsWith("org/apache/commons/") ? 1 : 0));
+    }
+
+    /** The start of the package of the class with the internal name {@code className}, such as {@code org.example}. */
+    static String getOrganization(String className) {
+        return getPackage(className, ORGANIZATION_DEPTH);
     }
 
     private static String getPackage(String className, int maxDepth) {

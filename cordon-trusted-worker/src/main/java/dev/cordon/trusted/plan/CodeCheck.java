@@ -118,9 +118,8 @@ final class CodeCheck {
      *
      * @param operands those that stay inside, whatever the dictionary holds, each with its filter
      * @param testedTexts those that are parsed, or compared with anything
-     * @param releasedValues those that may leave whatever the dictionary holds, if they meet only public fields
      */
-    record Filters(Map<String, PlacementReason> operands, Set<String> testedTexts, ReleasedValues releasedValues) {}
+    record Filters(Map<String, PlacementReason> operands, Set<String> testedTexts) {}
 
     /** {@code plan} has the untrusted code, unless one of the {@code matches} keeps the job inside. */
     record Result(JobPlan plan, List<LabeledConstant> matches) {}
@@ -162,7 +161,7 @@ final class CodeCheck {
                 hierarchy,
                 classes,
                 readsSettingsInLibrary(hierarchy, mapper) ? Map.of() : settings,
-                text -> findUnreleasedWords(dictionary, filters, text, settings.containsValue(text)),
+                text -> findWords(dictionary, filters, text, settings.containsValue(text)),
                 approved::isApproved,
                 exposedNames,
                 mapper.classReads());
@@ -259,7 +258,6 @@ final class CodeCheck {
             }
         }
         Set<String> sanitizedIds = new TreeSet<>(stage.tableSanitizedIds());
-        sanitizedIds.addAll(stage.filters().releasedValues().getUsedSanitizedIds());
         sanitizedIds.addAll(classPath.listSourceSanitizedIds());
         Set<String> approvedHashes = new TreeSet<>(Sets.union(classPath.getUsedHashes(), stage.approvedTableHashes()));
         approved.listMatchedHashes().forEach(approvedHashes::add);
@@ -332,7 +330,7 @@ final class CodeCheck {
             }
             Optional<String> alias = redactor.findSettingAlias(name, value);
             matches.add(new LabeledConstant(
-                    findUnreleasedWords(dictionary, stage.filters(), value, true),
+                    findWords(dictionary, stage.filters(), value, true),
                     position,
                     alias.isEmpty(),
                     alias.isEmpty() ? "" : value));
@@ -345,25 +343,21 @@ final class CodeCheck {
         return settings;
     }
 
-    /** For a constant or a setting's value. Unlike those of a name or of a reader's predicate, all its uses are known. */
-    private static List<String> findUnreleasedWords(
-            Dictionary dictionary, Filters filters, String text, boolean isSetting) {
-        List<String> words = findWords(dictionary, filters, text, isSetting);
-        return !words.isEmpty()
-                        && words.stream().noneMatch(filters.operands()::containsKey)
-                        && !DIRECTIVE.matcher(text).find()
-                        && filters.releasedValues().exemptsText(text)
-                ? List.of()
-                : words;
-    }
-
     /** Searches {@code text} as it is, and as a format string or a regular expression spells it. */
     private static List<String> findWords(Dictionary dictionary, Filters filters, String text, boolean isSetting) {
         List<String> words = findPlainWords(dictionary, filters, text, isSetting);
-        String spelled = DIRECTIVE.matcher(text).replaceAll(" ");
-        return words.isEmpty() && !spelled.equals(text)
-                ? findPlainWords(dictionary, filters, spelled, isSetting)
-                : words;
+        if (!words.isEmpty()) {
+            return words;
+        }
+        Set<String> spellings = PatternSpellings.listSpellings(text);
+        if (spellings == null) {
+            return List.of(text);
+        }
+        return Stream.concat(Stream.of(DIRECTIVE.matcher(text).replaceAll(" ")), spellings.stream())
+                .filter(spelling -> !spelling.equals(text))
+                .flatMap(spelling -> findPlainWords(dictionary, filters, spelling, isSetting).stream())
+                .distinct()
+                .toList();
     }
 
     private static List<String> findPlainWords(Dictionary dictionary, Filters filters, String text, boolean isSetting) {

@@ -128,15 +128,19 @@ final class FilterCheck {
                 .subList(columnIndex, table.getColumnsCount())
                 .forEach(column -> header.append(column.getName()));
         String letters = normalize(text);
+        String name = table.getColumns(columnIndex).getName();
+        // A test for the header may abbreviate the first name. A part of another name, such as hiv of hiv_status, is an
+        // operand.
+        int minPrefixLength =
+                columnIndex == 0 ? MIN_HEADER_PREFIX_LENGTH : normalize(name).length();
         return isMissingValueMarker(text)
-                || letters.equals(normalize(table.getColumns(columnIndex).getName()))
-                || (text.length() >= MIN_HEADER_PREFIX_LENGTH
-                        && table.getColumns(columnIndex).getName().endsWith(text))
-                || (letters.length() >= MIN_HEADER_PREFIX_LENGTH
+                || letters.equals(normalize(name))
+                || (columnIndex == 0 && text.length() >= MIN_HEADER_PREFIX_LENGTH && name.endsWith(text))
+                || (letters.length() >= minPrefixLength
                         && normalize(header.toString()).startsWith(letters));
     }
 
-    private static String normalize(String text) {
+    static String normalize(String text) {
         StringBuilder letters = new StringBuilder();
         text.toLowerCase(Locale.ROOT)
                 .codePoints()

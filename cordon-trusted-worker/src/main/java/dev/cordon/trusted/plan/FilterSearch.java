@@ -3,7 +3,6 @@ package dev.cordon.trusted.plan;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Sets;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.filter.CoverageProbes;
 import dev.cordon.analysis.filter.Emission;
@@ -47,11 +46,11 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 
 /**
@@ -67,12 +66,18 @@ final class FilterSearch {
     /** Its small indexes spell no value. */
     private static final Pattern JSON_POINTER = Pattern.compile("(?:/[A-Za-z]\\w*+(?:/\\d(?!\\w))?+)++");
 
+    private static final Pattern MEMBER_LOOKUP = Pattern.compile("(get|has|opt|find|required).*|path|at|containsKey");
+    /** The classes that compare a field's characters, and never select a column by its name. */
+    private static final Pattern TEXT_OWNER = Pattern.compile("java/lang/String|java/util/regex/.*|.*/String(s|Utils)");
+
     private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}]+");
     private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
     private static final Splitter NAME_SEPARATOR =
             Splitter.on(CharMatcher.anyOf(" ,;|\t")).omitEmptyStrings();
     private static final Pattern COLUMN_NAME = Pattern.compile("(?!.*\\d{3})[a-z]{2}[a-z\\d_]*");
     private static final int MIN_HEADER_NAMES = 4;
+    /** Smaller integers are instructions of their own, which no alias or trap replaces. */
+    private static final int MIN_PARSED_OPERAND = 6;
     /** A shorter word is the start of too many others. */
     private static final int MIN_PREFIX_LENGTH = 4;
     /** A field that is longer than an operand by more than this does not count as equal to it. */
@@ -95,7 +100,8 @@ final class FilterSearch {
     /** The settings that a setup which computes names has read. */
     private final Set<String> computedNames = new HashSet<>();
 
-    private final Set<String> columnWords = new HashSet<>();
+    private final ColumnNames columnNames;
+    private final ColumnNames sensitiveNames;
     /** The operands that the probed rows show. */
     private final Set<String> visibleTexts = new HashSet<>();
     /** The texts that a run has compared with a sensitive column, and those that it has searched for in one. */
@@ -107,11 +113,6 @@ final class FilterSearch {
 
     private InputFlow.@Nullable Result unprobedFlow;
 
-    /** The mapper before its slicing, and before its traps. */
-    private final List<MapperAnalysis> completeMappers = new ArrayList<>();
-
-    private @Nullable Set<Origin> nonPublicOrigins;
-
     /** {@code code} has the hierarchy of {@code mapper}. */
     FilterSearch(JobCode code, MapperAnalysis mapper, MapperInputs inputs, AnalysisStore store) {
         this.store = store;
@@ -120,9 +121,8 @@ final class FilterSearch {
         configuration = inputs.wiring().configuration();
         tables = inputs.listTables();
         records = inputs.wiring().readsRecords() ? inputs.records() : null;
-        tables.stream()
-                .flatMap(table -> table.getColumnsList().stream())
-                .forEach(column -> columnWords.addAll(listWords(column.getName())));
+        columnNames = new ColumnNames(tables, _ -> true);
+        sensitiveNames = new ColumnNames(tables, FilterSearch::isSensitive);
     }
 
     /** Adds the settings that a run of setup has read, if it computes names. */
@@ -132,7 +132,6 @@ final class FilterSearch {
 
     /** Call if the mapper is the prefix of {@code whole}, since it may still hold what the replay compares fields with. */
     void addReplayedOperands(MapperAnalysis whole) {
-        completeMappers.add(whole);
         Function<InputFlow.Operand, List<Object>> identify = operand ->
                 List.of(operand.origin(), operand.method().owner(), MemberUse.getLine(operand.instruction()));
         Set<List<Object>> ownOperands =
@@ -146,7 +145,6 @@ final class FilterSearch {
     void addTrappedOperands(MapperAnalysis unmodified) {
         Set<AbstractInsnNode> removed = TrapCoverage.findRemovedInstructions(unmodified, mapper);
         if (!removed.isEmpty()) {
-            completeMappers.add(unmodified);
             listOperands(unmodified, analyzeFlow(unmodified, instruction -> !removed.contains(instruction))).stream()
                     .filter(operand -> !operand.isProbed())
                     .forEach(replayedOperands::add);
@@ -167,6 +165,7 @@ final class FilterSearch {
                         operand.value() instanceof Number,
                         operand.isOrdering(),
                         emission.isSensitive(),
+                        false,
                         false));
             }
         }
@@ -177,44 +176,6 @@ final class FilterSearch {
         Set<String> texts = new HashSet<>();
         getUnprobedFlow().testedOrigins().forEach(origin -> texts.addAll(listTexts(origin)));
         return texts;
-    }
-
-    /** Returns the constants of the mapper, and the values of the settings that it reads. */
-    TextUses listTextUses() {
-        return TextUses.ofMethods(
-                Stream.concat(Stream.of(mapper), completeMappers.stream())
-                        .flatMap(analysis -> analysis.reachedMethods().stream())
-                        .toList(),
-                listSettingNames().stream()
-                        .map(configuration::get)
-                        .filter(Objects::nonNull)
-                        .toList());
-    }
-
-    /**
-     * False only if the flow proves that the mapper uses {@code text} on {@code public} fields alone, and does not emit it. A run
-     * proves nothing here, since other rows may select other columns. The flow does not follow the fields of a side table.
-     */
-    boolean mayMeetNonPublicField(String text) {
-        if (nonPublicOrigins == null) {
-            Set<Origin> origins = new HashSet<>();
-            addNonPublicOrigins(mapper, origins);
-            completeMappers.forEach(complete -> addNonPublicOrigins(complete, origins));
-            nonPublicOrigins = origins;
-        }
-        Set<String> texts = new HashSet<>(Sets.union(comparedTexts, searchedTexts));
-        nonPublicOrigins.forEach(origin -> texts.addAll(listTexts(origin)));
-        return new TextUses(texts).containsText(text)
-                || (mapper.traits().getReadsFiles() && listTextUses().containsText(text));
-    }
-
-    private void addNonPublicOrigins(MapperAnalysis analysis, Set<Origin> origins) {
-        InputFlow.Result flow = analyzeFlow(analysis, FilterSearch::isNonPublic, _ -> false);
-        listOperands(analysis, flow).forEach(operand -> origins.add(operand.origin()));
-        for (Emission emission : flow.emissions()) {
-            origins.addAll(emission.keyOrigins());
-            origins.addAll(emission.origins());
-        }
     }
 
     /** Returns the operands of a mapper that cannot be run. */
@@ -262,18 +223,12 @@ final class FilterSearch {
         return operands;
     }
 
-    /** Answers the flow's questions, as if the columns that {@code isWithheld} accepts were the sensitive ones. */
+    /** Answers the flow's questions. */
     private final class TableSchema implements InputFlow.Schema {
-        private final Predicate<TableColumn> isWithheld;
-
-        TableSchema(Predicate<TableColumn> isWithheld) {
-            this.isWithheld = isWithheld;
-        }
-
         @Override
         public Set<Origin.Marker> classifyColumn(String selector) {
             if (records != null) {
-                return records.selectsColumn(selector, isWithheld)
+                return records.selectsColumn(selector, FilterSearch::isSensitive)
                         .map(isSensitive -> isSensitive
                                 ? Set.of(Origin.Marker.UNRESOLVED, Origin.Marker.SENSITIVE)
                                 : Set.<Origin.Marker>of())
@@ -284,8 +239,10 @@ final class FilterSearch {
                 int[] indexes = IntStream.range(0, table.getColumnsCount())
                         .filter(index -> FilterCheck.selectsColumn(selector, table, index))
                         .toArray();
-                if (IntStream.of(indexes).mapToObj(table::getColumns).anyMatch(isWithheld)) {
+                if (IntStream.of(indexes).mapToObj(table::getColumns).anyMatch(FilterSearch::isSensitive)) {
                     markers.addAll(List.of(Origin.Marker.UNRESOLVED, Origin.Marker.SENSITIVE));
+                } else if (indexes.length == 0 && mayShowWholeJsonLines(table)) {
+                    markers.addAll(List.of(Origin.Marker.UNRESOLVED, Origin.Marker.ROW_SELECTED));
                 } else if (indexes.length == 0
                         || hasFieldKey()
                         || table.getColumnsList().stream().anyMatch(column -> column.getDepth() > 0)) {
@@ -305,13 +262,18 @@ final class FilterSearch {
         public boolean isDelimiter(String regex) {
             // A lookahead may test the next field.
             return records == null
-                    && !maySpellValue(regex)
+                    && columnNames.consistsOfNames(listWords(regex))
                     && tables.stream()
                             .map(Table::getDelimiter)
                             .allMatch(delimiter -> !delimiter.isEmpty()
                                     && regex.replace("\\t", "\t")
                                             .matches("(?s)(\\\\s\\*)?\\\\?" + Pattern.quote(delimiter)
                                                     + "(\\\\s\\*|\\(\\?=.*)?"));
+        }
+
+        @Override
+        public boolean shufflesKeys() {
+            return new JobWiring(configuration).hasReducer();
         }
 
         @Override
@@ -340,13 +302,8 @@ final class FilterSearch {
     }
 
     private InputFlow.Result analyzeFlow(MapperAnalysis analysis, Predicate<AbstractInsnNode> isProbed) {
-        return analyzeFlow(analysis, FilterSearch::isSensitive, isProbed);
-    }
-
-    private InputFlow.Result analyzeFlow(
-            MapperAnalysis analysis, Predicate<TableColumn> isWithheld, Predicate<AbstractInsnNode> isProbed) {
         try {
-            return FlowCache.analyzeMethods(store, code, analysis, new TableSchema(isWithheld), isProbed);
+            return FlowCache.analyzeMethods(store, code, analysis, new TableSchema(), isProbed);
         } catch (AnalyzerException e) {
             throw new IllegalStateException("The mapper's analysis has interpreted the same methods", e);
         }
@@ -364,8 +321,20 @@ final class FilterSearch {
         return column.getColumnClass() == ColumnClass.COLUMN_CLASS_SENSITIVE && !column.getHoldsLabels();
     }
 
-    private static boolean isNonPublic(TableColumn column) {
-        return column.getColumnClass() != ColumnClass.COLUMN_CLASS_PUBLIC;
+    /**
+     * A member of JSON Lines that is no column is sensitive. A probe that reads one needs the whole line, which is deferred
+     * unless that row has nothing to withhold.
+     */
+    private static boolean mayShowWholeJsonLines(Table table) {
+        return table.getFormat().equals("jsonl") && listSensitiveColumns(table).isEmpty();
+    }
+
+    /** Whether {@code operand} may name a member that is no column, and that the probed rows lack. */
+    private boolean namesUnlistedMember(InputFlow.Operand operand) {
+        return operand.instruction() instanceof MethodInsnNode call
+                && MEMBER_LOOKUP.matcher(call.name).matches()
+                && listTexts(operand.origin()).stream()
+                        .anyMatch(text -> maySpellValue(text, operand) && !visibleTexts.contains(text));
     }
 
     private void addTrace(DeferralTrace trace, Set<String> candidates) {
@@ -374,7 +343,9 @@ final class FilterSearch {
                 sensitive::get, position -> isParser(position.getClassName(), position.getMethodName()));
         for (Assumption assumption : trace.listAssumptions()) {
             String text = assumption.getText();
-            if (sensitive.get(assumption.getColumnIndex()) && maySpellValue(text)) {
+            if (sensitive.get(assumption.getColumnIndex())
+                    && !sensitiveNames.consistsOfNames(listWords(text))
+                    && !FilterCheck.isIncidental(text, tables.getFirst(), assumption.getColumnIndex())) {
                 (Assumptions.comparesField(assumption) ? comparedTexts : searchedTexts).add(text);
                 // The mapper has computed this operand from others.
                 needsSensitiveField |= !candidates.contains(text);
@@ -384,9 +355,13 @@ final class FilterSearch {
 
     private Map<String, PlacementReason> selectOperands(List<InputFlow.Operand> flow) {
         Map<String, PlacementReason> operands = new TreeMap<>();
-        if (tables.stream().allMatch(table -> listSensitiveColumns(table).isEmpty())) {
+        boolean mayHideMembers = tables.stream().anyMatch(FilterSearch::mayShowWholeJsonLines);
+        if (!mayHideMembers
+                && tables.stream().allMatch(table -> listSensitiveColumns(table).isEmpty())) {
             return operands;
         }
+        boolean isProbeInconclusive =
+                needsSensitiveField || (mayHideMembers && flow.stream().anyMatch(this::namesUnlistedMember));
         for (InputFlow.Operand operand : Iterables.concat(flow, replayedOperands, combinerOperands)) {
             boolean isProbed = showsColumn(operand);
             boolean isNumeric = operand.isNumeric()
@@ -394,12 +369,15 @@ final class FilterSearch {
                     || (operand.origin() instanceof Origin.Setting setting && setting.isNumber());
             boolean isRange = operand.isOrdering() && !operand.isSensitive();
             for (String text : listTexts(operand.origin())) {
-                boolean isUnproven = needsSensitiveField || searchedTexts.contains(text) || !(isProbed || isRange);
+                boolean isVisible = visibleTexts.contains(text) && !operand.isSensitive();
+                boolean isUnproven = isProbeInconclusive || searchedTexts.contains(text) || !(isProbed || isRange);
                 // Two texts are also compared as numbers: by their characters, bytes or hash codes.
                 boolean isText = !isNumeric || (!(operand.origin() instanceof Origin.Constant(Number _)) && !isRange);
-                if ((comparedTexts.contains(text) || (isUnproven && !visibleTexts.contains(text)))
+                if ((comparedTexts.contains(text) || (isUnproven && !isVisible))
                         && ((isNumeric && mayBeCode(text, operand))
-                                || (isText && maySpellValue(text) && !isHeaderOfJoinedTable(operand.origin())))) {
+                                || (isText
+                                        && maySpellValue(text, operand)
+                                        && !isHeaderOfJoinedTable(operand.origin())))) {
                     operands.merge(
                             text,
                             describeOperand(operand),
@@ -452,12 +430,9 @@ final class FilterSearch {
                         .map(configuration::get)
                         .filter(Objects::nonNull)
                         .toList();
-            case Origin.SettingNames(String prefix, boolean hasDefault) ->
+            case Origin.SettingNames(String prefix) ->
                 listSettingNames().stream()
                         .filter(name -> !prefix.isEmpty() && name.startsWith(prefix))
-                        // The dictionary holds whole words, but no prefixes of codes.
-                        .filter(name ->
-                                !hasDefault || !name.substring(prefix.length()).matches("\\p{Ll}{4,}"))
                         .toList();
             default -> List.of();
         };
@@ -480,6 +455,9 @@ final class FilterSearch {
             return text.contains(",") && listWords(text).stream().anyMatch(word -> mayBeCode(word, operand));
         }
         BigDecimal number = new BigDecimal(text.trim()).abs().stripTrailingZeros();
+        if (operand.isParsed() && number.intValue() >= MIN_PARSED_OPERAND) {
+            return true;
+        }
         boolean boundsCharacterClass = operand.isOrdering() && "09AZaz".indexOf(number.intValue()) >= 0;
         return needsSensitiveField || (operand.isSensitive() && !boundsCharacterClass)
                 ? number.intValue() >= 128 || Character.isLetterOrDigit(number.intValue()) || number.precision() > 2
@@ -487,14 +465,22 @@ final class FilterSearch {
                         || (!operand.isOrdering() && number.intValue() >= 128 && number.intValue() < 1_000);
     }
 
-    /** False for the names of columns, punctuation, a short number, and what only marks a missing or Boolean value. */
-    private boolean maySpellValue(String text) {
+    /**
+     * False for whole names of columns, punctuation, a short number, and what only marks a missing or Boolean value. A sensitive
+     * field's characters are compared with a name only to recognize the header, so only a sensitive column's name counts there.
+     */
+    private boolean maySpellValue(String text, InputFlow.Operand operand) {
+        MethodInsnNode call = operand.instruction() instanceof MethodInsnNode method ? method : null;
+        boolean testsSensitiveText = operand.isSensitive()
+                && call != null
+                && TEXT_OWNER.matcher(call.owner).matches();
+        ColumnNames names = testsSensitiveText ? sensitiveNames : columnNames;
         List<String> words = listWords(text);
-        return !words.stream().allMatch(word -> columnWords.contains(word) || CodeCheck.isLiteral(word))
-                && !String.join("", words).matches("\\d{1,2}")
-                && tables.stream()
-                        .noneMatch(table -> IntStream.range(0, table.getColumnsCount())
-                                .anyMatch(index -> FilterCheck.isIncidental(text, table, index)));
+        return !names.consistsOfNames(words)
+                && !names.spansHeaderFields(text)
+                && !FilterCheck.isMissingValueMarker(text)
+                && (testsSensitiveText || !String.join("", words).matches("\\d{1,2}"))
+                && !(call != null && call.name.matches("(starts|ends)With.*") && names.isPartOfFirstName(text));
     }
 
     /** Whether {@code origin} is a constant list of names, among them a key of the mapper's tables such as patient_id. */
@@ -524,7 +510,7 @@ final class FilterSearch {
         if (pending.isEmpty()) {
             return;
         }
-        Set<String> fields = new HashSet<>(columnWords);
+        Set<String> fields = new HashSet<>();
         Set<String> unseenPrefixes = pending.stream()
                 .flatMap(text -> listWords(text).stream())
                 .filter(word -> word.length() >= MIN_PREFIX_LENGTH)
@@ -542,7 +528,9 @@ final class FilterSearch {
             }
         }
         Predicate<String> isVisible = word -> word.chars().anyMatch(Character::isLetter)
-                && (fields.contains(word) || (word.length() >= MIN_PREFIX_LENGTH && !unseenPrefixes.contains(word)));
+                && (fields.contains(word)
+                        || columnNames.consistsOfNames(List.of(word))
+                        || (word.length() >= MIN_PREFIX_LENGTH && !unseenPrefixes.contains(word)));
         pending.stream()
                 .filter(text -> fields.contains(String.join(" ", listWords(text)))
                         || listWords(text).stream().allMatch(isVisible))

@@ -95,7 +95,7 @@ final class OffloadPlanner {
      */
     private record FirstRows(int deferredCount, Map<String, PlacementReason> filters) {}
 
-    /** {@code hierarchy} is that of the mappers' analysis, {@code jobHierarchy} has no traps, and {@code explanation} receives the reasons. */
+    /** {@code hierarchy} is that of the mappers' analysis, and {@code explanation} receives the reasons. */
     OffloadPlanner(
             long jobId,
             JobSpec spec,
@@ -103,7 +103,6 @@ final class OffloadPlanner {
             boolean hasDelegates,
             JobCode code,
             ClassHierarchy hierarchy,
-            ClassHierarchy jobHierarchy,
             CodeCheck codeCheck,
             MapperProbe probe,
             PlanningFiles files,
@@ -112,10 +111,7 @@ final class OffloadPlanner {
         this.jobId = jobId;
         this.files = files;
         this.store = store;
-        filters = new CodeCheck.Filters(
-                filterOperands,
-                new HashSet<>(),
-                new ReleasedValues(jobId, files, () -> TextUses.ofOtherStages(jobHierarchy, spec.getSettingsMap())));
+        filters = new CodeCheck.Filters(filterOperands, new HashSet<>());
         this.spec = spec;
         this.hasDelegates = hasDelegates;
         jsonTables = inputs.stream()
@@ -158,7 +154,6 @@ final class OffloadPlanner {
                     }
                 }
                 filters.testedTexts().addAll(search.listTestedTexts());
-                filters.releasedValues().addMapper(search, selected.files());
                 unprobedMappers.put(selected, search);
             });
         }

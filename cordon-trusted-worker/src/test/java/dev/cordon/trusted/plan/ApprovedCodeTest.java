@@ -21,6 +21,8 @@ import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Approved code leaves without the code check, and nothing else does. */
 class ApprovedCodeTest {
@@ -90,6 +92,25 @@ class ApprovedCodeTest {
         job.approve(Artifacts.writeArtifact(new TreeMap<>(
                 Map.of("M0.class", Objects.requireNonNull(job.readCode().findClassFile("M0"))))));
         JobPlan plan = job.plan();
+        assertThat(SourceJob.readSentText(plan)).doesNotContain("Wyxoz");
+        assertThat(plan.getExplanation().getLabeledWordsList()).isNotEmpty();
+    }
+
+    /** The approved jar has another build of the mapper, or another job of its team. */
+    @ParameterizedTest
+    @CsvSource({"M0, M0", "M0, OtherJob", "org.lanford.finance.Notes, org.lanford.quality.OtherJob"})
+    void classOfAnotherJarOfTheTeamIsChecked(String mapperName, String approvedName) throws Exception {
+        Map<String, byte[]> entries = compileLibrary("\"Wyxoz\"");
+        job.addJar(entries);
+        entries.put(approvedName.replace('.', '/') + ".class", new byte[0]);
+        job.approve(Artifacts.writeArtifact(new TreeMap<>(entries)));
+        String simpleName = mapperName.replaceAll(".*\\.", "");
+        String source = SourceJob.createMapperSource(simpleName, "", CALL);
+        JobPlan plan = job.addClasses(job.compileSource(
+                        simpleName, mapperName.contains(".") ? "package org.lanford.finance;" + source : source))
+                .addLibraryMapper(mapperName, "/visits")
+                .plan();
+
         assertThat(SourceJob.readSentText(plan)).doesNotContain("Wyxoz");
         assertThat(plan.getExplanation().getLabeledWordsList()).isNotEmpty();
     }

@@ -76,7 +76,7 @@ class CodeCheckTest {
         @Override
         protected void map(LongWritable key, Text value, Context context) throws IOException, InterruptedException {
             if (value.toString().split(",")[0].equals("rare")) {
-                StringTokenizer fields = new StringTokenizer(value.toString(), ",");
+                StringTokenizer fields = new StringTokenizer(value.toString().split(",")[0], ";");
                 if (fields.nextToken().matches(context.getConfiguration().get("filter"))) {
                     context.write(value, value);
                 }
@@ -204,9 +204,7 @@ class CodeCheckTest {
                 throw new IllegalStateException("no bed in " + new Stay(ward));
             } catch (IllegalStateException e) {
                 String[] parts = {"first", e.getMessage()};
-                context.write(
-                        new Text(prefix + parts[0] + parts[1]),
-                        new Text(getClass().getName()));
+                context.write(new Text(getClass().getName()), new Text(prefix + parts[0] + parts[1]));
             }
         }
     }

@@ -20,7 +20,7 @@ public interface Dictionary {
 
     /** The labeled values in a constant or setting of a job, matched as in a scan field, in lower case. */
     default List<String> findValuesInConstant(String text) {
-        return new ValueMatcher(this).listValuesInConstant(text);
+        return new ValueMatcher(this).listValues(text, ValueMatcher.Scope.CONSTANT);
     }
 
     /** As {@link #findValuesInConstant}, and also the values that a driver has joined without a separator. */

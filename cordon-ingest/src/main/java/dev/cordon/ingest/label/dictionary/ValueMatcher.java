@@ -149,25 +149,6 @@ public final class ValueMatcher {
         return Entries.createKey(Entries.mix(digitCount), true);
     }
 
-    /** The values in a constant, less the short parts of labeled texts if it is a {@linkplain ListedColumns header}. */
-    List<String> listValuesInConstant(String constant) {
-        List<String> values = listValues(constant, Scope.CONSTANT);
-        // The first release's entries do not tell a part from a whole value.
-        if (values.isEmpty() || hasFirstReleaseEntries) {
-            return values;
-        }
-        List<String> names = ListedColumns.splitHeader(dictionary, constant);
-        long matchingCount = names.stream()
-                .filter(name -> !listValues(name, Scope.CONSTANT).isEmpty())
-                .count();
-        // Most names of a pivoted table's header are labeled.
-        return 2 * matchingCount < names.size()
-                ? values.stream()
-                        .filter(word -> !ListedColumns.isShortPart(dictionary, word))
-                        .toList()
-                : values;
-    }
-
     List<String> listValues(String code, Scope codeScope) {
         List<String> found = new ArrayList<>();
         matches = found;
