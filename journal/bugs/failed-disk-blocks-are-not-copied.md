@@ -6,4 +6,5 @@
 - **Fix:** Each heartbeat tests that the data directory exists. While writes fail, it also reads a file past the page cache, which tells a dead disk from a full or
   read-only one. The leader counts a worker that fails this test, or whose disk belongs to another catalog, as lost at once.
 - **Test:** `ReplicaRecoveryTest.copiesTheBlocksOfAnUnreadableDiskWhileItsWorkerRuns`.
+  What is new there failed without the fix.
 - **Cost:** One `stat` a second.

@@ -5,4 +5,5 @@
 - **Cause:** The typed reader ended at the length in the file's status, which HDFS updates only at a block's first sync. The original was read to its visible end.
 - **Fix:** `ExternalSources` refuses a typed file that has a byte beyond that length.
 - **Test:** `ExternalSourcesTest.readsParquetBelowARootOfHdfs`, with a real HDFS.
+  What is new there failed without the fix.
 - **Cost:** One more open of each typed file in each pass.

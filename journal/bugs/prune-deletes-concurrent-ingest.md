@@ -5,4 +5,5 @@
 - **Cause:** The guard and the report used a listing from before the scan, and the publication deleted whatever was there by then.
 - **Fix:** The publication names the files that it expects to delete, and the catalog refuses it if there is another.
 - **Test:** `WithheldFieldTest.aPruneDeletesNoFileThatWasAddedMeanwhile`.
+  What is new there failed without the fix.
 - **Cost:** The log record holds the pruned paths.

@@ -5,4 +5,5 @@
 - **Cause:** The superseded segment was kept only if a backup named it. The recovery took its loss for a purge.
 - **Fix:** A superseded segment is always kept until its content is purged. A recovery that drops a segment also counts as a purge for [what stays withheld](../kept-fields.md).
 - **Test:** `WithheldFieldTest.aCorrectionKeepsTheBlobsOfItsSupersededSegmentWithoutABackup`.
+  What is new there failed without the fix.
 - **Cost:** 8 bytes for each entry of a corrected file, three times.

@@ -5,4 +5,5 @@
 - **Cause:** A relabel reads the stored table, and kept its encoding silently when the new one needed another conversion.
 - **Fix:** It refuses such a change, and names `ingest --replace`.
 - **Test:** `WithheldFieldTest.aRelabelRefusesAnEncodingThatNeedsAnotherConversion`.
+  What is new there failed without the fix.
 - **Cost:** None.

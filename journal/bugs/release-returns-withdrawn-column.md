@@ -5,4 +5,5 @@
 - **Cause:** Both commands sanitized the file from scratch.
 - **Fix:** See [what stays withheld](../kept-fields.md).
 - **Test:** `WithheldFieldTest.onlyARelabelWithTheLabelReturnsAWithdrawnColumn` and `aReleaseWithdrawsAWholeColumnOfABlockThatHasLeft`.
+  What is new there failed without the fix.
 - **Cost:** A reload no longer returns a withdrawn column to the pool, so its jobs stay inside for those rows until a `relabel`.

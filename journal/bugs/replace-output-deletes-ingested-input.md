@@ -5,4 +5,5 @@
 - **Cause:** `JobOutputs` replaced the directory whatever it held.
 - **Fix:** The catalog refuses a directory with an ingested file, at the submission and again at the commit.
 - **Test:** `PurgeAndReplaceTest.outputReplacesNoIngestedFile`.
+  What is new there failed without the fix.
 - **Cost:** One walk of the output directory at each of the two steps.

@@ -15,7 +15,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs the scripts that show the README's known issues, and expects each to fail. A script exits with 0 when Cordon is
- * right, 1 when it is wrong, and 2 when its set-up has failed. The test of a fix replaces its script.
+ * right, 1 when it is wrong, and 2 when its set-up has failed. The test of a fix replaces its script. One with the file
+ * {@code on-request} beside it needs root, depends on timing or takes minutes, and runs only with {@code -Dcordon.openBugs=all}.
  */
 @Timeout(600)
 class OpenBugTest {
@@ -34,6 +35,9 @@ class OpenBugTest {
     @ParameterizedTest(allowZeroInvocations = true)
     @MethodSource("listBugNames")
     void bugStillShows(String name, @TempDir Path directory) throws Exception {
+        assumeTrue(
+                "all".equals(System.getProperty("cordon.openBugs")) || !Files.exists(SCRIPTS.resolve(name + "/on-request")),
+                "It runs only with -Dcordon.openBugs=all");
         Path log = directory.resolve("log");
         Process script = new ProcessBuilder(
                         "bash",
